@@ -1,0 +1,179 @@
+//! The hash space that partitions, readers and checkpoints all divide.
+
+use std::fmt;
+use std::str::FromStr;
+
+use md5::{Digest, Md5};
+use serde::{Deserialize, Serialize};
+
+/// A point in the hash space. It prints as 16 hex digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyHash(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// How a stream turns keys into hashes. It is fixed when the stream is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HashFunction {
+    /// XXH3-64 with seed 0.
+    #[default]
+    Xxh3,
+    /// The top 64 bits of MD5, which is how Kinesis clients expect keys to be placed.
+    Md5,
+}
+
+impl HashFunction {
+    /// Where `key` falls.
+    pub fn hash(self, key: &[u8]) -> KeyHash {
+        KeyHash(match self {
+            Self::Xxh3 => xxhash_rust::xxh3::xxh3_64(key),
+            Self::Md5 => (u128::from_be_bytes(Md5::digest(key).into()) >> 64) as u64,
+        })
+    }
+}
+
+/// A run of hashes, both ends included, so never empty.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(KeyHash, KeyHash)", into = "(KeyHash, KeyHash)")]
+pub struct HashRange {
+    first: KeyHash,
+    last: KeyHash,
+}
+
+impl HashRange {
+    /// The whole hash space.
+    pub const ALL: Self = Self { first: KeyHash(0), last: KeyHash(u64::MAX) };
+
+    /// `None` if the ends are the wrong way round.
+    pub fn new(first: KeyHash, last: KeyHash) -> Option<Self> {
+        (first <= last).then_some(Self { first, last })
+    }
+
+    /// The range that holds only `hash`.
+    pub fn only(hash: KeyHash) -> Self {
+        Self { first: hash, last: hash }
+    }
+
+    /// The lowest hash inside.
+    pub fn first(self) -> KeyHash {
+        self.first
+    }
+
+    /// The highest hash inside.
+    pub fn last(self) -> KeyHash {
+        self.last
+    }
+
+    /// How many hashes are inside.
+    pub fn width(self) -> u128 {
+        u128::from(self.last.0 - self.first.0) + 1
+    }
+
+    /// Whether `hash` is inside.
+    pub fn contains(self, hash: KeyHash) -> bool {
+        self.first <= hash && hash <= self.last
+    }
+
+    /// Whether all of `other` is inside.
+    pub fn covers(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
+    /// Whether the two share a hash.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.intersection(other).is_some()
+    }
+
+    /// The hashes that the two share.
+    pub fn intersection(self, other: Self) -> Option<Self> {
+        Self::new(self.first.max(other.first), self.last.min(other.last))
+    }
+
+    /// The first hash of the upper half.
+    pub fn middle(self) -> KeyHash {
+        KeyHash(self.first.0 + (self.width() / 2) as u64)
+    }
+
+    /// Cuts the range so that `at` begins the right part. `None` if either part would be empty.
+    pub fn split_at(self, at: KeyHash) -> Option<(Self, Self)> {
+        (self.first < at && at <= self.last)
+            .then(|| (Self { last: KeyHash(at.0 - 1), ..self }, Self { first: at, ..self }))
+    }
+
+    /// The two as one, if `right` begins just where this range ends.
+    pub fn join(self, right: Self) -> Option<Self> {
+        (self.last.0.checked_add(1) == Some(right.first.0)).then_some(Self { last: right.last, ..self })
+    }
+
+    /// Tiles the range with `count` slices of equal width, or fewer if it has fewer hashes.
+    pub fn slices(self, count: u32) -> impl Iterator<Item = Self> {
+        let count = u128::from(count).min(self.width());
+        let edge = move |n: u128| u128::from(self.first.0) + self.width() * n / count;
+        (0..count)
+            .map(move |n| Self { first: KeyHash(edge(n) as u64), last: KeyHash((edge(n + 1) - 1) as u64) })
+    }
+}
+
+/// Text or bytes that do not spell a hash or a range.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadHash {
+    /// Not a hash.
+    #[error("a hash is 1 to 16 hex digits, such as 8000000000000000")]
+    Digits,
+    /// Not a range.
+    #[error("a range is FIRST..LAST, with FIRST no higher than LAST")]
+    Range,
+}
+
+impl TryFrom<(KeyHash, KeyHash)> for HashRange {
+    type Error = BadHash;
+
+    fn try_from((first, last): (KeyHash, KeyHash)) -> Result<Self, BadHash> {
+        Self::new(first, last).ok_or(BadHash::Range)
+    }
+}
+
+impl From<HashRange> for (KeyHash, KeyHash) {
+    fn from(range: HashRange) -> Self {
+        (range.first, range.last)
+    }
+}
+
+impl FromStr for KeyHash {
+    type Err = BadHash;
+
+    fn from_str(text: &str) -> Result<Self, BadHash> {
+        u64::from_str_radix(text, 16).map(Self).map_err(|_| BadHash::Digits)
+    }
+}
+
+impl FromStr for HashRange {
+    type Err = BadHash;
+
+    fn from_str(text: &str) -> Result<Self, BadHash> {
+        let (first, last) = text.split_once("..").ok_or(BadHash::Range)?;
+        (first.parse()?, last.parse()?).try_into()
+    }
+}
+
+impl fmt::Display for KeyHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for KeyHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Display for HashRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}..{}", self.first, self.last)
+    }
+}
+
+impl fmt::Debug for HashRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

@@ -1,0 +1,56 @@
+//! The seam between state machines and whatever runs them: real sockets, or the simulator.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Instant, Now, frame};
+
+/// One connection of one process. It is not reused while the process lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ConnId(pub u64);
+
+/// What a state machine may ask of the network. Nothing here blocks or fails on the spot: every
+/// failure comes back later as [`Endpoint::on_closed`].
+///
+/// A connection delivers its frames in order and at most once, until it stalls or closes.
+pub trait Network {
+    /// Starts a connection. It can be written to at once.
+    fn dial(&mut self, address: &Address) -> ConnId;
+
+    /// The buffer to append whole frames to, or `None` if the connection is gone.
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>>;
+
+    /// The bytes written to the connection that the network has not taken yet.
+    fn backlog(&self, conn: ConnId) -> usize;
+
+    /// Sends what can be sent without waiting, and closes. Nothing more is heard of `conn`.
+    fn close(&mut self, conn: ConnId);
+}
+
+impl dyn Network + '_ {
+    /// Sends `message` as one frame.
+    pub fn send<T: Serialize + ?Sized>(&mut self, conn: ConnId, message: &T) {
+        if let Some(outbox) = self.outbox(conn) {
+            frame::write(message, outbox);
+        }
+    }
+}
+
+/// A state machine that talks over a [`Network`].
+///
+/// Its runner hands it everything that has arrived, then gives it one [`turn`](Self::turn). Work is
+/// thereby batched by what is waiting: the busier the machine, the more each turn carries.
+pub trait Endpoint {
+    /// The body of a frame has arrived, and matched its checksum.
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network);
+
+    /// A connection failed, was never made, or was closed by the other side.
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network);
+
+    /// Does what is due, and says when it next needs a turn if nothing else happens.
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant;
+
+    /// The longest frame body to accept next on `conn`.
+    fn frame_limit(&self, _conn: ConnId) -> usize {
+        frame::MAX_BYTES
+    }
+}

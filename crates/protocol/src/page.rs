@@ -1,0 +1,80 @@
+//! Saved records on their way to a reader: those of one hash range, in offset order.
+//!
+//! Each record is preceded by two varints: how far its offset and its time are from the last one's.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, Malformed};
+use crate::{Offset, Record, Timestamp};
+
+/// A record and what the log added to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavedRecord<'a> {
+    /// Its place.
+    pub offset: Offset,
+    /// When the leader took it.
+    pub saved_at: Timestamp,
+    /// The record.
+    pub record: Record<'a>,
+}
+
+/// Every record of some hash range with an offset in `from..next`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Where the page begins.
+    pub from: Offset,
+    /// Where the following page begins. A page without records still moves a reader on.
+    pub next: Offset,
+    /// The encoded records.
+    pub bytes: Bytes,
+}
+
+impl Page {
+    /// The records. It ends after the first error.
+    pub fn iter(&self) -> impl Iterator<Item = Result<SavedRecord<'_>, Malformed>> {
+        let (mut rest, mut offset, mut time) = (&self.bytes[..], self.from, 0u64);
+        std::iter::from_fn(move || {
+            let mut take = |rest: &mut _| {
+                let (offset_step, time_step): (u64, i64) = codec::take(rest)?;
+                offset = offset.checked_add(offset_step).filter(|at| *at < self.next).ok_or(Malformed)?;
+                time = time.wrapping_add_signed(time_step);
+                Ok(SavedRecord { offset, saved_at: Timestamp(time), record: Record::take(rest)?.0 })
+            };
+            (!rest.is_empty()).then(|| take(&mut rest).inspect_err(|_| rest = &[]))
+        })
+    }
+}
+
+/// Builds a page.
+#[derive(Debug)]
+pub struct PageWriter {
+    from: Offset,
+    last: (Offset, Timestamp),
+    bytes: Vec<u8>,
+}
+
+impl PageWriter {
+    /// An empty page that begins at `from`, with room for `capacity` bytes.
+    pub fn new(from: Offset, capacity: usize) -> Self {
+        Self { from, last: (from, Timestamp(0)), bytes: Vec::with_capacity(capacity) }
+    }
+
+    /// Adds one encoded record. Offsets must rise.
+    pub fn push(&mut self, offset: Offset, saved_at: Timestamp, record: &[u8]) {
+        let steps = (offset - self.last.0, saved_at.0.wrapping_sub(self.last.1.0) as i64);
+        codec::encode_into(&steps, &mut self.bytes);
+        self.bytes.extend_from_slice(record);
+        self.last = (offset, saved_at);
+    }
+
+    /// The size so far.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The page, which claims to hold every record of its range below `next`.
+    pub fn finish(self, next: Offset) -> Page {
+        Page { from: self.from, next, bytes: self.bytes.into() }
+    }
+}

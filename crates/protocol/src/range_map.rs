@@ -1,0 +1,109 @@
+//! A value for every hash, stored as runs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BadHash, HashRange, KeyHash};
+
+/// A value for every hash. Neighbours with equal values are one run, so the size follows the number
+/// of distinct runs and not how the map came to be.
+///
+/// Checkpoints, retention floors and producers' routes are all such maps, and all only ever
+/// [`raise`](Self::raise) their values, so news may arrive late, twice or out of order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Runs<T>")]
+pub struct RangeMap<T> {
+    /// Each run's first hash, ascending from zero.
+    runs: Vec<(KeyHash, T)>,
+}
+
+impl<T: Clone + PartialEq> RangeMap<T> {
+    /// The map that gives `value` for every hash.
+    pub fn filled(value: T) -> Self {
+        Self { runs: vec![(KeyHash(0), value)] }
+    }
+
+    /// The value at `hash`.
+    pub fn get(&self, hash: KeyHash) -> &T {
+        &self.runs[self.run_of(hash)].1
+    }
+
+    /// Every run, in hash order.
+    pub fn iter(&self) -> impl Iterator<Item = (HashRange, &T)> {
+        self.within(HashRange::ALL)
+    }
+
+    /// The runs that overlap `range`, cut to fit it.
+    pub fn within(&self, range: HashRange) -> impl Iterator<Item = (HashRange, &T)> {
+        (self.run_of(range.first())..self.runs.len()).map_while(move |run| {
+            let (first, value) = &self.runs[run];
+            let last = self.runs.get(run + 1).map_or(u64::MAX, |(next, _)| next.0 - 1);
+            Some((HashRange::new(*first, KeyHash(last))?.intersection(range)?, value))
+        })
+    }
+
+    /// Gives `value` to every hash in `range`.
+    pub fn set(&mut self, range: HashRange, value: T) {
+        self.update(range, |old| *old = value.clone());
+    }
+
+    /// Changes the value of every hash in `range`.
+    pub fn update(&mut self, range: HashRange, mut change: impl FnMut(&mut T)) {
+        let start = self.cut_before(range.first());
+        let end =
+            range.last().0.checked_add(1).map_or(self.runs.len(), |next| self.cut_before(KeyHash(next)));
+        self.runs[start..end].iter_mut().for_each(|(_, value)| change(value));
+        for run in (start.max(1)..=end.min(self.runs.len() - 1)).rev() {
+            if self.runs[run].1 == self.runs[run - 1].1 {
+                self.runs.remove(run);
+            }
+        }
+    }
+
+    fn run_of(&self, hash: KeyHash) -> usize {
+        self.runs.partition_point(|(first, _)| *first <= hash) - 1
+    }
+
+    /// Makes a run begin at `hash`, and returns it.
+    fn cut_before(&mut self, hash: KeyHash) -> usize {
+        let run = self.run_of(hash);
+        if self.runs[run].0 == hash {
+            return run;
+        }
+        self.runs.insert(run + 1, (hash, self.runs[run].1.clone()));
+        run + 1
+    }
+}
+
+impl<T: Copy + Ord> RangeMap<T> {
+    /// Lifts every value in `range` that is below `value` up to it.
+    pub fn raise(&mut self, range: HashRange, value: T) {
+        self.update(range, |old| *old = value.max(*old));
+    }
+
+    /// The least value in `range`.
+    pub fn lowest(&self, range: HashRange) -> T {
+        self.within(range).fold(*self.get(range.first()), |lowest, (_, value)| lowest.min(*value))
+    }
+}
+
+impl<T: Clone + PartialEq + Default> Default for RangeMap<T> {
+    fn default() -> Self {
+        Self::filled(T::default())
+    }
+}
+
+/// What was decoded, before it has been checked.
+#[derive(Deserialize)]
+struct Runs<T> {
+    runs: Vec<(KeyHash, T)>,
+}
+
+impl<T> TryFrom<Runs<T>> for RangeMap<T> {
+    type Error = BadHash;
+
+    fn try_from(Runs { runs }: Runs<T>) -> Result<Self, BadHash> {
+        let tiles =
+            runs.first().is_some_and(|(first, _)| first.0 == 0) && runs.is_sorted_by(|a, b| a.0 < b.0);
+        if tiles { Ok(Self { runs }) } else { Err(BadHash::Range) }
+    }
+}

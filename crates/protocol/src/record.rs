@@ -1,0 +1,98 @@
+//! One record, in the encoding that it keeps from the producer's buffer to the reader's.
+//!
+//! ```text
+//! hash: 8 bytes | flags: 1 byte | key_seq: varint, if flagged | key: length, bytes | value: length, bytes
+//! ```
+
+use crate::KeyHash;
+use crate::codec::{self, Malformed};
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The longest value.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+
+const HAS_KEY_SEQ: u8 = 1;
+const EXPLICIT_HASH: u8 = 2;
+const FILLER: u8 = 4;
+
+/// A view of one record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    /// Where it falls. It is stored, so that nothing after the leader hashes the key again.
+    pub hash: KeyHash,
+    /// The key whose records are kept in order.
+    pub key: &'a [u8],
+    /// The payload.
+    pub value: &'a [u8],
+    /// The key's own sequence number, by which a resent record is recognised.
+    pub key_seq: Option<u64>,
+    /// The producer chose the hash, giving up order and `key_seq` for this key.
+    pub explicit_hash: bool,
+    /// It stands in for a record that the producer gave up on. It uses a number and is not stored.
+    pub filler: bool,
+}
+
+impl<'a> Record<'a> {
+    /// What takes the number of a record that the producer gave up on.
+    pub const FILLER: Record<'static> = Record { filler: true, ..Record::new(KeyHash(0), &[], &[]) };
+
+    /// An ordinary record.
+    pub const fn new(hash: KeyHash, key: &'a [u8], value: &'a [u8]) -> Self {
+        Self { hash, key, value, key_seq: None, explicit_hash: false, filler: false }
+    }
+
+    /// Appends the record to `out`.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        let flag = |bit, set| if set { bit } else { 0 };
+        let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
+            | flag(EXPLICIT_HASH, self.explicit_hash)
+            | flag(FILLER, self.filler);
+        codec::encode_into(&(self.hash, flags), out);
+        if let Some(key_seq) = self.key_seq {
+            codec::encode_into(&key_seq, out);
+        }
+        for field in [self.key, self.value] {
+            codec::encode_into(&field.len(), out);
+            out.extend_from_slice(field);
+        }
+    }
+
+    /// Decodes the record at the front of `bytes` and steps past it. Its encoding is returned too,
+    /// so that it can be passed on as it is.
+    #[inline]
+    pub fn take(bytes: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        let start = *bytes;
+        let (hash, rest) = start.split_first_chunk().ok_or(Malformed)?;
+        let (&flags, mut rest) = rest.split_first().ok_or(Malformed)?;
+        let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
+        let (key, value): (&[u8], &[u8]) = codec::take(&mut rest)?;
+        let known_flags = flags & !(HAS_KEY_SEQ | EXPLICIT_HASH | FILLER) == 0;
+        if !known_flags || key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
+            return Err(Malformed);
+        }
+        *bytes = rest;
+        let record = Self {
+            hash: KeyHash(u64::from_le_bytes(*hash)),
+            key,
+            value,
+            key_seq,
+            explicit_hash: flags & EXPLICIT_HASH != 0,
+            filler: flags & FILLER != 0,
+        };
+        Ok((record, &start[..start.len() - rest.len()]))
+    }
+}
+
+/// Walks records laid end to end, giving each with its encoding. It ends after the first error.
+#[derive(Clone, Debug)]
+pub struct Records<'a>(pub &'a [u8]);
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Result<(Record<'a>, &'a [u8]), Malformed>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.0.is_empty()).then(|| Record::take(&mut self.0).inspect_err(|_| self.0 = &[]))
+    }
+}

@@ -1,0 +1,67 @@
+//! Streams and their settings.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{HashFunction, StreamId, Timestamp};
+
+/// A named log, whose open partitions tile the hash space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    /// Its identity.
+    pub id: StreamId,
+    /// What people call it.
+    pub name: String,
+    /// How it places keys.
+    pub hash: HashFunction,
+    /// When it was made.
+    pub created_at: Timestamp,
+    /// What may be changed later.
+    pub settings: StreamSettings,
+}
+
+/// How a stream is kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamSettings {
+    /// How many nodes hold each partition.
+    pub replicas: u8,
+    /// Without this, it splits and merges only when told to.
+    pub autoscale: Option<Autoscale>,
+    /// When sealed partitions are deleted.
+    pub retention: Retention,
+    /// A partition rolls once it holds this much.
+    pub roll_bytes: u64,
+    /// Labels for people and tools.
+    pub tags: BTreeMap<String, String>,
+}
+
+impl Default for StreamSettings {
+    fn default() -> Self {
+        let (retention, tags) = Default::default();
+        Self { replicas: 3, autoscale: None, retention, roll_bytes: 1 << 30, tags }
+    }
+}
+
+/// How many partitions a stream should have for its load. Whichever rate asks for more wins.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Autoscale {
+    /// The fewest open partitions.
+    pub min: u32,
+    /// The most open partitions.
+    pub max: u32,
+    /// The records a second that one partition should carry.
+    pub records_per_s: Option<f64>,
+    /// The bytes a second that one partition should carry.
+    pub bytes_per_s: Option<f64>,
+}
+
+/// How much history a stream keeps. By default, all of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Records older than this may be deleted.
+    pub age: Option<Duration>,
+    /// The oldest records may be deleted once the stream holds more than this, counting one copy.
+    pub bytes: Option<u64>,
+}

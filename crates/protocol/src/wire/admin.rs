@@ -1,0 +1,160 @@
+//! Requests that change or describe the cluster. The controller answers them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Offset, Partition, PartitionId};
+use crate::{Stream, StreamSettings};
+
+/// Drawn at random for each change that a client wants, and repeated when it asks again. It lets the
+/// controller give a retry the first attempt's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Nonce(pub u64);
+
+/// Something to ask of the controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Answered with [`AdminResponse::Status`].
+    Status,
+    /// Answered with [`AdminResponse::Streams`].
+    ListStreams,
+    /// Answered with [`AdminResponse::Description`].
+    Describe {
+        /// The stream's name.
+        stream: String,
+        /// Whether sealed partitions are wanted too.
+        lineage: bool,
+    },
+    /// Makes a change, once.
+    Change(Nonce, AdminChange),
+}
+
+/// A change to the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminChange {
+    /// Makes a stream.
+    CreateStream {
+        /// Its name.
+        name: String,
+        /// How many equal partitions it starts with.
+        partitions: u32,
+        /// How it places keys.
+        hash: HashFunction,
+        /// How it is kept.
+        settings: StreamSettings,
+    },
+    /// Replaces a stream's settings.
+    ConfigureStream(String, StreamSettings),
+    /// Deletes a stream and all its records.
+    DeleteStream(String),
+    /// Answered with [`AdminResponse::Resharded`] once the outcome is published.
+    Reshard(String, Reshard),
+    /// Moves everything off the node at this address. [`NodeStatus::drained`] says when that is done.
+    Drain(Address),
+    /// Lets a draining node take load again.
+    Undrain(Address),
+}
+
+/// A way to seal partitions and open others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reshard {
+    /// One into two. The hash begins the right child, and by default halves the range.
+    Split(PartitionId, Option<KeyHash>),
+    /// Two neighbours, in either order, into one.
+    Merge(PartitionId, PartitionId),
+    /// One into one.
+    Roll(PartitionId),
+}
+
+/// The controller's answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminResponse {
+    /// The change is made.
+    Done,
+    /// How the cluster is.
+    Status(ClusterStatus),
+    /// Every stream, by name.
+    Streams(Vec<Stream>),
+    /// One stream.
+    Description(Description),
+    /// How a reshard ended.
+    Resharded(ReshardOutcome),
+}
+
+/// How a reshard that was begun ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReshardOutcome {
+    /// These children are open.
+    Done(Vec<PartitionId>),
+    /// The parents go on as before.
+    RolledBack,
+}
+
+/// How the cluster is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Its name.
+    pub cluster: ClusterId,
+    /// What keeps some data from having its full count of good replicas. Empty when it is healthy.
+    pub problems: Vec<String>,
+    /// The leader of the metadata group, if the node that answered could reach one.
+    pub leader: Option<Address>,
+    /// The voters of the metadata group.
+    pub voters: Vec<Address>,
+    /// Every node.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// How one node is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Who and where it is.
+    pub member: Member,
+    /// The nodes that may fail together with it.
+    pub zone: String,
+    /// Whether it has been heard from lately.
+    pub up: bool,
+    /// Whether it has been told to give up its load.
+    pub draining: bool,
+    /// Whether it is draining and holds nothing any more, so that it is safe to stop.
+    pub drained: bool,
+    /// How many open partitions it has a replica of.
+    pub open_replicas: u32,
+    /// How many of them it leads.
+    pub leads: u32,
+    /// How many sealed partitions it is to hold.
+    pub sealed_replicas: u32,
+    /// How many of its replicas are catching up or being copied.
+    pub repairing: u32,
+}
+
+/// A stream at one moment. Its open partitions tile the hash space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    /// The stream.
+    pub stream: Stream,
+    /// Rises with every reshard.
+    pub epoch: u64,
+    /// Its partitions, in id order.
+    pub partitions: Vec<PartitionStatus>,
+    /// Every node that is named above.
+    pub members: Vec<Member>,
+}
+
+/// A partition, and what its leader last reported.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The partition.
+    pub partition: Partition,
+    /// When it was opened.
+    pub opened_at: crate::Timestamp,
+    /// Who leads it.
+    pub leader: Option<NodeId>,
+    /// Whether it is a parent in an intent that has no outcome yet.
+    pub resharding: bool,
+    /// One past its last record, when last heard.
+    pub next_offset: Offset,
+    /// Its recent load.
+    pub records_per_s: f64,
+    /// Its recent load.
+    pub bytes_per_s: f64,
+}

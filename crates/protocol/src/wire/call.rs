@@ -1,0 +1,119 @@
+//! Questions and their answers.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AdminRequest, AdminResponse, End, LineagePage, Routes};
+use crate::net::ConnId;
+use crate::{BootId, Checkpoint, Member, NodeId, PartitionId, Stream};
+
+/// Chosen by the client, and not reused on a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+/// The return address of a client, which travels with whatever is relayed for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Caller {
+    /// The node that the client is connected to.
+    pub node: NodeId,
+    /// That node's boot, since the next one numbers its connections anew.
+    pub boot: BootId,
+    /// The client's connection there.
+    pub conn: ConnId,
+}
+
+/// A call that is waiting for its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Call {
+    /// Who asked.
+    pub caller: Caller,
+    /// What they named the question.
+    pub id: CallId,
+}
+
+/// A question. Each is safe to ask twice.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Some of the nodes that are up, in random order, for a client to spread its connections over.
+    Members,
+    /// Where one node is.
+    Locate(NodeId),
+    /// The stream with this name, and all its routes. The node answers from its own map, and troubles
+    /// the metadata group only before it says that there is no such stream.
+    Resolve(String),
+    /// The partitions that a reader at `from` has yet to finish: those that overlap its range and are
+    /// open, or end above its offset for some hash that they share.
+    Lineage {
+        /// The reader's place.
+        from: Checkpoint,
+        /// Only higher ids are wanted.
+        after: PartitionId,
+    },
+    /// Where this partition ends, from a leader that a majority has just confirmed.
+    End(PartitionId),
+    /// Something for the controller.
+    Admin(AdminRequest),
+    /// Founds a cluster. It is answered with [`AdminResponse::Done`].
+    Found(Founding),
+    /// Who the node is, whether or not it is part of a cluster.
+    Identify,
+}
+
+/// An answer. Each variant goes with the request of the same name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    /// The nodes.
+    Members(Vec<Member>),
+    /// The node.
+    Locate(Member),
+    /// The stream and its routes.
+    Resolve(Stream, Routes),
+    /// A page of lineage.
+    Lineage(LineagePage),
+    /// The end.
+    End(End),
+    /// The controller's answer.
+    Admin(AdminResponse),
+    /// The node that was asked.
+    Identify(Identity),
+}
+
+/// Who a node is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Its incarnation and address.
+    pub member: Member,
+    /// How its cluster was founded, if it has one.
+    pub founding: Option<Founding>,
+}
+
+/// The birth certificate of a cluster. It names incarnations, so a wiped founder cannot found it again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    /// The cluster's name.
+    pub cluster: crate::ClusterId,
+    /// The first voters of its metadata group.
+    pub voters: Vec<Member>,
+}
+
+/// Why a question was not answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Whoever could answer is out of reach just now. Ask again, perhaps another node.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The node has not founded or joined a cluster yet.
+    #[error("this node is not part of a cluster yet: run `tidelog init`, or check its --seeds")]
+    NoCluster,
+    /// The stream does not exist, or no longer does.
+    #[error("there is no stream `{0}`: `tidelog stream list` shows those there are")]
+    UnknownStream(String),
+    /// The name is taken.
+    #[error("stream `{0}` already exists")]
+    StreamExists(String),
+    /// The partition, node or group does not exist, or no longer does.
+    #[error("{0}")]
+    NotFound(String),
+    /// The request makes no sense, and would make none later.
+    #[error("{0}")]
+    Invalid(String),
+}

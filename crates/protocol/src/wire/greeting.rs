@@ -1,0 +1,53 @@
+//! The first frame on every connection.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+const MAGIC: [u8; 4] = *b"TIDE";
+/// The version of the wire protocol that this build speaks.
+pub const VERSION: u16 = 1;
+
+/// Who has dialled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A producer, reader or tool.
+    Client,
+    /// Another node, which goes on to introduce itself.
+    Node,
+}
+
+/// The first frame from the side that dials.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Greeting {
+    magic: [u8; 4],
+    version: u16,
+    role: Role,
+}
+
+/// Why a connection is turned away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadGreeting {
+    /// Some other protocol.
+    #[error("this port speaks the tidelog protocol")]
+    Foreign,
+    /// Our protocol, in a version that we do not know.
+    #[error("protocol version {0} is unknown here: this node speaks version {VERSION}")]
+    Version(u16),
+}
+
+impl Greeting {
+    /// What `role` says first.
+    pub fn from(role: Role) -> Self {
+        Self { magic: MAGIC, version: VERSION, role }
+    }
+
+    /// Checks a connection's first frame, and says who sent it.
+    pub fn accept(mut body: &[u8]) -> Result<Role, BadGreeting> {
+        match codec::take(&mut body) {
+            Ok((MAGIC, VERSION)) => codec::decode(body).map_err(|_| BadGreeting::Foreign),
+            Ok((MAGIC, version)) => Err(BadGreeting::Version(version)),
+            _ => Err(BadGreeting::Foreign),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What clients and nodes say to each other.
+//!
+//! The side that dials sends a [`Greeting`]. A client may then send [`ClientFrame`]s without waiting,
+//! and receives [`NodeFrame`]s. Any node takes any write or call, and relays it to whoever can answer.
+//! Subscriptions alone go straight to a node that holds the partition.
+
+mod admin;
+mod call;
+mod greeting;
+mod produce;
+mod read;
+
+use serde::{Deserialize, Serialize};
+
+pub use admin::*;
+pub use call::*;
+pub use greeting::*;
+pub use produce::*;
+pub use read::*;
+
+/// From a client to a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientFrame {
+    /// Records for any number of partitions, from any number of producers.
+    Produce(Vec<Batch>),
+    /// A question that gets at most one [`NodeFrame::Reply`]. It may be lost, so ask again.
+    Call(CallId, Request),
+    /// Starts a push of records.
+    Subscribe(Subscription),
+    /// Lets a subscription send this many more bytes.
+    Credit(SubscriptionId, u32),
+    /// Ends a subscription.
+    Unsubscribe(SubscriptionId),
+    /// Asks for a [`NodeFrame::Pong`], to tell a quiet node from a lost one.
+    Ping,
+}
+
+/// From a node to a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NodeFrame {
+    /// Why the node is closing the connection. It stays the first variant in every version, so that
+    /// any client can be told that its version is unknown.
+    Goodbye(String),
+    /// What became of a batch.
+    Receipt(Receipt),
+    /// The answer to a call.
+    Reply(CallId, Result<Response, Refusal>),
+    /// News of a subscription.
+    Push(SubscriptionId, Push),
+    /// The answer to a ping.
+    Pong,
+}

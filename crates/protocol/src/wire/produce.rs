@@ -1,0 +1,125 @@
+//! Writing: numbered batches, and the receipts that settle them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{HashRange, NodeId, Offset, PartitionId, ProducerId, StreamId};
+
+/// One producer's dealings with one partition, in which its records are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    /// Means nothing to nodes. It lets a shared connection find the producer that a receipt is for.
+    pub tag: u32,
+    /// The partition.
+    pub partition: PartitionId,
+    /// Drawn afresh each time the producer starts on a partition.
+    pub producer: ProducerId,
+}
+
+/// Consecutively numbered records of one session.
+///
+/// A batch with no records is a *probe*: it asks whether all the numbers below `first_seq` are decided,
+/// and costs far less than sending them again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Whose it is.
+    pub session: Session,
+    /// The partition's stream.
+    pub stream: StreamId,
+    /// The [`Routes::epoch`] up to which the producer has heard of every reshard.
+    pub epoch: u64,
+    /// The number of the first record.
+    pub first_seq: u64,
+    /// Every lower number is known to be decided, and these records have never been sent before.
+    pub fresh: bool,
+    /// The encoded records, end to end.
+    pub records: Bytes,
+}
+
+/// The answer to a [`Batch`]. Receipts may be lost, repeated or reordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Whose batch it answers.
+    pub session: Session,
+    /// What became of it.
+    pub verdict: Verdict,
+}
+
+/// What became of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Every number below `next_seq` is committed.
+    Committed {
+        /// The numbers from here on were appended for this very batch, and are described below.
+        /// Lower ones were appended earlier, and this receipt does not say where.
+        first_seq: u64,
+        /// One past the last number decided.
+        next_seq: u64,
+        /// The offset of the first record stored. The others follow it in order.
+        first_offset: Offset,
+        /// The numbers from `first_seq` on that took no offset, ascending.
+        skipped: Vec<(u64, Skip)>,
+        /// Who leads, for a producer that would rather not be relayed.
+        leader: NodeId,
+    },
+    /// The leader lacks earlier numbers. Send again from this one. Those below it are in its log,
+    /// which does not mean that they are committed.
+    Gap {
+        /// The next number that the leader would append.
+        expected_seq: u64,
+    },
+    /// The partition is sealed, and this answer is final: numbers below `next_seq` are in it, and the
+    /// rest never will be.
+    Sealed {
+        /// How many of the session's numbers it decided.
+        next_seq: u64,
+        /// Where to go instead.
+        routes: Routes,
+    },
+    /// The node that the producer is connected to knows that the partition has ended, and passed this
+    /// `fresh` batch to nobody. It says nothing of any other attempt.
+    Bounced {
+        /// The batch's first number.
+        first_seq: u64,
+        /// Where to go instead.
+        routes: Routes,
+    },
+    /// Retention has deleted the partition, and with it the only proof of what it stored.
+    Forgotten {
+        /// Where to go instead.
+        routes: Routes,
+    },
+    /// This attempt was dropped because a queue is full. Slow down. Earlier attempts may yet be stored.
+    Busy,
+    /// This attempt found no leader. Earlier attempts may yet be stored.
+    Unavailable,
+    /// The stream has been deleted.
+    StreamDeleted,
+    /// The batch breaks the protocol, and none of it was stored.
+    Invalid(String),
+}
+
+/// Why a record used up its number without being stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Skip {
+    /// It was a filler.
+    Filler,
+    /// Its `key_seq` was saved before.
+    AlreadySaved,
+    /// Its `key_seq` is not the key's next.
+    OutOfSequence {
+        /// The key's next `key_seq`.
+        expected: u64,
+    },
+}
+
+/// Partitions that have been opened, or are certain to be. A child's id is above its parents', so for
+/// any hash the highest id heard of is the best route.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routes {
+    /// Counts the stream's reshards. With what the producer already knew, these routes cover them all
+    /// up to here.
+    pub epoch: u64,
+    /// The partitions.
+    pub partitions: Vec<(HashRange, PartitionId)>,
+}

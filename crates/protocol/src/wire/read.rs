@@ -1,0 +1,67 @@
+//! Reading: subscriptions to one partition, and the lineage that says which to read next.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{HashRange, Located, NodeId, Offset, Page, PartitionId, RangeMap};
+
+/// Chosen by the client, and not reused on a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SubscriptionId(pub u64);
+
+/// Asks a node for the committed records of a partition that it holds, old ones and then new ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// Names it in what follows.
+    pub id: SubscriptionId,
+    /// What to read.
+    pub partition: PartitionId,
+    /// Which records are wanted.
+    pub range: HashRange,
+    /// The first offset wanted. It may lie before the partition's start or beyond its end.
+    pub from: Offset,
+    /// Pages are sent while their bytes have not used this up, so the last one may overdraw it.
+    pub credit: u32,
+}
+
+/// News of a subscription. Anything but a page or a hint ends it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Push {
+    /// The next records. Each page begins where the last one ended.
+    Page(Page),
+    /// This node follows, and the one named would have new records sooner.
+    Leader(NodeId),
+    /// The partition is sealed, and all that was asked for has been sent.
+    Finished(Succession),
+    /// This node cannot serve the partition now. Try another holder, and look the partition up again
+    /// if none can.
+    Elsewhere,
+}
+
+/// How a sealed partition's hashes carry on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// One past its last record.
+    pub end: Offset,
+    /// Its children.
+    pub children: Vec<Located>,
+}
+
+/// Where a partition ends at this moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// It was open after the question was asked, and every record saved before that is below this.
+    Open(Offset),
+    /// It is sealed, so the stream's end is further on.
+    Sealed(Succession),
+}
+
+/// Part of a stream's lineage, from one node's map, which may be behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineagePage {
+    /// In id order, so parents come before their children.
+    pub partitions: Vec<Located>,
+    /// Whether more follow the last.
+    pub more: bool,
+    /// Retention has deleted records below these offsets, and none at or above them.
+    pub floor: RangeMap<Offset>,
+}
