@@ -78,6 +78,10 @@ random_id! {
     /// One producer's session with one partition.
     ProducerId(u128)
 }
+random_id! {
+    /// One member of a consumer group. One that has been replaced comes back under a new id.
+    MemberId(u64)
+}
 
 /// One of the logs that a node may keep. All but [`LogId::Map`] belong to a Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

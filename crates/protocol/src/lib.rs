@@ -22,7 +22,8 @@ pub use block::{Block, BlockWriter};
 pub use checkpoint::{Checkpoint, DamagedCheckpoint};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
 pub use ids::{
-    Address, BootId, ClusterId, IntentId, LogId, Member, NodeId, Offset, PartitionId, ProducerId, StreamId,
+    Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,
+    StreamId,
 };
 pub use lineage::{Child, Decision, Digest, Ending, Intent, Located, LogPosition, Partition};
 pub use page::{Page, PageWriter, SavedRecord};

@@ -86,6 +86,33 @@ impl<T: Copy + Ord> RangeMap<T> {
     }
 }
 
+/// A set of hashes.
+impl RangeMap<bool> {
+    /// The longest ranges that are in the set, in hash order.
+    pub fn ranges(&self) -> impl Iterator<Item = HashRange> {
+        self.ranges_within(HashRange::ALL)
+    }
+
+    /// The parts of `range` that are in the set.
+    pub fn ranges_within(&self, range: HashRange) -> impl Iterator<Item = HashRange> {
+        self.within(range).filter_map(|(range, inside)| inside.then_some(range))
+    }
+
+    /// The parts of the set that are not in `other`.
+    pub fn without<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = HashRange> {
+        let runs = self.ranges().flat_map(|range| other.within(range));
+        runs.filter_map(|(range, shared)| (!shared).then_some(range))
+    }
+}
+
+impl FromIterator<HashRange> for RangeMap<bool> {
+    fn from_iter<I: IntoIterator<Item = HashRange>>(ranges: I) -> Self {
+        let mut set = Self::default();
+        ranges.into_iter().for_each(|range| set.set(range, true));
+        set
+    }
+}
+
 impl<T: Clone + PartialEq + Default> Default for RangeMap<T> {
     fn default() -> Self {
         Self::filled(T::default())

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AdminRequest, AdminResponse, End, LineagePage, Routes};
+use super::{AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, LineagePage, Routes};
 use crate::net::ConnId;
 use crate::{BootId, Checkpoint, Member, NodeId, PartitionId, Stream};
 
@@ -56,6 +56,8 @@ pub enum Request {
     Found(Founding),
     /// Who the node is, whether or not it is part of a cluster.
     Identify,
+    /// Something for a consumer group's coordinator.
+    Group(GroupRequest),
 }
 
 /// An answer. Each variant goes with the request of the same name.
@@ -75,6 +77,8 @@ pub enum Response {
     Admin(AdminResponse),
     /// The node that was asked.
     Identify(Identity),
+    /// The coordinator's answer.
+    Group(GroupResponse),
 }
 
 /// Who a node is.

@@ -7,6 +7,7 @@
 mod admin;
 mod call;
 mod greeting;
+mod group;
 mod produce;
 mod read;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use admin::*;
 pub use call::*;
 pub use greeting::*;
+pub use group::*;
 pub use produce::*;
 pub use read::*;
 

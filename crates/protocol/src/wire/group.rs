@@ -1,0 +1,148 @@
+//! Consumer groups: members' heartbeats, and what an operator may ask. A coordinator answers them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Nonce;
+use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
+
+/// How long after *sending* a heartbeat that was accepted a member may go on delivering.
+pub const LEASE: Duration = Duration::from_secs(5);
+/// The longest that a coordinator sits on the answer to a [`Heartbeat::patient`] heartbeat.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(800);
+/// The longest name of a group, and the longest label of a member.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// Names a group. Each stream has its own names.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupKey {
+    /// The stream that it reads.
+    pub stream: StreamId,
+    /// What people call it.
+    pub name: String,
+}
+
+/// Something to ask of a coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupRequest {
+    /// Answered with [`GroupResponse::Groups`]: those in this shard of the groups' state.
+    List(u32),
+    /// Answered with [`GroupResponse::Description`].
+    Describe(GroupKey),
+    /// Makes a change, and is answered once that is committed.
+    Change(GroupKey, GroupChange),
+}
+
+impl GroupRequest {
+    /// Which of `shards` shards can answer.
+    pub fn shard(&self, shards: u32) -> u32 {
+        let hash = match self {
+            Self::List(shard) => u64::from(*shard),
+            Self::Describe(key) | Self::Change(key, _) => xxhash_rust::xxh3::xxh3_64(&codec::encode(key)),
+        };
+        (hash % u64::from(shards.max(1))) as u32
+    }
+}
+
+/// A change to one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupChange {
+    /// Answered with [`GroupResponse::Assigned`], [`GroupResponse::Dismissed`] or
+    /// [`GroupResponse::Missing`].
+    Heartbeat(Heartbeat),
+    /// Makes the group at these offsets, unless it exists.
+    Create(RangeMap<Offset>),
+    /// Moves a group without members to these offsets, or makes it there.
+    Reset(Nonce, RangeMap<Offset>),
+    /// Forgets a group without members.
+    Delete(Nonce),
+}
+
+/// All that a member ever says: it joins, commits, lets go and leaves with this one message.
+///
+/// It states how things are rather than what has changed, so any but the latest may be lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Who speaks.
+    pub member: MemberId,
+    /// On what footing.
+    pub tenure: Tenure,
+    /// Rises with each heartbeat. A member acts only on the answer to its latest.
+    pub seq: u64,
+    /// Everything below these offsets has been processed.
+    pub progress: Vec<(HashRange, Offset)>,
+    /// The hashes that it may still deliver. It lets go of all others.
+    pub holding: RangeMap<bool>,
+    /// It is leaving the group.
+    pub leaving: bool,
+    /// The answer may wait until there is news, for up to [`LONGEST_HOLD`].
+    pub patient: bool,
+}
+
+/// Whether a member has been let in yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tenure {
+    /// It asks to join, under this label for people.
+    Joining(String),
+    /// It was given this [`Assignment::since`].
+    Since(u64),
+}
+
+/// A coordinator's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupResponse {
+    /// The change is made.
+    Done,
+    /// The heartbeat is committed.
+    Assigned(Assignment),
+    /// The sender is not a member: it has left or been replaced.
+    Dismissed {
+        /// Whether it was its own leaving that ended it, so that its last progress is committed.
+        cleanly: bool,
+    },
+    /// There is no such group to join.
+    Missing,
+    /// The groups of one shard, and how many members each has.
+    Groups(Vec<(GroupKey, u32)>, Shards),
+    /// One group.
+    Description(GroupState),
+}
+
+/// How many shards the groups' state has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shards(pub u32);
+
+/// What a member should read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Names this spell of membership.
+    pub since: u64,
+    /// Higher than in any assignment by which another member had these hashes before.
+    pub fence: u64,
+    /// The hashes that it owns and is to keep, with their committed offsets. It should finish with any
+    /// others that it holds, and let go of them.
+    pub ranges: Vec<(HashRange, Offset)>,
+}
+
+/// A group at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupState {
+    /// Everything below these offsets has been processed.
+    pub committed: RangeMap<Offset>,
+    /// Its members, in the order of their shares.
+    pub members: Vec<MemberState>,
+}
+
+/// One member of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberState {
+    /// Its identity.
+    pub id: MemberId,
+    /// What it calls itself.
+    pub label: String,
+    /// The hashes that are meant for it.
+    pub share: HashRange,
+    /// The hashes that it owns now. They differ from its share while keys are changing hands.
+    pub owned: Vec<HashRange>,
+}
