@@ -6,7 +6,7 @@ use super::{AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, Linea
 use crate::net::ConnId;
 use crate::{BootId, Checkpoint, Member, NodeId, PartitionId, Stream};
 
-/// Chosen by the client, and not reused on a connection.
+/// Chosen by the client. It repeats only when the same question is asked again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 

@@ -1,0 +1,67 @@
+//! Where every use of the library begins.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tidelog_protocol::{Address, Random};
+
+use crate::Error;
+use crate::machine::Home;
+
+/// How a [`Client`] behaves.
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// How long an administrative call keeps trying. Producers and readers wait out any outage.
+    pub call_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { call_timeout: Duration::from_secs(30) }
+    }
+}
+
+/// A way into one cluster. It is cheap to clone, and connects only when there is something to do.
+#[derive(Clone, Debug)]
+pub struct Client {
+    seeds: Arc<[Address]>,
+    options: ClientOptions,
+}
+
+impl Client {
+    /// A client of the cluster that has a node at any of these addresses, given as `A,B,C`.
+    pub fn new(cluster: &str) -> Result<Self, Error> {
+        Self::with_options(cluster, ClientOptions::default())
+    }
+
+    /// As [`new`](Self::new), with options.
+    pub fn with_options(cluster: &str, options: ClientOptions) -> Result<Self, Error> {
+        let parse = |text: &str| {
+            let (host, port) = text.rsplit_once(':')?;
+            (!host.is_empty() && port.parse::<u16>().is_ok()).then(|| Address::from(text))
+        };
+        let seeds: Option<_> = cluster.split(',').map(str::trim).map(parse).collect();
+        Ok(Self { seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?, options })
+    }
+
+    /// The addresses that it was given.
+    pub fn seeds(&self) -> &[Address] {
+        &self.seeds
+    }
+
+    /// How it behaves.
+    pub fn options(&self) -> &ClientOptions {
+        &self.options
+    }
+
+    /// A new home connection, for a state machine to be built on.
+    pub fn home(&self) -> Home {
+        Home::new(self.seeds.clone(), fresh_random())
+    }
+}
+
+/// Randomness for one state machine. Producer ids come from it, so it must never repeat.
+pub(crate) fn fresh_random() -> Random {
+    Random::from_os_rng()
+}

@@ -1,0 +1,169 @@
+//! Runs a state machine for real: one tokio task, its sockets and one timer.
+//!
+//! The machine sits behind a lock. Callers change it directly and wake the task, which then gives it
+//! one turn for all that has happened since the last. No system call is made under the lock.
+
+#![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real clock")]
+
+mod sockets;
+
+use std::fmt;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::task::{Poll, Waker};
+use std::time::{Duration, SystemTime};
+
+use tidelog_protocol::net::Endpoint;
+use tidelog_protocol::{Instant, Now, Timestamp};
+use tokio::sync::Notify;
+
+use sockets::Sockets;
+
+static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+
+/// A handle on a running state machine. Once the last clone is dropped, the machine gets a last turn
+/// and its connections are closed.
+pub struct Driver<E>(Arc<Owner<E>>);
+
+/// Counts the handles, apart from the task's own reference.
+struct Owner<E>(Arc<Shared<E>>);
+
+struct Shared<E> {
+    state: Mutex<State<E>>,
+    turned: Notify,
+}
+
+struct State<E> {
+    machine: E,
+    /// Set while the task sleeps and nobody has woken it.
+    sleeper: Option<Waker>,
+    abandoned: bool,
+}
+
+impl<E: Endpoint + Send + 'static> Driver<E> {
+    /// Starts running `machine`.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn spawn(machine: E) -> Self {
+        let state = Mutex::new(State { machine, sleeper: None, abandoned: false });
+        let shared = Arc::new(Shared { state, turned: Notify::new() });
+        tokio::spawn(run(shared.clone()));
+        Self(Arc::new(Owner(shared)))
+    }
+}
+
+impl<E> Driver<E> {
+    /// Changes the machine, which gets a turn soon after.
+    pub fn with<T>(&self, change: impl FnOnce(&mut E, Now) -> T) -> T {
+        let (mut state, now) = (self.shared().lock(), now());
+        let result = change(&mut state.machine, now);
+        wake(state);
+        result
+    }
+
+    /// Looks at the machine without waking it.
+    pub fn peek<T>(&self, look: impl FnOnce(&E) -> T) -> T {
+        look(&self.shared().lock().machine)
+    }
+
+    /// Tries `take` now and after every turn, until it gives something. The machine then gets a turn.
+    ///
+    /// Cancelling this loses nothing.
+    pub async fn wait<T>(&self, mut take: impl FnMut(&mut E, Now) -> Option<T>) -> T {
+        loop {
+            let turned = self.shared().turned.notified();
+            {
+                let mut state = self.shared().lock();
+                if let Some(taken) = take(&mut state.machine, now()) {
+                    wake(state);
+                    return taken;
+                }
+            }
+            turned.await;
+        }
+    }
+
+    fn shared(&self) -> &Shared<E> {
+        &self.0.0
+    }
+}
+
+impl<E> Shared<E> {
+    fn lock(&self) -> MutexGuard<'_, State<E>> {
+        self.state.lock().expect("a client state machine has panicked")
+    }
+}
+
+fn wake<E>(mut state: MutexGuard<'_, State<E>>) {
+    let sleeper = state.sleeper.take();
+    drop(state);
+    if let Some(sleeper) = sleeper {
+        sleeper.wake();
+    }
+}
+
+fn now() -> Now {
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { instant: Instant(0) + START.elapsed(), wall: Timestamp(wall.as_millis() as u64) }
+}
+
+async fn run<E: Endpoint>(shared: Arc<Shared<E>>) {
+    // Waiters wake to a poisoned lock if the machine panics, rather than hanging.
+    let _last_call = WakeOnDrop(&shared.turned);
+    let mut sockets = Sockets::default();
+    let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+    poll_fn(|cx| {
+        sockets.receive(cx, &shared);
+        let mut state = shared.lock();
+        let due = state.machine.turn(now(), &mut sockets);
+        let abandoned = state.abandoned;
+        state.sleeper = Some(cx.waker().clone());
+        drop(state);
+        sockets.transmit(cx);
+        shared.turned.notify_waiters();
+
+        // A timer that is early costs one idle turn. Moving it in every turn would cost more.
+        if due != Instant::NEVER {
+            let due = (*START + (due - Instant(0))).into();
+            if timer.is_elapsed() || due < timer.deadline() {
+                timer.as_mut().reset(due);
+            }
+            if timer.as_mut().poll(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
+        }
+        if abandoned { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
+struct WakeOnDrop<'a>(&'a Notify);
+
+impl Drop for WakeOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
+}
+
+impl<E> Drop for Owner<E> {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.0.state.lock() {
+            state.abandoned = true;
+            wake(state);
+        }
+    }
+}
+
+impl<E> Clone for Driver<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<E> fmt::Debug for Driver<E> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Driver").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,186 @@
+//! The real [`Network`]: TCP connections, all polled by one task.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::{Address, frame};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::{Shared, now};
+
+const READ_BYTES: usize = 256 << 10;
+/// One busy connection must not keep the machine from its turn.
+const READS_PER_TURN: usize = 4;
+
+thread_local! {
+    /// Shared by all of a thread's connections, so that an idle one holds no buffer.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+/// The connections of one state machine.
+#[derive(Default)]
+pub(super) struct Sockets {
+    next_id: u64,
+    open: BTreeMap<ConnId, Socket>,
+    /// Closed by the machine, and owed one last write.
+    closing: Vec<Socket>,
+}
+
+struct Socket {
+    stream: Stream,
+    /// The start of a frame whose end has not arrived.
+    partial: Vec<u8>,
+    outbox: Vec<u8>,
+    written: usize,
+}
+
+enum Stream {
+    Dialling(Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>),
+    Connected(TcpStream),
+    /// The machine has yet to be told.
+    Failed,
+}
+
+impl Sockets {
+    /// Hands the machine all that has arrived, and tells it of connections that have failed.
+    pub fn receive<E: Endpoint>(&mut self, cx: &mut Context<'_>, shared: &Shared<E>) {
+        let mut after = Bound::Unbounded;
+        while let Some((&conn, _)) = self.open.range((after, Bound::Unbounded)).next() {
+            after = Bound::Excluded(conn);
+            let result = SCRATCH.with_borrow_mut(|scratch| self.receive_from(conn, scratch, cx, shared));
+            if let Err(error) = result {
+                tracing::debug!(%error, "a connection has failed");
+                if self.open.remove(&conn).is_some() {
+                    shared.lock().machine.on_closed(now(), conn, self);
+                }
+            }
+        }
+    }
+
+    /// Writes what the network will take.
+    pub fn transmit(&mut self, cx: &mut Context<'_>) {
+        for socket in self.open.values_mut().chain(&mut self.closing) {
+            let backlog = socket.backlog();
+            match socket.write(cx) {
+                Poll::Ready(Err(_)) => {
+                    socket.stream = Stream::Failed;
+                    cx.waker().wake_by_ref();
+                }
+                // The machine may have been holding back for the sake of this backlog.
+                Poll::Ready(Ok(())) if backlog >= READ_BYTES => cx.waker().wake_by_ref(),
+                _ => {}
+            }
+        }
+        self.closing.clear();
+    }
+
+    fn receive_from<E: Endpoint>(
+        &mut self,
+        conn: ConnId,
+        scratch: &mut [u8],
+        cx: &mut Context<'_>,
+        shared: &Shared<E>,
+    ) -> io::Result<()> {
+        for _ in 0..READS_PER_TURN {
+            let Some(socket) = self.open.get_mut(&conn) else { return Ok(()) };
+            let Poll::Ready(length) = socket.read(scratch, cx)? else { return Ok(()) };
+            let (arrived, mut partial) = (&scratch[..length], std::mem::take(&mut socket.partial));
+            if partial.is_empty() {
+                partial = arrived[self.deliver(conn, arrived, shared)?..].to_vec();
+            } else {
+                partial.extend_from_slice(arrived);
+                partial.drain(..self.deliver(conn, &partial, shared)?);
+            }
+            if let Some(socket) = self.open.get_mut(&conn).filter(|_| !partial.is_empty()) {
+                socket.partial = partial;
+            }
+        }
+        cx.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Hands over the whole frames at the front of `bytes`, and says how many bytes they were.
+    fn deliver<E: Endpoint>(&mut self, conn: ConnId, bytes: &[u8], shared: &Shared<E>) -> io::Result<usize> {
+        let (machine, now, mut rest) = (&mut shared.lock().machine, now(), bytes);
+        while self.open.contains_key(&conn)
+            && let Some(body) = frame::take(&mut rest, machine.frame_limit(conn)).map_err(io::Error::other)?
+        {
+            machine.on_frame(now, conn, body, self);
+        }
+        Ok(bytes.len() - rest.len())
+    }
+}
+
+impl Socket {
+    fn backlog(&self) -> usize {
+        self.outbox.len() - self.written
+    }
+
+    fn read(&mut self, scratch: &mut [u8], cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        let mut buffer = ReadBuf::new(scratch);
+        ready!(Pin::new(ready!(self.stream.connected(cx))?).poll_read(cx, &mut buffer))?;
+        Poll::Ready(match buffer.filled().len() {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            length => Ok(length),
+        })
+    }
+
+    fn write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut stream = Pin::new(ready!(self.stream.connected(cx))?);
+        if self.written > self.outbox.len() / 2 {
+            self.outbox.drain(..std::mem::take(&mut self.written));
+        }
+        while self.written < self.outbox.len() {
+            self.written += ready!(stream.as_mut().poll_write(cx, &self.outbox[self.written..]))?;
+        }
+        self.outbox.clear();
+        self.written = 0;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Stream {
+    fn connected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<&mut TcpStream>> {
+        if let Self::Dialling(dialling) = self {
+            let dialled = ready!(dialling.as_mut().poll(cx));
+            *self = Self::Failed;
+            let stream = dialled?;
+            stream.set_nodelay(true)?;
+            *self = Self::Connected(stream);
+            // Nothing has been read from it yet, so nothing would wake the task when it speaks.
+            cx.waker().wake_by_ref();
+        }
+        Poll::Ready(match self {
+            Self::Connected(stream) => Ok(stream),
+            _ => Err(io::ErrorKind::NotConnected.into()),
+        })
+    }
+}
+
+impl Network for Sockets {
+    fn dial(&mut self, address: &Address) -> ConnId {
+        self.next_id += 1;
+        let (conn, address) = (ConnId(self.next_id), address.clone());
+        let stream = Stream::Dialling(Box::pin(async move { TcpStream::connect(address.as_str()).await }));
+        self.open.insert(conn, Socket { stream, partial: Vec::new(), outbox: Vec::new(), written: 0 });
+        conn
+    }
+
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        self.open.get_mut(&conn).map(|socket| &mut socket.outbox)
+    }
+
+    fn backlog(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).map_or(0, Socket::backlog)
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.closing.extend(self.open.remove(&conn));
+    }
+}

@@ -1,0 +1,84 @@
+//! Questions that are asked again until they are answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{CallId, ClientFrame, Refusal, Request, Response};
+use tidelog_protocol::{Instant, Random};
+
+use super::Backoff;
+
+/// The time allowed for an answer, on top of the backoff. Relayed calls can be lost.
+const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+
+/// The last word on a call. It is never a refusal that asking again could cure.
+pub type Answer = Result<Response, Refusal>;
+
+/// The calls that have no answer yet.
+#[derive(Debug, Default)]
+pub(super) struct Calls {
+    next_id: u64,
+    open: BTreeMap<CallId, OpenCall>,
+}
+
+#[derive(Debug)]
+struct OpenCall {
+    request: Request,
+    due: Instant,
+    backoff: Backoff,
+    /// When the present node was first asked.
+    asked_at: Option<Instant>,
+}
+
+impl Calls {
+    pub fn open(&mut self, request: Request) -> CallId {
+        let id = self.fresh_id();
+        let call = OpenCall { request, due: Instant(0), backoff: Backoff::default(), asked_at: None };
+        self.open.insert(id, call);
+        id
+    }
+
+    pub fn fresh_id(&mut self) -> CallId {
+        self.next_id += 1;
+        CallId(self.next_id)
+    }
+
+    /// Whether the call was open.
+    pub fn close(&mut self, id: CallId) -> bool {
+        self.open.remove(&id).is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// The node cannot answer just now, so there is no point in waiting for it to.
+    pub fn retry_soon(&mut self, now: Instant, id: CallId, random: &mut Random) {
+        if let Some(OpenCall { due, backoff, .. }) = self.open.get_mut(&id) {
+            *due = (*due).min(now + backoff.clone().next(random));
+        }
+    }
+
+    /// There is a new connection, which has been asked nothing.
+    pub fn start_over(&mut self) {
+        for call in self.open.values_mut() {
+            (call.due, call.asked_at) = (Instant(0), None);
+        }
+    }
+
+    /// Since when the present node has owed an answer.
+    pub fn owed_since(&self) -> Option<Instant> {
+        self.open.values().filter_map(|call| call.asked_at).min()
+    }
+
+    /// Asks whatever is due, and says when something next is.
+    pub fn ask(&mut self, now: Instant, conn: ConnId, random: &mut Random, net: &mut dyn Network) -> Instant {
+        for (id, call) in self.open.iter_mut().filter(|(_, call)| call.due <= now) {
+            net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
+            call.asked_at.get_or_insert(now);
+            call.due = now + ANSWER_WITHIN + call.backoff.next(random);
+        }
+        self.open.values().map(|call| call.due).min().unwrap_or(Instant::NEVER)
+    }
+}

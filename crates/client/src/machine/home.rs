@@ -1,0 +1,261 @@
+//! A connection to "any node".
+//!
+//! Every node relays every write and call, so a client needs only one, its *home*. It moves to
+//! another when the connection closes, when the node falls silent, and when the node answers but gets
+//! nothing done, as one does that is cut off from the rest. Moving is always safe: calls are asked
+//! again, and the owner sees the connection change.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
+use tidelog_protocol::{Address, Instant, Member, Now, Random, codec, marks};
+
+use super::calls::Calls;
+use super::{Answer, Backoff, Link};
+
+/// How long a node may get nothing done before it is left, give or take a fifth.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How many nodes are remembered besides the seeds.
+const MAX_LEARNED: usize = 16;
+
+/// A connection to some node of the cluster, and the calls that are made over it.
+///
+/// A machine built on it hands it every frame and closing, and calls [`tend`](Self::tend) in every
+/// turn. By itself it is an [`Endpoint`] that only makes calls.
+#[derive(Debug)]
+pub struct Home {
+    seeds: Arc<[Address]>,
+    /// Other nodes, as the cluster last named them.
+    learned: Vec<Address>,
+    /// Counts through the seeds and then the learned nodes, so that each gets its turn.
+    cursor: usize,
+    link: Option<Link>,
+    dialled_at: Instant,
+    patience: Duration,
+    redial_at: Instant,
+    /// Counts the links lost since a node last spoke.
+    backoff: Backoff,
+    discovery: Discovery,
+    members_call: Option<CallId>,
+    calls: Calls,
+    answers: VecDeque<(CallId, Answer)>,
+    trouble: Option<String>,
+    random: Random,
+}
+
+/// What is done with the cluster's list of its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Discovery {
+    /// It is not asked for.
+    Off,
+    /// The client moves to one at random, or else all clients would sit on the seeds.
+    Spread,
+    /// It is kept for the next failure.
+    Remember,
+}
+
+impl Home {
+    /// Finds the cluster through `seeds`. It connects only once there is something to wait for.
+    ///
+    /// # Panics
+    /// If there are no seeds.
+    pub fn new(seeds: impl Into<Arc<[Address]>>, mut random: Random) -> Self {
+        let seeds = seeds.into();
+        Self {
+            cursor: random.random_range(0..seeds.len()),
+            seeds,
+            learned: Vec::new(),
+            link: None,
+            dialled_at: Instant(0),
+            patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
+            redial_at: Instant(0),
+            backoff: Backoff::default(),
+            discovery: Discovery::Spread,
+            members_call: None,
+            calls: Calls::default(),
+            answers: VecDeque::new(),
+            trouble: None,
+            random,
+        }
+    }
+
+    /// Talks to this one node and no other.
+    pub fn pinned(address: Address, random: Random) -> Self {
+        Self { discovery: Discovery::Off, ..Self::new([address], random) }
+    }
+
+    /// Asks `request`, again and again and of other nodes if need be, until it is answered or cancelled.
+    pub fn call(&mut self, request: Request) -> CallId {
+        self.calls.open(request)
+    }
+
+    /// Stops asking. No answer to the call will be given.
+    pub fn cancel(&mut self, id: CallId) {
+        self.calls.close(id);
+        self.take_answer(id);
+    }
+
+    /// The oldest answer that has not been taken.
+    pub fn next_answer(&mut self) -> Option<(CallId, Answer)> {
+        self.answers.pop_front()
+    }
+
+    /// The answer to one call, if it has come.
+    pub fn take_answer(&mut self, id: CallId) -> Option<Answer> {
+        let at = self.answers.iter().position(|(answered, _)| *answered == id)?;
+        self.answers.remove(at).map(|(_, answer)| answer)
+    }
+
+    /// The present connection. When it changes, whatever was sent on the last may have been lost.
+    pub fn conn(&self) -> Option<ConnId> {
+        self.link.as_ref().map(Link::conn)
+    }
+
+    /// The last thing that went wrong, in words for a person.
+    pub fn trouble(&self) -> &str {
+        self.trouble.as_deref().unwrap_or("the node has not answered yet")
+    }
+
+    /// Randomness, for the machine that is built on this.
+    pub fn random(&mut self) -> &mut Random {
+        &mut self.random
+    }
+
+    /// Takes in a frame from any connection. It gives back those that are not its own business: receipts
+    /// and pushes, and all that comes on other connections.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        frame: NodeFrame,
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
+        let Some(link) = self.link.as_mut().filter(|link| link.conn() == conn) else { return Some(frame) };
+        link.heard();
+        match frame {
+            NodeFrame::Goodbye(reason) => self.leave(now, &format!("said: {reason}"), net),
+            NodeFrame::Reply(_, Err(refusal @ Refusal::NoCluster)) => {
+                self.leave(now, &format!("said: {refusal}"), net);
+            }
+            NodeFrame::Reply(id, answer) => {
+                self.backoff.reset();
+                self.on_reply(now, id, answer, net);
+            }
+            NodeFrame::Pong => self.backoff.reset(),
+            NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
+                self.backoff.reset();
+                return Some(frame);
+            }
+        }
+        None
+    }
+
+    /// Says that something sent through this home has got nowhere `since` then. Enough of that, and it moves.
+    pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
+        let has_alternative = self.seeds.len() + self.learned.len() > 1;
+        if has_alternative && self.link.is_some() && now - since.max(self.dialled_at) >= self.patience {
+            marks::reached("client left a home that got nothing done");
+            self.hang_up(net);
+        }
+    }
+
+    /// Connects, asks and pings as is due, and says when it next needs to. `waiting` tells it that the
+    /// owner has something to send or to hear, besides calls.
+    pub fn tend(&mut self, now: Instant, waiting: bool, net: &mut dyn Network) -> Instant {
+        let waiting = waiting || !self.calls.is_empty();
+        if let Some(since) = self.calls.owed_since() {
+            self.complain(now, since, net);
+        }
+        if self.link.is_none() && waiting && self.redial_at <= now {
+            self.dial(now, net);
+        }
+        let Some(link) = &mut self.link else { return if waiting { self.redial_at } else { Instant::NEVER } };
+        match link.watch(now, waiting, net) {
+            Ok(wake) => wake.min(self.calls.ask(now, link.conn(), &mut self.random, net)),
+            Err(_) => {
+                marks::reached("client left a silent home");
+                self.leave(now, "does not answer", net);
+                self.tend(now, waiting, net)
+            }
+        }
+    }
+
+    fn on_reply(&mut self, now: Instant, id: CallId, answer: Answer, net: &mut dyn Network) {
+        match answer {
+            Ok(Response::Members(members)) if self.members_call == Some(id) => self.learn(members, net),
+            Err(Refusal::Unavailable(reason)) => {
+                self.trouble = Some(reason);
+                self.calls.retry_soon(now, id, &mut self.random);
+            }
+            answer if self.calls.close(id) => self.answers.push_back((id, answer)),
+            _ => {}
+        }
+    }
+
+    fn learn(&mut self, members: Vec<Member>, net: &mut dyn Network) {
+        let Some(drawn) = members.first() else { return };
+        let must_move = self.discovery == Discovery::Spread && !self.seeds.contains(&drawn.address);
+        self.discovery = Discovery::Remember;
+        let others = members.into_iter().map(|member| member.address).filter(|at| !self.seeds.contains(at));
+        let news: Vec<_> = others.filter(|at| !self.learned.contains(at)).collect();
+        self.learned.extend(news);
+        self.learned.drain(..self.learned.len().saturating_sub(MAX_LEARNED));
+        if must_move {
+            self.hang_up(net);
+            self.cursor = self.seeds.len() + self.random.random_range(0..self.learned.len());
+        }
+    }
+
+    fn dial(&mut self, now: Instant, net: &mut dyn Network) {
+        self.cursor %= self.seeds.len() + self.learned.len();
+        let address =
+            self.seeds.get(self.cursor).unwrap_or_else(|| &self.learned[self.cursor - self.seeds.len()]);
+        let link = Link::dial(address, net).after_failures(self.backoff.failures());
+        if self.discovery != Discovery::Off {
+            let id = *self.members_call.insert(self.calls.fresh_id());
+            net.send(link.conn(), &ClientFrame::Call(id, Request::Members));
+        }
+        (self.link, self.dialled_at) = (Some(link), now);
+        self.calls.start_over();
+    }
+
+    /// Gives up on a node that has failed.
+    fn leave(&mut self, now: Instant, why: &str, net: &mut dyn Network) {
+        self.trouble = self.link.as_ref().map(|link| format!("{} {why}", link.address()));
+        tracing::debug!(trouble = self.trouble(), "leaving a node");
+        self.hang_up(net);
+        // The time that the attempt itself took counts towards the wait.
+        self.redial_at = now.max(self.dialled_at + self.backoff.next(&mut self.random));
+    }
+
+    fn hang_up(&mut self, net: &mut dyn Network) {
+        if let Some(link) = self.link.take() {
+            net.close(link.conn());
+            self.cursor += 1;
+        }
+    }
+}
+
+impl Endpoint for Home {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        match codec::decode(body) {
+            Ok(frame) => drop(self.receive(now.instant, conn, frame, net)),
+            Err(_) => self.on_closed(now, conn, net),
+        }
+    }
+
+    /// Other connections than its own are ignored.
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        if self.conn() == Some(conn) {
+            self.leave(now.instant, "cannot be reached: check that it is running", net);
+        }
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        self.tend(now.instant, false, net)
+    }
+}

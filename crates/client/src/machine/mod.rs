@@ -1,0 +1,14 @@
+//! The client's decisions, as state machines that do no I/O and read no clock.
+//!
+//! Each is an [`Endpoint`](tidelog_protocol::net::Endpoint). The async API runs them with a
+//! [`Driver`](crate::Driver), and the simulator runs the very same code over a fake network.
+
+mod backoff;
+mod calls;
+mod home;
+mod link;
+
+pub use backoff::Backoff;
+pub use calls::Answer;
+pub use home::Home;
+pub use link::{Link, Silent};
