@@ -7,18 +7,20 @@ use rand::SeedableRng;
 use tidelog_protocol::{Address, Random};
 
 use crate::Error;
-use crate::machine::Home;
+use crate::machine::{Home, PoolOptions};
 
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// How long an administrative call keeps trying. Producers and readers wait out any outage.
     pub call_timeout: Duration,
+    /// How producers behave.
+    pub pool: PoolOptions,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { call_timeout: Duration::from_secs(30) }
+        Self { call_timeout: Duration::from_secs(30), pool: PoolOptions::default() }
     }
 }
 

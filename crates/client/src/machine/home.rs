@@ -35,6 +35,7 @@ pub struct Home {
     cursor: usize,
     link: Option<Link>,
     dialled_at: Instant,
+    has_spoken: bool,
     patience: Duration,
     redial_at: Instant,
     /// Counts the links lost since a node last spoke.
@@ -71,6 +72,7 @@ impl Home {
             learned: Vec::new(),
             link: None,
             dialled_at: Instant(0),
+            has_spoken: false,
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
             redial_at: Instant(0),
             backoff: Backoff::default(),
@@ -115,6 +117,12 @@ impl Home {
         self.link.as_ref().map(Link::conn)
     }
 
+    /// The present connection, once the node has spoken on it. What is sent before then would be in doubt
+    /// even if the node turned out to be dead.
+    pub fn proven_conn(&self) -> Option<ConnId> {
+        self.conn().filter(|_| self.has_spoken)
+    }
+
     /// The last thing that went wrong, in words for a person.
     pub fn trouble(&self) -> &str {
         self.trouble.as_deref().unwrap_or("the node has not answered yet")
@@ -136,6 +144,7 @@ impl Home {
     ) -> Option<NodeFrame> {
         let Some(link) = self.link.as_mut().filter(|link| link.conn() == conn) else { return Some(frame) };
         link.heard();
+        self.has_spoken = true;
         match frame {
             NodeFrame::Goodbye(reason) => self.leave(now, &format!("said: {reason}"), net),
             NodeFrame::Reply(_, Err(refusal @ Refusal::NoCluster)) => {
@@ -219,7 +228,7 @@ impl Home {
             let id = *self.members_call.insert(self.calls.fresh_id());
             net.send(link.conn(), &ClientFrame::Call(id, Request::Members));
         }
-        (self.link, self.dialled_at) = (Some(link), now);
+        (self.link, self.dialled_at, self.has_spoken) = (Some(link), now, false);
         self.calls.start_over();
     }
 

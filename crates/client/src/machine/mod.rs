@@ -5,10 +5,14 @@
 
 mod backoff;
 mod calls;
+mod founding;
 mod home;
 mod link;
+mod pool;
 
 pub use backoff::Backoff;
 pub use calls::Answer;
+pub use founding::founding_for;
 pub use home::Home;
 pub use link::{Link, Silent};
+pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle, Routing};

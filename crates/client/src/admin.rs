@@ -1,0 +1,180 @@
+//! Founding, inspecting and changing a cluster.
+
+use rand::Rng;
+use tidelog_protocol::wire::{
+    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, Founding, Identity, Nonce,
+    Request, Reshard, ReshardOutcome, Response,
+};
+use tidelog_protocol::{Address, HashFunction, Stream, StreamSettings};
+
+use crate::client::fresh_random;
+use crate::machine::{Home, founding_for};
+use crate::{Client, Driver, Error};
+
+/// Asks things of the cluster. Each call is retried, through any node, until the client's
+/// [`call_timeout`](crate::ClientOptions::call_timeout). A change is made once however often it is retried.
+///
+/// ```no_run
+/// # async fn example() -> Result<(), tidelog_client::Error> {
+/// use tidelog_client::Client;
+/// use tidelog_client::protocol::wire::Reshard;
+///
+/// let admin = Client::new("127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002")?.admin();
+/// admin.init().await?;
+/// admin.create_stream("readings", 16, Default::default(), Default::default()).await?;
+/// let first = admin.describe("readings", false).await?.partitions[0].partition.id;
+/// admin.reshard("readings", Reshard::Split(first, None)).await?;
+/// # Ok(()) }
+/// ```
+#[derive(Clone, Debug)]
+pub struct Admin {
+    client: Client,
+    driver: Driver<Home>,
+}
+
+impl Client {
+    /// An administrator with a connection of its own.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn admin(&self) -> Admin {
+        Admin { client: self.clone(), driver: Driver::spawn(self.home()) }
+    }
+}
+
+impl Admin {
+    /// Makes a cluster of the nodes that the client names, all of which must be running. Doing it again
+    /// changes nothing, but finishes the job if it was cut short.
+    pub async fn init(&self) -> Result<Founding, Error> {
+        let nodes: Vec<_> = self.client.seeds().iter().map(|address| self.only(address)).collect();
+        let mut identities = Vec::new();
+        for node in &nodes {
+            identities.push(node.identify().await?);
+        }
+        let founding = founding_for(&identities)?;
+        // The others, a wiped founder among them, join through their seeds.
+        for (node, identity) in nodes.iter().zip(identities) {
+            if identity.founding.is_none() && founding.voters.contains(&identity.member) {
+                node.call(Request::Found(founding.clone())).await?;
+            }
+        }
+        Ok(founding)
+    }
+
+    /// An administrator that talks to this one node, even if it fails.
+    pub fn only(&self, address: &Address) -> Self {
+        Self {
+            client: self.client.clone(),
+            driver: Driver::spawn(Home::pinned(address.clone(), fresh_random())),
+        }
+    }
+
+    /// Who the node that answers is.
+    pub async fn identify(&self) -> Result<Identity, Error> {
+        let Response::Identify(identity) = self.call(Request::Identify).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(identity)
+    }
+
+    /// How the cluster is.
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        let AdminResponse::Status(status) = self.ask(AdminRequest::Status).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(status)
+    }
+
+    /// Every stream, by name.
+    pub async fn streams(&self) -> Result<Vec<Stream>, Error> {
+        let AdminResponse::Streams(all) = self.ask(AdminRequest::ListStreams).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(all)
+    }
+
+    /// A stream and its open partitions, and with `lineage` its sealed ones too.
+    pub async fn describe(&self, stream: &str, lineage: bool) -> Result<Description, Error> {
+        let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
+        let AdminResponse::Description(description) = response else { return Err(Error::Protocol) };
+        Ok(description)
+    }
+
+    /// Makes a stream of so many equal partitions.
+    pub async fn create_stream(
+        &self,
+        name: &str,
+        partitions: u32,
+        hash: HashFunction,
+        settings: StreamSettings,
+    ) -> Result<(), Error> {
+        self.change(AdminChange::CreateStream { name: name.into(), partitions, hash, settings })
+            .await
+            .map(drop)
+    }
+
+    /// Replaces a stream's settings.
+    pub async fn configure_stream(&self, stream: &str, settings: StreamSettings) -> Result<(), Error> {
+        self.change(AdminChange::ConfigureStream(stream.into(), settings)).await.map(drop)
+    }
+
+    /// Deletes a stream and all its records.
+    pub async fn delete_stream(&self, stream: &str) -> Result<(), Error> {
+        self.change(AdminChange::DeleteStream(stream.into())).await.map(drop)
+    }
+
+    /// Splits, merges or rolls, and waits for the outcome.
+    pub async fn reshard(&self, stream: &str, reshard: Reshard) -> Result<ReshardOutcome, Error> {
+        let response = self.change(AdminChange::Reshard(stream.into(), reshard)).await?;
+        let AdminResponse::Resharded(outcome) = response else { return Err(Error::Protocol) };
+        Ok(outcome)
+    }
+
+    /// Begins to move everything off a node. [`status`](Self::status) says when it is drained.
+    pub async fn drain(&self, node: Address) -> Result<(), Error> {
+        self.change(AdminChange::Drain(node)).await.map(drop)
+    }
+
+    /// Lets a draining node take load again.
+    pub async fn undrain(&self, node: Address) -> Result<(), Error> {
+        self.change(AdminChange::Undrain(node)).await.map(drop)
+    }
+
+    /// Makes any change, once.
+    pub async fn change(&self, change: AdminChange) -> Result<AdminResponse, Error> {
+        self.ask(AdminRequest::Change(Nonce(fresh_random().random()), change)).await
+    }
+
+    /// Asks any question.
+    pub async fn call(&self, request: Request) -> Result<Response, Error> {
+        let call = OpenCall { driver: &self.driver, id: self.driver.with(|home, _| home.call(request)) };
+        let waited = self.client.options().call_timeout;
+        match tokio::time::timeout(waited, self.driver.wait(|home, _| home.take_answer(call.id))).await {
+            Ok(answer) => Ok(answer?),
+            Err(_) => {
+                Err(Error::TimedOut { waited, trouble: self.driver.peek(|home| home.trouble().into()) })
+            }
+        }
+    }
+
+    async fn ask(&self, request: AdminRequest) -> Result<AdminResponse, Error> {
+        let Response::Admin(response) = self.call(Request::Admin(request)).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(response)
+    }
+}
+
+/// Stops the retries once nobody waits for the answer.
+struct OpenCall<'a> {
+    driver: &'a Driver<Home>,
+    id: CallId,
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.driver.with(|home, _| home.cancel(self.id));
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! A session while it has records: numbering, the window, and what each receipt proves.
+//!
+//! ```text
+//!            next_seq
+//!               v
+//!   decided ... [ in flight | to be sent again | never sent ]
+//!                           ^ cursor           ^ numbered
+//! ```
+//!
+//! A record gets its number when it is first sent, and is in doubt from then until a receipt settles
+//! it. It never changes its number or its session while in doubt, so the partition can tell a repeat.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use tidelog_protocol::wire::Skip;
+use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, marks};
+
+use super::ProducerHandle;
+use super::pending::{Buffer, Pending};
+use crate::machine::Backoff;
+use crate::{Outcome, Reason};
+
+const MAX_WINDOW_BYTES: usize = 1 << 20;
+const MIN_WINDOW_BYTES: usize = 8 << 10;
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// The time allowed for a receipt, on top of the backoff, before a probe is sent.
+const RECEIPT_WITHIN: Duration = Duration::from_millis(250);
+/// A busy partition is no reason to leave a home. But a home whose own queues are stuck says "busy" too.
+const BUSY_GRACE: Duration = Duration::from_millis(1500);
+
+/// One producer's records for one partition.
+#[derive(Debug)]
+pub(super) struct Lane<T> {
+    pub owner: ProducerHandle,
+    pub partition: PartitionId,
+    pub id: ProducerId,
+    /// The producer has heard of a later partition for some of these hashes.
+    pub superseded: bool,
+    /// The number of the first record in the queue. All below it are decided.
+    next_seq: u64,
+    queue: VecDeque<Pending<T>>,
+    cursor: usize,
+    numbered: usize,
+    /// No number from here on has been sent twice.
+    resent_below: u64,
+    /// One lost batch draws a gap for every batch behind it, and only the first is news.
+    rewound_to: Option<u64>,
+    in_flight_bytes: usize,
+    window_bytes: usize,
+    pace: Pace,
+    backoff: Backoff,
+    /// When a pause ends, or a receipt is overdue.
+    due: Instant,
+    progress_at: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pace {
+    Flowing,
+    Paused,
+    OwesProbe,
+}
+
+/// A lane's part of a batch.
+pub(super) struct Cargo {
+    pub first_seq: u64,
+    pub fresh: bool,
+    pub records: Bytes,
+}
+
+/// What a receipt says of the records that it stored: see `Verdict::Committed`.
+pub(super) struct Placement<'a> {
+    pub first_seq: u64,
+    pub first_offset: Offset,
+    pub skipped: &'a [(u64, Skip)],
+}
+
+impl Placement<'_> {
+    /// For a count, which says only that records were decided.
+    pub const UNTOLD: Placement<'static> = Placement { first_seq: u64::MAX, first_offset: 0, skipped: &[] };
+
+    fn of(&self, seq: u64) -> Option<Result<Offset, Skip>> {
+        let before = seq.checked_sub(self.first_seq)?;
+        Some(match self.skipped.binary_search_by_key(&seq, |(seq, _)| *seq) {
+            Ok(at) => Err(self.skipped[at].1),
+            Err(skips) => Ok(self.first_offset.wrapping_add(before).wrapping_sub(skips as u64)),
+        })
+    }
+}
+
+impl<T> Lane<T> {
+    pub fn new(
+        now: Instant,
+        owner: ProducerHandle,
+        partition: PartitionId,
+        id: ProducerId,
+        next_seq: u64,
+    ) -> Self {
+        Self {
+            owner,
+            partition,
+            id,
+            superseded: false,
+            next_seq,
+            queue: VecDeque::with_capacity(1),
+            cursor: 0,
+            numbered: 0,
+            resent_below: 0,
+            rewound_to: None,
+            in_flight_bytes: 0,
+            window_bytes: MAX_WINDOW_BYTES,
+            pace: Pace::Flowing,
+            backoff: Backoff::default(),
+            due: Instant::NEVER,
+            progress_at: now,
+        }
+    }
+
+    pub fn push(&mut self, record: Pending<T>) {
+        self.queue.push_back(record);
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Pending<T>> {
+        self.queue.iter()
+    }
+
+    /// Every record, and whether it has been sent.
+    pub fn into_records(self) -> impl Iterator<Item = (Pending<T>, bool)> {
+        self.queue.into_iter().enumerate().map(move |(at, record)| (record, at < self.numbered))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn next_seq(&self) -> u64 {
+        self.next_seq
+    }
+
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
+    /// Since when it has had cause to blame the home node.
+    pub fn stalled_since(&self) -> Instant {
+        if self.window_bytes < MAX_WINDOW_BYTES { self.progress_at + BUSY_GRACE } else { self.progress_at }
+    }
+
+    pub fn wants_to_send(&self) -> bool {
+        match self.pace {
+            Pace::Flowing => self.cursor < self.queue.len() && self.in_flight_bytes < self.window_bytes,
+            Pace::Paused => false,
+            Pace::OwesProbe => true,
+        }
+    }
+
+    /// The next batch, which is a probe if one is owed. `scratch` lends it its memory.
+    pub fn next_batch(&mut self, now: Instant, scratch: &mut BytesMut, random: &mut Random) -> Cargo {
+        let first_seq = self.next_seq + self.cursor as u64;
+        let is_probe = self.pace == Pace::OwesProbe && self.cursor > 0;
+        let fresh = self.numbered == 0;
+        if !is_probe {
+            self.load(scratch);
+        }
+        if self.due == Instant::NEVER {
+            self.due = now + RECEIPT_WITHIN + self.backoff.clone().next(random);
+        }
+        self.pace = Pace::Flowing;
+        Cargo { first_seq, fresh, records: scratch.split().freeze() }
+    }
+
+    fn load(&mut self, batch: &mut BytesMut) {
+        let is_resend = self.cursor < self.numbered;
+        while let Some(record) = self.queue.get(self.cursor)
+            && self.in_flight_bytes < self.window_bytes
+            && batch.len() < MAX_BATCH_BYTES
+        {
+            batch.extend_from_slice(record.encoded());
+            self.in_flight_bytes += record.weight;
+            self.cursor += 1;
+        }
+        if is_resend {
+            marks::reached("producer sent records again");
+            self.resent_below = self.resent_below.max(self.next_seq + self.cursor.min(self.numbered) as u64);
+        }
+        self.numbered = self.numbered.max(self.cursor);
+    }
+
+    /// Settles every number below `next_seq`.
+    pub fn decide(&mut self, now: Instant, next_seq: u64, placement: &Placement<'_>, buffer: &mut Buffer<T>) {
+        let count = next_seq.saturating_sub(self.next_seq).min(self.numbered as u64);
+        for _ in 0..count {
+            let Some(record) = self.queue.pop_front() else { break };
+            if self.cursor > 0 {
+                self.cursor -= 1;
+                self.in_flight_bytes -= record.weight;
+            }
+            self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + record.weight / 4);
+            let place = placement.of(self.next_seq);
+            (self.next_seq, self.numbered) = (self.next_seq + 1, self.numbered - 1);
+            self.settle(record, place, buffer);
+        }
+        if count > 0 {
+            self.progress_at = now;
+            self.backoff.reset();
+            if self.pace == Pace::Flowing {
+                self.due = if self.cursor > 0 { now + RECEIPT_WITHIN } else { Instant::NEVER };
+            }
+        }
+    }
+
+    fn settle(
+        &mut self,
+        mut record: Pending<T>,
+        place: Option<Result<Offset, Skip>>,
+        buffer: &mut Buffer<T>,
+    ) {
+        let saved = |offset| Outcome::Saved { partition: self.partition, offset };
+        let outcome = match place {
+            _ if record.is_answered() => return,
+            Some(Ok(offset)) => saved(Some(offset)),
+            Some(Err(Skip::AlreadySaved)) => saved(None),
+            Some(Err(Skip::OutOfSequence { expected })) => {
+                Outcome::Refused(Reason::OutOfSequence { expected })
+            }
+            Some(Err(Skip::Filler)) => return self.ask_again(record),
+            None if record.has_key_seq && marks::rule("a count does not say that a key_seq was saved") => {
+                return self.ask_again(record);
+            }
+            None => saved(None),
+        };
+        buffer.answer(&mut record, outcome);
+    }
+
+    /// The record's number is used up and its verdict lost. Under a new number, the key table answers.
+    fn ask_again(&mut self, mut record: Pending<T>) {
+        marks::reached("producer asked again for a key_seq verdict");
+        record.may_be_stored = true;
+        let earlier =
+            self.queue.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
+        self.queue.insert(self.numbered + earlier, record);
+    }
+
+    /// The leader lacks `expected_seq`, so it and all after it must be sent again.
+    pub fn rewind(&mut self, expected_seq: u64) {
+        let Some(at) = expected_seq.checked_sub(self.next_seq).filter(|at| *at < self.cursor as u64) else {
+            return;
+        };
+        if self.rewound_to.replace(expected_seq) != Some(expected_seq) {
+            let lost = self.queue.range(at as usize..self.cursor);
+            self.in_flight_bytes -= lost.map(|record| record.weight).sum::<usize>();
+            self.cursor = at as usize;
+        }
+    }
+
+    /// Whether a bounce of `first_seq` proves that nothing here is stored: that record's only attempt
+    /// went nowhere, and the partition takes no later number without it.
+    pub fn is_cleared_by_bounce(&self, first_seq: u64) -> bool {
+        first_seq == self.next_seq
+            && (first_seq >= self.resent_below || !marks::rule("a bounce speaks only for one attempt"))
+    }
+
+    /// Sends nothing for a while, and then only a probe.
+    pub fn pause(&mut self, now: Instant, random: &mut Random) {
+        if self.pace != Pace::Paused {
+            (self.pace, self.due) = (Pace::Paused, now + self.backoff.next(random));
+        }
+    }
+
+    /// Pauses, and keeps less in flight afterwards.
+    pub fn slow_down(&mut self, now: Instant, random: &mut Random) {
+        if self.pace != Pace::Paused {
+            self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes.min(self.in_flight_bytes) / 2);
+        }
+        self.pause(now, random);
+    }
+
+    /// Ends a pause or a wait. Says whether it was a wait, for a receipt that has not come.
+    pub fn time_out(&mut self, random: &mut Random) -> bool {
+        let unanswered = self.pace != Pace::Paused;
+        if unanswered {
+            self.backoff.next(random);
+        }
+        self.probe();
+        unanswered
+    }
+
+    /// Asks what has become of the records in flight, without sending them again.
+    pub fn probe(&mut self) {
+        (self.pace, self.due, self.rewound_to) = (Pace::OwesProbe, Instant::NEVER, None);
+    }
+
+    /// Nobody can say any more what became of the records in doubt, except the key table.
+    pub fn give_up_all_in_doubt(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
+        for record in self.queue.range_mut(..self.numbered) {
+            record.may_be_stored = true;
+            if !record.has_key_seq {
+                buffer.give_up(record, true, reason.clone());
+                record.become_filler();
+            }
+        }
+    }
+
+    /// Gives up on each record for which `reason` has one. Those in doubt leave a filler in their place,
+    /// and whichever of the two reaches the partition first wins.
+    pub fn give_up(
+        &mut self,
+        mut reason: impl FnMut(&Pending<T>) -> Option<Reason>,
+        buffer: &mut Buffer<T>,
+        random: &mut Random,
+    ) {
+        let (mut at, mut left_filler) = (0, false);
+        self.queue.retain_mut(|record| {
+            let was_sent = at < self.numbered;
+            at += 1;
+            let Some(reason) = reason(record) else { return true };
+            buffer.give_up(record, was_sent, reason);
+            record.become_filler();
+            left_filler |= was_sent;
+            was_sent
+        });
+        if left_filler {
+            marks::reached("producer gave up on a record in doubt");
+            if !marks::rule("a producer keeps its id while records are in doubt") {
+                self.id = ProducerId::random(random);
+                (self.next_seq, self.cursor, self.in_flight_bytes) = (0, 0, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! All the lanes of a pool, with those that have something to send and those that are due.
+//!
+//! A turn touches only the lanes that need it, however many producers there are.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::{Index, IndexMut};
+
+use tidelog_protocol::Instant;
+use tidelog_protocol::wire::Session;
+
+use super::lane::Lane;
+
+/// A lane's slot. It travels as [`Session::tag`], so a receipt finds its lane without a search.
+pub(super) type Tag = u32;
+
+#[derive(Debug)]
+pub(super) struct Lanes<T> {
+    slots: Vec<Slot<T>>,
+    free: Vec<Tag>,
+    ready: VecDeque<Tag>,
+    alarms: BinaryHeap<Reverse<(Instant, Tag)>>,
+}
+
+/// Most lanes live for one round trip. Each inherits its slot's alarm, which then rings too early and is
+/// set again, and that keeps the heap off the path of a record.
+#[derive(Debug)]
+struct Slot<T> {
+    lane: Option<Lane<T>>,
+    is_ready: bool,
+    alarm: Instant,
+}
+
+impl<T> Lanes<T> {
+    pub fn new() -> Self {
+        Self { slots: Vec::new(), free: Vec::new(), ready: VecDeque::new(), alarms: BinaryHeap::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.free.len() == self.slots.len()
+    }
+
+    pub fn insert(&mut self, lane: Lane<T>) -> Tag {
+        let tag = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(Slot { lane: None, is_ready: false, alarm: Instant::NEVER });
+            (self.slots.len() - 1) as Tag
+        });
+        self.slots[tag as usize].lane = Some(lane);
+        tag
+    }
+
+    pub fn remove(&mut self, tag: Tag) -> Lane<T> {
+        self.free.push(tag);
+        self.slots[tag as usize].lane.take().expect("a tag is forgotten with its lane")
+    }
+
+    /// The lane that a receipt is for, unless it has come too late.
+    pub fn find(&mut self, session: Session) -> Option<&mut Lane<T>> {
+        let lane = self.slots.get_mut(session.tag as usize)?.lane.as_mut()?;
+        (lane.id == session.producer && lane.partition == session.partition).then_some(lane)
+    }
+
+    /// Call this after changing a lane, so that it gets its turn to send and its timeout.
+    pub fn schedule(&mut self, tag: Tag) {
+        let Slot { lane: Some(lane), is_ready, alarm } = &mut self.slots[tag as usize] else { return };
+        if !*is_ready && lane.wants_to_send() {
+            *is_ready = true;
+            self.ready.push_back(tag);
+        }
+        if lane.due() < *alarm {
+            *alarm = lane.due();
+            self.alarms.push(Reverse((*alarm, tag)));
+        }
+    }
+
+    pub fn any_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// The next lane with something to send. They take turns.
+    pub fn next_ready(&mut self) -> Option<Tag> {
+        loop {
+            let tag = self.ready.pop_front()?;
+            let slot = &mut self.slots[tag as usize];
+            slot.is_ready = false;
+            if slot.lane.as_ref().is_some_and(Lane::wants_to_send) {
+                return Some(tag);
+            }
+        }
+    }
+
+    /// The next lane whose time is up.
+    pub fn next_due(&mut self, now: Instant) -> Option<Tag> {
+        while self.next_alarm() <= now {
+            let Reverse((at, tag)) = self.alarms.pop()?;
+            let slot = &mut self.slots[tag as usize];
+            if slot.alarm == at {
+                slot.alarm = Instant::NEVER;
+                if slot.lane.as_ref().is_some_and(|lane| lane.due() <= now) {
+                    return Some(tag);
+                }
+                self.schedule(tag);
+            }
+        }
+        None
+    }
+
+    pub fn next_alarm(&self) -> Instant {
+        self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
+    }
+
+    /// A connection has been lost, and with it who knows which batches and receipts.
+    pub fn probe_all(&mut self) {
+        for tag in 0..self.slots.len() {
+            if let Some(lane) = &mut self.slots[tag].lane {
+                lane.probe();
+                self.schedule(tag as Tag);
+            }
+        }
+    }
+}
+
+impl<T> Index<Tag> for Lanes<T> {
+    type Output = Lane<T>;
+
+    fn index(&self, tag: Tag) -> &Lane<T> {
+        self.slots[tag as usize].lane.as_ref().expect("a tag is forgotten with its lane")
+    }
+}
+
+impl<T> IndexMut<Tag> for Lanes<T> {
+    fn index_mut(&mut self, tag: Tag) -> &mut Lane<T> {
+        self.slots[tag as usize].lane.as_mut().expect("a tag is forgotten with its lane")
+    }
+}

@@ -1,0 +1,261 @@
+//! Any number of producers, sharing one connection.
+//!
+//! A record goes to its [producer], which gives it to the [lane] for its partition, or holds it while its
+//! key is in doubt at another. Each turn [sends](sending) what all the lanes have waiting, and
+//! [receipts] settle the records or send them on to a sealed partition's children.
+//!
+//! Producers share nothing that they know. Each has its own sessions and its own routes, and after the
+//! first look-up of its stream it learns only from its own receipts.
+
+mod direct;
+mod lane;
+mod lanes;
+mod pending;
+mod producer;
+mod producers;
+mod receipts;
+mod routes;
+mod sending;
+mod sessions;
+
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
+use tidelog_protocol::{Instant, Now, codec};
+
+use super::{Answer, Home};
+use crate::{Outcome, Reason, Write};
+use direct::Direct;
+use lanes::Lanes;
+use pending::Buffer;
+use producer::Standing;
+pub use producers::ProducerHandle;
+use producers::Producers;
+use routes::{RouteMap, Target};
+
+/// Finding the records whose deadline has passed takes a look at all of them, so it is not done oftener.
+const DEADLINE_GRAIN: Duration = Duration::from_millis(20);
+/// How soon to look again at a connection that was too far behind to be written to.
+const BACKLOG_POLL: Duration = Duration::from_millis(5);
+
+/// How records reach a partition's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Routing {
+    /// Through the one node that the pool is connected to.
+    #[default]
+    Relay,
+    /// Over a connection to each leader, once a receipt has named it. It saves a hop.
+    Direct,
+}
+
+/// How a pool of producers behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct PoolOptions {
+    /// How records reach leaders.
+    pub routing: Routing,
+    /// The memory for records without an outcome, and outcomes not yet taken. Beyond it, callers wait.
+    pub buffer_bytes: usize,
+}
+
+impl Default for PoolOptions {
+    fn default() -> Self {
+        Self { routing: Routing::default(), buffer_bytes: 32 << 20 }
+    }
+}
+
+/// What has happened to a pool's batches so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PoolStats {
+    /// Those that met a partition which had ended.
+    pub redirects: u64,
+    /// Those that met a full queue.
+    pub busy: u64,
+    /// Those whose receipt was late enough to be asked for.
+    pub timeouts: u64,
+}
+
+/// The buffer is full, and the record was not taken. Here is its token back.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Full<T>(pub T);
+
+/// Producers and their connection. `T` is the caller's token, which comes back with each outcome.
+#[derive(Debug)]
+pub struct Pool<T = u64> {
+    home: Home,
+    /// The home connection that batches were last sent on.
+    sent_on: Option<ConnId>,
+    direct: Direct,
+    producers: Producers<T>,
+    lanes: Lanes<T>,
+    buffer: Buffer<T>,
+    latest_routes: RouteMap,
+    /// No record's deadline is much before this.
+    next_deadline: Instant,
+    stats: PoolStats,
+}
+
+impl<T> Pool<T> {
+    /// A pool with no producers yet.
+    pub fn new(home: Home, options: PoolOptions) -> Self {
+        Self {
+            home,
+            sent_on: None,
+            direct: Direct::new(options.routing),
+            producers: Producers::new(),
+            lanes: Lanes::new(),
+            buffer: Buffer::new(options.buffer_bytes),
+            latest_routes: RouteMap::default(),
+            next_deadline: Instant::NEVER,
+            stats: PoolStats::default(),
+        }
+    }
+
+    /// Starts a producer on the stream with this name. It can be given records at once.
+    pub fn open(&mut self, stream: &str) -> ProducerHandle {
+        self.producers.open(stream, &mut self.home)
+    }
+
+    /// Whether the producer has found its stream, or `None` while it is still asking.
+    pub fn resolution(&self, producer: ProducerHandle) -> Option<Result<(), Refusal>> {
+        match &self.producers[producer].standing {
+            Standing::Resolving => None,
+            Standing::Resolved(_) => Some(Ok(())),
+            Standing::Unresolved(refusal) => Some(Err(refusal.clone())),
+        }
+    }
+
+    /// Takes a record. Exactly one outcome will come back with its token.
+    pub fn submit(
+        &mut self,
+        now: Instant,
+        producer: ProducerHandle,
+        token: T,
+        write: Write<'_>,
+    ) -> Result<(), Full<T>> {
+        if self.is_full() {
+            return Err(Full(token));
+        }
+        if let Err(reason) = write.check() {
+            self.buffer.turn_away(token, reason);
+            return Ok(());
+        }
+        if let Standing::Unresolved(_) = self.producers[producer].standing {
+            self.producers.look_up(producer, &mut self.home);
+        }
+        let producer = &mut self.producers[producer];
+        let function = producer.target().map(|target| target.hash).unwrap_or_default();
+        let record = self.buffer.admit(now, token, write, function);
+        self.next_deadline = self.next_deadline.min(record.deadline);
+        producer.place(now, record, &mut self.lanes, self.home.random());
+        Ok(())
+    }
+
+    /// The oldest outcome that has not been taken.
+    pub fn next_outcome(&mut self) -> Option<(T, Outcome)> {
+        self.buffer.next_outcome()
+    }
+
+    /// Whether [`submit`](Self::submit) would turn a record away.
+    pub fn is_full(&self) -> bool {
+        self.buffer.is_full()
+    }
+
+    /// Whether every record has an outcome, taken or not.
+    pub fn all_answered(&self) -> bool {
+        self.buffer.all_answered()
+    }
+
+    /// Makes the producer lose all that it knows, as a restart would. Its records are answered with
+    /// [`Reason::Stopped`], and those in doubt are in no order with its later ones.
+    pub fn reset(&mut self, producer: ProducerHandle) {
+        self.producers[producer].abandon(&Reason::Stopped, &mut self.lanes, &mut self.buffer);
+        if self.resolution(producer).is_some() {
+            self.producers.look_up(producer, &mut self.home);
+        }
+    }
+
+    /// Lets the producer go, once its records are settled. The handle must not be used again.
+    pub fn close(&mut self, producer: ProducerHandle) {
+        self.producers[producer].closed = true;
+        self.producers.remove_if_finished(producer);
+    }
+
+    /// What has happened so far.
+    pub fn stats(&self) -> PoolStats {
+        self.stats
+    }
+
+    /// The last thing that went wrong with the connection, in words for a person.
+    pub fn trouble(&self) -> &str {
+        self.home.trouble()
+    }
+
+    fn on_resolved(&mut self, waiting: Vec<ProducerHandle>, answer: Answer) {
+        let target = answer.and_then(|response| match response {
+            Response::Resolve(stream, routes) => Ok(Target::new(&stream, &routes, &mut self.latest_routes)),
+            _ => Err(Refusal::Invalid(crate::Error::Protocol.to_string())),
+        });
+        for producer in waiting {
+            match target.clone() {
+                Ok(target) => self.producers[producer].resolve(target),
+                Err(refusal) => self.abandon(producer, &Reason::Cluster(Box::new(refusal.clone())), refusal),
+            }
+            self.producers.mark_for_reroute(producer);
+        }
+    }
+
+    fn expire(&mut self, now: Instant) {
+        let mut next = Instant::NEVER;
+        for handle in self.producers.with_records() {
+            let producer = &mut self.producers[handle];
+            next = next.min(producer.expire(now, &mut self.lanes, &mut self.buffer, self.home.random()));
+            self.producers.mark_for_reroute(handle);
+        }
+        self.next_deadline = next.max(now + DEADLINE_GRAIN);
+    }
+}
+
+impl<T> Endpoint for Pool<T> {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        let Ok(frame) = codec::decode(body) else { return self.on_closed(now, conn, net) };
+        if let Some(NodeFrame::Receipt(receipt)) = self.home.receive(now.instant, conn, frame, net) {
+            self.on_receipt(now.instant, receipt);
+        }
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.home.on_closed(now, conn, net);
+        if self.direct.shun(now.instant, conn, net) {
+            self.lanes.probe_all();
+        }
+    }
+
+    fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        while let Some((call, answer)) = self.home.next_answer() {
+            match self.producers.end_lookup(call) {
+                Some(waiting) => self.on_resolved(waiting, answer),
+                None => self.direct.on_answer(now, call, answer, net),
+            }
+        }
+        if self.next_deadline <= now {
+            self.expire(now);
+        }
+        while let Some(producer) = self.producers.next_to_reroute() {
+            self.producers[producer].reroute(now, &mut self.lanes, self.home.random());
+            self.producers.remove_if_finished(producer);
+        }
+        self.time_out_lanes(now, net);
+        let mut wake = self.home.tend(now, !self.lanes.is_empty(), net);
+        if let Some(conn) = self.home.proven_conn() {
+            if self.sent_on.replace(conn) != Some(conn) {
+                self.lanes.probe_all();
+            }
+            self.send_ready(now, conn, net);
+            if self.lanes.any_ready() {
+                wake = wake.min(now + BACKLOG_POLL);
+            }
+        }
+        wake.min(self.lanes.next_alarm()).min(self.next_deadline)
+    }
+}

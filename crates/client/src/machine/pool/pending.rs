@@ -1,0 +1,126 @@
+//! Records that have no outcome yet, and the memory that they may take.
+
+use std::collections::VecDeque;
+
+use tidelog_protocol::{HashFunction, Instant, KeyHash, Record};
+
+use crate::{Outcome, Reason, Write};
+
+/// What a record costs beyond its key and value: its bookkeeping, and often a lane of its own.
+const OVERHEAD_BYTES: usize = 128;
+/// The most that encoding adds to a key and a value.
+const ENCODING_BYTES: usize = 24;
+
+/// A record that the producer is responsible for.
+#[derive(Debug)]
+pub(super) struct Pending<T> {
+    /// `None` once it has been answered, after which it lives on only as a filler.
+    token: Option<T>,
+    encoded: Vec<u8>,
+    /// The order of submission.
+    pub serial: u64,
+    pub hash: KeyHash,
+    pub deadline: Instant,
+    /// What it counts for against the buffer and the window.
+    pub weight: usize,
+    pub has_key_seq: bool,
+    /// It has a `key_seq`, and an earlier attempt got a verdict that we never heard.
+    pub may_be_stored: bool,
+}
+
+impl<T> Pending<T> {
+    /// Its encoding, or a filler's if it has been given up.
+    pub fn encoded(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    pub fn record(&self) -> Record<'_> {
+        Record::take(&mut &self.encoded[..]).expect("we encoded it, within the limits").0
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.token.is_none()
+    }
+
+    /// For a record that was submitted before its stream's hash function was known.
+    pub fn rehash(&mut self, function: HashFunction) {
+        let record = self.record();
+        let hash = if record.explicit_hash { record.hash } else { function.hash(record.key) };
+        if hash != record.hash {
+            let mut encoded = Vec::with_capacity(self.encoded.len());
+            Record { hash, ..record }.encode_into(&mut encoded);
+            (self.hash, self.encoded) = (hash, encoded);
+        }
+    }
+
+    /// It keeps its hash, because the original may yet be stored and its key must wait for that.
+    pub fn become_filler(&mut self) {
+        self.encoded = Vec::new();
+        Record::FILLER.encode_into(&mut self.encoded);
+    }
+}
+
+/// Where records enter the pool and outcomes leave it. Both count against one limit.
+#[derive(Debug)]
+pub(super) struct Buffer<T> {
+    limit_bytes: usize,
+    pending_bytes: usize,
+    next_serial: u64,
+    outcomes: VecDeque<(T, Outcome)>,
+}
+
+impl<T> Buffer<T> {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, pending_bytes: 0, next_serial: 0, outcomes: VecDeque::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending_bytes + self.outcomes.len() * size_of::<(T, Outcome)>() >= self.limit_bytes.max(1)
+    }
+
+    pub fn all_answered(&self) -> bool {
+        self.pending_bytes == 0
+    }
+
+    pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>, function: HashFunction) -> Pending<T> {
+        let Write { key, value, key_seq, hash, deadline } = write;
+        let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or_else(|| function.hash(key)));
+        let mut encoded = Vec::with_capacity(ENCODING_BYTES + key.len() + value.len());
+        Record { key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
+        let weight = OVERHEAD_BYTES + key.len() + value.len();
+        self.pending_bytes += weight;
+        self.next_serial += 1;
+        Pending {
+            token: Some(token),
+            encoded,
+            serial: self.next_serial,
+            hash,
+            deadline: deadline.map_or(Instant::NEVER, |deadline| now + deadline),
+            weight,
+            has_key_seq: key_seq.is_some(),
+            may_be_stored: false,
+        }
+    }
+
+    pub fn turn_away(&mut self, token: T, reason: Reason) {
+        self.outcomes.push_back((token, Outcome::Refused(reason)));
+    }
+
+    /// Only a record's first outcome counts.
+    pub fn answer(&mut self, record: &mut Pending<T>, outcome: Outcome) {
+        if let Some(token) = record.token.take() {
+            self.pending_bytes -= record.weight;
+            self.outcomes.push_back((token, outcome));
+        }
+    }
+
+    /// Answers "refused" if the record certainly is not stored, and "unknown" otherwise.
+    pub fn give_up(&mut self, record: &mut Pending<T>, was_sent: bool, reason: Reason) {
+        let in_doubt = was_sent || record.may_be_stored;
+        self.answer(record, if in_doubt { Outcome::Unknown(reason) } else { Outcome::Refused(reason) });
+    }
+
+    pub fn next_outcome(&mut self) -> Option<(T, Outcome)> {
+        self.outcomes.pop_front()
+    }
+}

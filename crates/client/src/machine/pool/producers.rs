@@ -1,0 +1,103 @@
+//! All the producers of a pool, and the look-ups of their streams.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use tidelog_protocol::wire::{CallId, Request};
+
+use super::producer::{Producer, Standing};
+use crate::machine::Home;
+
+/// Names one producer of one pool, until it is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProducerHandle(u32);
+
+#[derive(Debug)]
+pub(super) struct Producers<T> {
+    slots: Vec<Option<Producer<T>>>,
+    free: Vec<ProducerHandle>,
+    to_reroute: Vec<ProducerHandle>,
+    lookups: Vec<Lookup>,
+}
+
+/// Producers that start on a stream together share one question.
+#[derive(Debug)]
+struct Lookup {
+    call: CallId,
+    name: Arc<str>,
+    waiting: Vec<ProducerHandle>,
+}
+
+impl<T> Producers<T> {
+    pub fn new() -> Self {
+        Self { slots: Vec::new(), free: Vec::new(), to_reroute: Vec::new(), lookups: Vec::new() }
+    }
+
+    pub fn open(&mut self, name: &str, home: &mut Home) -> ProducerHandle {
+        let handle = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            ProducerHandle(self.slots.len() as u32 - 1)
+        });
+        self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into()));
+        self.look_up(handle, home);
+        handle
+    }
+
+    /// Finds out which stream has the producer's name now.
+    pub fn look_up(&mut self, handle: ProducerHandle, home: &mut Home) {
+        self[handle].standing = Standing::Resolving;
+        let name = self[handle].name.clone();
+        match self.lookups.iter_mut().find(|lookup| lookup.name == name) {
+            Some(lookup) => lookup.waiting.push(handle),
+            None => {
+                let call = home.call(Request::Resolve(name.to_string()));
+                self.lookups.push(Lookup { call, name, waiting: vec![handle] });
+            }
+        }
+    }
+
+    /// The producers that were waiting for `call`, if it was a look-up.
+    pub fn end_lookup(&mut self, call: CallId) -> Option<Vec<ProducerHandle>> {
+        let at = self.lookups.iter().position(|lookup| lookup.call == call)?;
+        Some(self.lookups.swap_remove(at).waiting)
+    }
+
+    pub fn mark_for_reroute(&mut self, handle: ProducerHandle) {
+        if !std::mem::replace(&mut self[handle].needs_reroute, true) {
+            self.to_reroute.push(handle);
+        }
+    }
+
+    pub fn next_to_reroute(&mut self) -> Option<ProducerHandle> {
+        self.to_reroute.pop()
+    }
+
+    pub fn with_records(&self) -> Vec<ProducerHandle> {
+        let has_records = |at: &u32| self.slots[*at as usize].as_ref().is_some_and(Producer::has_records);
+        (0..self.slots.len() as u32).filter(has_records).map(ProducerHandle).collect()
+    }
+
+    /// Frees a closed producer's slot, once nothing names it any more.
+    pub fn remove_if_finished(&mut self, handle: ProducerHandle) {
+        let is_finished = |it: &mut Producer<T>| {
+            it.closed && !it.has_records() && !it.needs_reroute && !matches!(it.standing, Standing::Resolving)
+        };
+        if self.slots[handle.0 as usize].take_if(is_finished).is_some() {
+            self.free.push(handle);
+        }
+    }
+}
+
+impl<T> Index<ProducerHandle> for Producers<T> {
+    type Output = Producer<T>;
+
+    fn index(&self, handle: ProducerHandle) -> &Producer<T> {
+        self.slots[handle.0 as usize].as_ref().expect("the producer has been closed")
+    }
+}
+
+impl<T> IndexMut<ProducerHandle> for Producers<T> {
+    fn index_mut(&mut self, handle: ProducerHandle) -> &mut Producer<T> {
+        self.slots[handle.0 as usize].as_mut().expect("the producer has been closed")
+    }
+}

@@ -1,0 +1,93 @@
+//! What a producer does about each verdict.
+
+use tidelog_protocol::wire::{Receipt, Refusal, Routes, Verdict};
+use tidelog_protocol::{Instant, marks};
+
+use super::lane::Placement;
+use super::lanes::Tag;
+use super::producer::Standing;
+use super::{Pool, ProducerHandle};
+use crate::Reason;
+
+impl<T> Pool<T> {
+    pub(super) fn on_receipt(&mut self, now: Instant, Receipt { session, verdict }: Receipt) {
+        let Some(lane) = self.lanes.find(session) else { return };
+        let (tag, owner, superseded) = (session.tag, lane.owner, lane.superseded);
+        match verdict {
+            Verdict::Committed { first_seq, next_seq, first_offset, skipped, leader } => {
+                let placement = Placement { first_seq, first_offset, skipped: &skipped };
+                lane.decide(now, next_seq, &placement, &mut self.buffer);
+                self.direct.hear_of(now, session.partition, leader, &mut self.home);
+                if lane.is_empty() {
+                    self.producers[owner].rest(tag, &mut self.lanes);
+                }
+                if superseded {
+                    self.producers.mark_for_reroute(owner);
+                }
+            }
+            Verdict::Gap { expected_seq } => lane.rewind(expected_seq),
+            Verdict::Sealed { next_seq, routes } => {
+                if next_seq > lane.next_seq() {
+                    marks::reached("sealed parent had records that were in doubt");
+                }
+                lane.decide(now, next_seq, &Placement::UNTOLD, &mut self.buffer);
+                self.redirect(now, tag, &routes);
+            }
+            Verdict::Bounced { first_seq, routes } if lane.is_cleared_by_bounce(first_seq) => {
+                self.redirect(now, tag, &routes);
+            }
+            Verdict::Bounced { routes, .. } => {
+                marks::reached("producer could not trust a bounce");
+                lane.probe();
+                self.learn(owner, &routes);
+            }
+            Verdict::Forgotten { routes } => {
+                marks::reached("producer's partition had expired");
+                lane.give_up_all_in_doubt(Reason::Expired, &mut self.buffer);
+                self.redirect(now, tag, &routes);
+            }
+            Verdict::Busy => {
+                self.stats.busy += 1;
+                lane.slow_down(now, self.home.random());
+            }
+            Verdict::Unavailable => lane.pause(now, self.home.random()),
+            Verdict::StreamDeleted => {
+                let gone = Refusal::UnknownStream(self.producers[owner].name.to_string());
+                self.abandon(owner, &Reason::StreamDeleted, gone);
+            }
+            Verdict::Invalid(why) => {
+                let refusal = Refusal::Invalid(why);
+                self.abandon(owner, &Reason::Cluster(Box::new(refusal.clone())), refusal);
+            }
+        }
+        self.lanes.schedule(tag);
+        self.producers.remove_if_finished(owner);
+    }
+
+    /// The lane's partition will never store what is left in the lane.
+    fn redirect(&mut self, now: Instant, tag: Tag, routes: &Routes) {
+        self.stats.redirects += 1;
+        let owner = self.lanes[tag].owner;
+        self.learn(owner, routes);
+        let (producer, lane) = (&mut self.producers[owner], &mut self.lanes[tag]);
+        let leads_back = |hash| producer.target().is_some_and(|target| target.route(hash) == lane.partition);
+        if lane.records().any(|record| !record.is_answered() && leads_back(record.hash)) {
+            marks::reached("redirect led nowhere new");
+            lane.pause(now, self.home.random());
+        } else {
+            producer.withdraw(tag, &mut self.lanes);
+        }
+    }
+
+    fn learn(&mut self, owner: ProducerHandle, routes: &Routes) {
+        self.producers[owner].learn(routes, &mut self.latest_routes, &mut self.lanes);
+        self.producers.mark_for_reroute(owner);
+    }
+
+    /// Fails all of a producer's records. Its next one starts from the stream's name.
+    pub(super) fn abandon(&mut self, owner: ProducerHandle, reason: &Reason, refusal: Refusal) {
+        let producer = &mut self.producers[owner];
+        producer.abandon(reason, &mut self.lanes, &mut self.buffer);
+        producer.standing = Standing::Unresolved(refusal);
+    }
+}

@@ -1,0 +1,79 @@
+//! Putting what is waiting on the wire: one frame for all the producers of a pool.
+
+use bytes::BytesMut;
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{Batch, ClientFrame, Session};
+use tidelog_protocol::{FastMap, Instant};
+
+use super::Pool;
+use super::lane::Cargo;
+use super::lanes::Tag;
+
+/// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
+const FRAME_BYTES: usize = 256 << 10;
+/// About what a batch takes beside its records.
+const BATCH_HEADER_BYTES: usize = 32;
+/// Behind more than this, records wait in their lanes, where they can still be rerouted or refused.
+const MAX_BACKLOG_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct Frame {
+    batches: Vec<Batch>,
+    bytes: usize,
+}
+
+impl Frame {
+    fn send(&mut self, conn: ConnId, net: &mut dyn Network) {
+        let Self { batches, .. } = std::mem::take(self);
+        if !batches.is_empty() {
+            net.send(conn, &ClientFrame::Produce(batches));
+        }
+    }
+}
+
+impl<T> Pool<T> {
+    pub(super) fn send_ready(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) {
+        let mut frames = FastMap::<ConnId, Frame>::default();
+        let mut scratch = BytesMut::new();
+        let mut has_room = net.backlog(home) < MAX_BACKLOG_BYTES;
+        while has_room && let Some(tag) = self.lanes.next_ready() {
+            let batch = self.next_batch(now, tag, &mut scratch);
+            let conn = self.direct.conn(batch.session.partition).unwrap_or(home);
+            let frame = frames.entry(conn).or_default();
+            frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
+            frame.batches.push(batch);
+            if frame.bytes >= FRAME_BYTES {
+                frame.send(conn, net);
+                has_room = net.backlog(conn) < MAX_BACKLOG_BYTES;
+            }
+        }
+        for (conn, frame) in &mut frames {
+            frame.send(*conn, net);
+        }
+    }
+
+    fn next_batch(&mut self, now: Instant, tag: Tag, scratch: &mut BytesMut) -> Batch {
+        let lane = &mut self.lanes[tag];
+        let target = self.producers[lane.owner].target().expect("only a producer with a stream has lanes");
+        let session = Session { tag, partition: lane.partition, producer: lane.id };
+        let Cargo { first_seq, fresh, records } = lane.next_batch(now, scratch, self.home.random());
+        let batch = Batch { session, stream: target.stream, epoch: target.epoch, first_seq, fresh, records };
+        self.lanes.schedule(tag);
+        batch
+    }
+
+    /// Has every lane whose receipt is overdue, or whose pause is over, send a probe.
+    pub(super) fn time_out_lanes(&mut self, now: Instant, net: &mut dyn Network) {
+        while let Some(tag) = self.lanes.next_due(now) {
+            let lane = &mut self.lanes[tag];
+            if lane.time_out(self.home.random()) {
+                self.stats.timeouts += 1;
+                if let Some(conn) = self.direct.conn(lane.partition) {
+                    self.direct.shun(now, conn, net);
+                }
+            }
+            self.home.complain(now, lane.stalled_since(), net);
+            self.lanes.schedule(tag);
+        }
+    }
+}

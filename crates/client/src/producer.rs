@@ -1,0 +1,149 @@
+//! Writing records, with a future for each.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::{Instant, Now};
+use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, oneshot};
+
+use crate::machine::{Full, Pool, ProducerHandle};
+use crate::{Client, Driver, Error, Outcome, Reason, Write};
+
+/// Saves records exactly once, and each key's in the order of the calls to [`send`](Self::send).
+///
+/// It rides out reshards and failures by itself. Call [`flush`](Self::flush) before dropping it: once
+/// it and its [`Delivery`]s are gone, records that are still on their way may be abandoned.
+///
+/// ```no_run
+/// # async fn example() -> Result<(), tidelog_client::Error> {
+/// use tidelog_client::{Client, Outcome, Write};
+///
+/// let producer = Client::new("127.0.0.1:7000")?.producer("readings").await?;
+/// let first = producer.send(Write::new("van-7", "odometer=48211")).await;
+/// let second = producer.send(Write::new("van-7", "odometer=48212")).await;
+/// assert!(matches!(first.await, Outcome::Saved { .. }));
+/// assert!(matches!(second.await, Outcome::Saved { .. }));
+/// # Ok(()) }
+/// ```
+#[derive(Debug)]
+pub struct Producer {
+    shared: Arc<Shared>,
+    handle: ProducerHandle,
+    /// Every record without an outcome holds this for reading.
+    unanswered: Arc<RwLock<()>>,
+}
+
+#[derive(Debug)]
+struct Shared {
+    driver: Driver<Dispatcher>,
+    /// Senders queue here, so that a full buffer is fair to them and each turn wakes only one.
+    line: Mutex<()>,
+    call_timeout: Duration,
+}
+
+/// The outcome of one record, when it comes. Dropping it does not take the record back.
+#[derive(Debug)]
+pub struct Delivery {
+    outcome: oneshot::Receiver<Outcome>,
+    _connection: Arc<Shared>,
+}
+
+impl Client {
+    /// A producer with a connection of its own. It fails if there is no such stream.
+    pub async fn producer(&self, stream: &str) -> Result<Producer, Error> {
+        let driver = Driver::spawn(Dispatcher(Pool::new(self.home(), self.options().pool)));
+        let shared = Shared { driver, line: Mutex::new(()), call_timeout: self.options().call_timeout };
+        Producer::open(Arc::new(shared), stream).await
+    }
+}
+
+impl Producer {
+    async fn open(shared: Arc<Shared>, stream: &str) -> Result<Self, Error> {
+        let handle = shared.driver.with(|Dispatcher(pool), _| pool.open(stream));
+        let producer = Self { shared, handle, unanswered: Arc::default() };
+        let Shared { driver, call_timeout: waited, .. } = &*producer.shared;
+        match tokio::time::timeout(*waited, driver.wait(|Dispatcher(pool), _| pool.resolution(handle))).await
+        {
+            Ok(resolution) => resolution?,
+            Err(_) => {
+                let trouble = driver.peek(|Dispatcher(pool)| pool.trouble().into());
+                return Err(Error::TimedOut { waited: *waited, trouble });
+            }
+        }
+        Ok(producer)
+    }
+
+    /// Another producer, of any stream, that shares this one's connection and buffer.
+    pub async fn sibling(&self, stream: &str) -> Result<Self, Error> {
+        Self::open(self.shared.clone(), stream).await
+    }
+
+    /// Takes a record, waiting only while the buffer is full. Await the [`Delivery`] for its outcome.
+    ///
+    /// A deadline counts from when the record is taken. If this is cancelled, it was not taken.
+    pub async fn send(&self, write: Write<'_>) -> Delivery {
+        let (sender, outcome) = oneshot::channel();
+        let mut waiter = Some(Waiter { sender, _unanswered: self.unanswered.clone().read_owned().await });
+        let _first_in_line = self.shared.line.lock().await;
+        let submit = |Dispatcher(pool): &mut Dispatcher, now: Now| {
+            let submitted = pool.submit(now.instant, self.handle, waiter.take()?, write);
+            submitted.map_err(|Full(back)| waiter = Some(back)).ok()
+        };
+        self.shared.driver.wait(submit).await;
+        Delivery { outcome, _connection: self.shared.clone() }
+    }
+
+    /// Waits until every record sent so far has its outcome. Meanwhile, further sends wait too.
+    pub async fn flush(&self) {
+        drop(self.unanswered.write().await);
+    }
+}
+
+impl Drop for Producer {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.shared.driver.with(|Dispatcher(pool), _| pool.close(self.handle));
+        }
+    }
+}
+
+impl Future for Delivery {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Outcome> {
+        Pin::new(&mut self.outcome)
+            .poll(cx)
+            .map(|outcome| outcome.unwrap_or(Outcome::Unknown(Reason::Stopped)))
+    }
+}
+
+#[derive(Debug)]
+struct Waiter {
+    sender: oneshot::Sender<Outcome>,
+    _unanswered: OwnedRwLockReadGuard<()>,
+}
+
+/// A pool that hands each outcome to its [`Delivery`].
+struct Dispatcher(Pool<Waiter>);
+
+impl Endpoint for Dispatcher {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        self.0.on_frame(now, conn, body, net);
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.0.on_closed(now, conn, net);
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        let wake = self.0.turn(now, net);
+        while let Some((waiter, outcome)) = self.0.next_outcome() {
+            // An error means only that the caller has dropped the delivery.
+            let _ = waiter.sender.send(outcome);
+        }
+        wake
+    }
+}

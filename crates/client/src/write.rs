@@ -1,0 +1,121 @@
+//! A record on its way in, and what became of it.
+
+use std::time::Duration;
+
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{KeyHash, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, PartitionId};
+
+/// A record to be saved.
+///
+/// ```
+/// use std::time::Duration;
+/// use tidelog_client::Write;
+///
+/// let reading = Write::new("van-7", "odometer=48211").key_seq(1042).deadline(Duration::from_secs(30));
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Write<'a> {
+    /// A producer's records with one key are saved in the order that it was given them.
+    pub key: &'a [u8],
+    /// The payload.
+    pub value: &'a [u8],
+    /// The key's own sequence number. With it, the record is stored once whoever sends it again.
+    pub key_seq: Option<u64>,
+    /// Places the record by this hash instead of its key's, which gives up order and `key_seq`.
+    pub hash: Option<KeyHash>,
+    /// How long to keep trying. Without one, for ever.
+    pub deadline: Option<Duration>,
+}
+
+impl<'a> Write<'a> {
+    /// A record with no more than a key and a value.
+    pub fn new(key: &'a (impl AsRef<[u8]> + ?Sized), value: &'a (impl AsRef<[u8]> + ?Sized)) -> Self {
+        Self { key: key.as_ref(), value: value.as_ref(), key_seq: None, hash: None, deadline: None }
+    }
+
+    /// Sets [`key_seq`](#structfield.key_seq).
+    #[must_use]
+    pub fn key_seq(self, key_seq: u64) -> Self {
+        Self { key_seq: Some(key_seq), ..self }
+    }
+
+    /// Sets [`hash`](#structfield.hash).
+    #[must_use]
+    pub fn hash(self, hash: KeyHash) -> Self {
+        Self { hash: Some(hash), ..self }
+    }
+
+    /// Sets [`deadline`](#structfield.deadline).
+    #[must_use]
+    pub fn deadline(self, deadline: Duration) -> Self {
+        Self { deadline: Some(deadline), ..self }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Reason> {
+        if self.key.len() > MAX_KEY_BYTES {
+            Err(Reason::KeyTooLong)
+        } else if self.value.len() > MAX_VALUE_BYTES {
+            Err(Reason::ValueTooLong)
+        } else if self.key_seq.is_some() && self.hash.is_some() {
+            Err(Reason::KeySeqWithHash)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// What became of a record. Each gets exactly one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It is on a majority's disks, exactly once.
+    Saved {
+        /// The partition that said so. A `key_seq` that was saved before may lie in an ancestor.
+        partition: PartitionId,
+        /// Its place, unless it took a retry to learn that it was saved.
+        offset: Option<Offset>,
+    },
+    /// It is not stored, and never will be.
+    Refused(Reason),
+    /// It may or may not be stored. After a deadline, a stored one still comes before its key's later
+    /// records.
+    Unknown(Reason),
+}
+
+/// Why a record is not known to be saved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Reason {
+    /// Its deadline passed.
+    #[error("the deadline passed")]
+    Deadline,
+    /// It could not be next in its key's sequence without the one that was given up.
+    #[error("the deadline passed for an earlier record with this key and a key_seq")]
+    EarlierGivenUp,
+    /// Its `key_seq` is neither the key's next nor one that is saved.
+    #[error("key_seq is out of sequence: expected {expected}")]
+    OutOfSequence {
+        /// The key's next `key_seq`.
+        expected: u64,
+    },
+    /// The key is over the limit.
+    #[error("the key is longer than {MAX_KEY_BYTES} bytes")]
+    KeyTooLong,
+    /// The value is over the limit.
+    #[error("the value is longer than 1 MiB ({MAX_VALUE_BYTES} bytes)")]
+    ValueTooLong,
+    /// A key's sequence is kept where the key's own hash falls.
+    #[error("a record with an explicit hash cannot have a key_seq")]
+    KeySeqWithHash,
+    /// The stream was deleted. Later records go to whichever stream has its name by then.
+    #[error("the stream was deleted")]
+    StreamDeleted,
+    /// The record was in doubt for so long that its partition has expired.
+    #[error("retention deleted the partition before it could say whether it has the record")]
+    Expired,
+    /// The producer was reset, or its runtime has stopped.
+    #[error("the producer was stopped")]
+    Stopped,
+    /// The cluster would not take it.
+    #[error("{0}")]
+    Cluster(Box<Refusal>),
+}
