@@ -1,0 +1,118 @@
+//! The entries of the metadata group's log.
+//!
+//! A change may be stale by the time it commits, so the map checks each one as it applies it.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Founding, Nonce, Refusal, Reshard};
+use tidelog_protocol::{
+    BootId, Decision, HashFunction, Intent, IntentId, LogId, Member, NodeId, PartitionId, StreamId,
+    StreamSettings, Timestamp,
+};
+
+/// One step in the life of the map.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Names the cluster and its first nodes. Only the first one counts.
+    Found(Founding),
+    /// A node has joined or restarted.
+    Register(Registration),
+    /// Drops a node, if nothing names it any more.
+    Forget(NodeId),
+    /// What a client asked for, or why it cannot be had. Refusals go through the log too, or a late
+    /// duplicate of the request could succeed after the client had been told no.
+    Asked(Nonce, Result<Edit, Refusal>),
+    /// Begins a reshard that nobody asked for.
+    Reshard(Plan),
+    /// Ends an intent with what its deciding parent made of it.
+    Publish {
+        /// The intent.
+        intent: IntentId,
+        /// Its outcome.
+        decision: Decision,
+        /// When the controller heard.
+        at: Timestamp,
+    },
+    /// Moves sealed files. No partition is left with fewer holders than it had replicas.
+    Rehome {
+        /// Nodes that are to fetch a copy.
+        add: Vec<(PartitionId, NodeId)>,
+        /// Nodes that may delete theirs.
+        drop: Vec<(PartitionId, NodeId)>,
+    },
+    /// Deletes a stream's oldest sealed partitions.
+    Expire {
+        /// The stream.
+        stream: StreamId,
+        /// The newest one to go, in the order in which they were sealed.
+        through: PartitionId,
+    },
+    /// Names the nodes that should vote in the metadata group, or in a ledger.
+    Seat(LogId, Vec<NodeId>),
+}
+
+/// One run of one node, as it described itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// Who and where it is.
+    pub member: Member,
+    /// The nodes that may fail together with it.
+    pub zone: String,
+    /// The run.
+    pub boot: BootId,
+    /// How much of the map it had seen, which proves that it was running at least that late.
+    pub map_index: u64,
+}
+
+/// A client's request, with the controller's choices filled in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Makes a stream, whose first partitions are open at once.
+    CreateStream(NewStream),
+    /// Replaces a stream's settings.
+    ConfigureStream(StreamId, StreamSettings),
+    /// Deletes a stream, and ends its intents.
+    DeleteStream(StreamId),
+    /// Begins a reshard. The answer comes with its outcome.
+    Reshard(Plan),
+    /// Starts or stops moving everything off a node.
+    SetDraining(NodeId, bool),
+}
+
+/// A stream that is about to be made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewStream {
+    /// Its name.
+    pub name: String,
+    /// How it places keys.
+    pub hash: HashFunction,
+    /// How it is kept.
+    pub settings: StreamSettings,
+    /// When it was asked for.
+    pub at: Timestamp,
+    /// The replicas of each of its first partitions, in hash order.
+    pub replicas: Vec<Vec<NodeId>>,
+}
+
+/// An intent that has no ids yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The stream.
+    pub stream: StreamId,
+    /// What to do.
+    pub reshard: Reshard,
+    /// The replicas of each child, left first.
+    pub replicas: Vec<Vec<NodeId>>,
+}
+
+/// What applying a change did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    /// Every partition or reserved child whose standing, intent or holders changed.
+    pub touched: Vec<PartitionId>,
+    /// The intent that it began.
+    pub begun: Option<IntentId>,
+    /// The intents that it ended.
+    pub ended: Vec<Intent>,
+    /// The requests that now have an answer.
+    pub answered: Vec<Nonce>,
+}

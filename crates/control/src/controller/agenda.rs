@@ -1,0 +1,124 @@
+//! What the controller has set going and not yet seen end: proposals, intents and rests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidelog_protocol::{Instant, IntentId, PartitionId, marks};
+
+use super::Order;
+use crate::{Applied, Change, Edit, Map, Plan, Policy, Standing};
+
+/// Raft drops proposals while it tries to hand leadership over. After this long, one is made again.
+const PROPOSAL_PATIENCE: Duration = Duration::from_secs(2);
+/// Rollbacks in a row double a partition's rest, and its next intent's time, at most this often.
+const MAX_DOUBLINGS: u32 = 3;
+
+#[derive(Debug)]
+pub(super) struct Agenda {
+    policy: Policy,
+    /// Changes on their way through the log, oldest first.
+    proposals: VecDeque<(Instant, Change)>,
+    watches: BTreeMap<IntentId, Watch>,
+    rests: BTreeMap<PartitionId, Rest>,
+}
+
+#[derive(Debug)]
+struct Watch {
+    demand_at: Instant,
+    is_manual: bool,
+}
+
+#[derive(Debug, Default)]
+struct Rest {
+    until: Instant,
+    rollbacks: u32,
+}
+
+impl Agenda {
+    pub fn new(policy: Policy) -> Self {
+        Self { policy, proposals: VecDeque::new(), watches: BTreeMap::new(), rests: BTreeMap::new() }
+    }
+
+    /// Proposes `change`, unless one to the same effect is on its way.
+    pub fn propose(&mut self, now: Instant, change: Change, orders: &mut Vec<Order>) {
+        if !self.proposals().any(|proposed| has_same_subject(proposed, &change)) {
+            self.proposals.push_back((now, change.clone()));
+            orders.push(Order::Propose(change));
+        }
+    }
+
+    pub fn proposals(&self) -> impl Iterator<Item = &Change> {
+        self.proposals.iter().map(|(_, change)| change)
+    }
+
+    /// The reshards that have been proposed, and are not intents yet.
+    pub fn plans(&self) -> impl Iterator<Item = &Plan> {
+        self.proposals().filter_map(|change| match change {
+            Change::Reshard(plan) | Change::Asked(_, Ok(Edit::Reshard(plan))) => Some(plan),
+            _ => None,
+        })
+    }
+
+    /// Keeps the policies off a partition for a while.
+    pub fn rest(&mut self, now: Instant, partition: PartitionId) {
+        let rest = self.rests.entry(partition).or_default();
+        rest.until = now + self.policy.rest * (1 << rest.rollbacks.saturating_sub(1));
+    }
+
+    pub fn is_resting(&self, now: Instant, partition: PartitionId) -> bool {
+        self.rests.get(&partition).is_some_and(|rest| now < rest.until)
+    }
+
+    pub fn on_applied(&mut self, now: Instant, map: &Map, change: &Change, applied: &Applied) {
+        if let Some(place) = self.proposals.iter().position(|(_, it)| has_same_subject(it, change)) {
+            self.proposals.remove(place);
+        }
+        if let Some(intent) = applied.begun.and_then(|id| map.intent(id)) {
+            // The last one may have been cut short while it was still copying a large key table.
+            let rollbacks = self.rests.get(&intent.decider).map_or(0, |rest| rest.rollbacks);
+            let demand_at = now + self.policy.demand_after * (1 << rollbacks);
+            self.watches
+                .insert(intent.id, Watch { demand_at, is_manual: matches!(change, Change::Asked(..)) });
+        }
+        for intent in &applied.ended {
+            let is_manual = self.watches.remove(&intent.id).is_some_and(|watch| watch.is_manual);
+            if let Standing::Open(_) = map.standing(intent.decider) {
+                tracing::info!(intent = %intent.id, partition = %intent.decider, "a reshard was rolled back");
+                for parent in intent.parents() {
+                    let rest = self.rests.entry(parent).or_default();
+                    rest.rollbacks = MAX_DOUBLINGS.min(rest.rollbacks + 1);
+                    self.rest(now, parent);
+                }
+            } else if is_manual {
+                intent.children.iter().for_each(|child| self.rest(now, child.id));
+            }
+        }
+    }
+
+    /// Demands an outcome for each intent that lingers: its children's nodes may be dead, or the
+    /// outcome may have gone to an earlier controller.
+    pub fn tick(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
+        self.proposals.retain(|(at, _)| now - *at < PROPOSAL_PATIENCE);
+        self.rests.retain(|id, _| matches!(map.standing(*id), Standing::Open(_)));
+        for intent in map.intents() {
+            let inherited = Watch { demand_at: now + self.policy.demand_after / 3, is_manual: false };
+            let watch = self.watches.entry(intent.id).or_insert(inherited);
+            if now >= watch.demand_at && marks::rule("the controller demands a decision") {
+                marks::reached("controller demanded a decision");
+                watch.demand_at = now + self.policy.demand_after / 3;
+                orders.push(Order::DemandDecision(intent.clone()));
+            }
+        }
+    }
+}
+
+fn has_same_subject(one: &Change, other: &Change) -> bool {
+    match (one, other) {
+        (Change::Register(one), Change::Register(other)) => one.boot == other.boot,
+        (Change::Asked(one, _), Change::Asked(other, _)) => one == other,
+        (Change::Publish { intent: one, .. }, Change::Publish { intent: other, .. }) => one == other,
+        (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. }) => one == other,
+        (Change::Seat(one, _), Change::Seat(other, _)) => one == other,
+        _ => one == other,
+    }
+}

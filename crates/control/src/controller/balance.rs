@@ -1,0 +1,97 @@
+//! Evening out replicas and leaders, after nodes have joined or restarted.
+//!
+//! Every move narrows a gap that is wider than the thing moved, so moves come to an end.
+
+use tidelog_protocol::wire::Reshard;
+use tidelog_protocol::{LogId, NodeId, Partition, PartitionId};
+
+use super::census::Fitness;
+use super::placement::Placer;
+use super::survey::Survey;
+use crate::Plan;
+
+/// A node with less than this much of the mean load is given more.
+const UNDERLOADED: f64 = 0.75;
+/// A replica moves only across a gap of this many times its own weight.
+const WORTHWHILE_GAP: f64 = 1.5;
+/// The most moves in one tick. Each pauses a partition's writes for a moment.
+const MOVES_PER_TICK: usize = 8;
+
+/// Rolls that each move one replica from a busy node to an underloaded one.
+pub(super) fn replicas(survey: &Survey, placer: &mut Placer) -> Vec<(Plan, String)> {
+    let fit: Vec<_> = placer.hosts().iter().filter(|host| host.fitness == Fitness::Fit).collect();
+    let mean = fit.iter().map(|host| host.load).sum::<f64>() / fit.len().max(1) as f64;
+    let mut light: Vec<_> = fit.into_iter().filter(|host| host.load < UNDERLOADED * mean).collect();
+    light.retain(|host| survey.is_steady(host.id));
+    light.sort_by(|a, b| a.load.total_cmp(&b.load));
+    let light: Vec<_> = light.iter().map(|host| host.id).take(4 * MOVES_PER_TICK).collect();
+    if light.is_empty() {
+        return Vec::new();
+    }
+
+    let is_sound = |it: &Partition| it.replicas.iter().all(|node| survey.fitness(*node) == Fitness::Fit);
+    let open = survey.map.all_open().map(|entry| &entry.partition);
+    open.filter(|partition| survey.is_free(partition) && is_sound(partition))
+        .filter_map(|partition| move_replica(survey, placer, partition, &light, mean))
+        .take(MOVES_PER_TICK.min(survey.room()))
+        .collect()
+}
+
+fn move_replica(
+    survey: &Survey,
+    placer: &mut Placer,
+    partition: &Partition,
+    light: &[NodeId],
+    mean: f64,
+) -> Option<(Plan, String)> {
+    let load = |node: NodeId| placer.host(node).map_or(0.0, |host| host.load);
+    let weight = placer.weight(survey, partition.id);
+    let swapped = |from, to| -> Vec<_> {
+        partition.replicas.iter().map(|&node| if node == from { to } else { node }).collect()
+    };
+    let heavy = partition.replicas.iter().copied().filter(|from| load(*from) > mean);
+    let (from, to) = heavy
+        .flat_map(|from| light.iter().map(move |to| (from, *to)))
+        .filter(|&(from, to)| {
+            load(to) < UNDERLOADED * mean && load(from) - load(to) > WORTHWHILE_GAP * weight
+        })
+        .filter(|(_, to)| !partition.replicas.contains(to))
+        .filter(|&(from, to)| survey.spread(&swapped(from, to)) >= survey.spread(&partition.replicas))
+        .max_by(|a, b| (load(a.0) - load(a.1)).total_cmp(&(load(b.0) - load(b.1))))?;
+
+    let reason =
+        format!("{} has {:.0}% of the mean load", survey.map.member(to)?.address, 100.0 * load(to) / mean);
+    placer.release(survey, partition);
+    let replicas = vec![placer.settle(swapped(from, to), weight)];
+    Some((Plan { stream: partition.stream, reshard: Reshard::Roll(partition.id), replicas }, reason))
+}
+
+/// Leaderships to hand over, as `(partition, from, to)`: those of unfit nodes, and of nodes that have
+/// clearly more than another replica.
+pub(super) fn leaders(survey: &Survey, placer: &mut Placer) -> Vec<(PartitionId, NodeId, NodeId)> {
+    let open = survey.map.all_open().map(|entry| &entry.partition);
+    open.filter_map(|partition| move_leader(survey, placer, partition)).take(4 * MOVES_PER_TICK).collect()
+}
+
+fn move_leader(
+    survey: &Survey,
+    placer: &mut Placer,
+    partition: &Partition,
+) -> Option<(PartitionId, NodeId, NodeId)> {
+    let from = placer.host(survey.loads.get(partition.id)?.leader?)?;
+    let is_ready = |id| {
+        let heard = survey.census.latest(survey.now, survey.map, id);
+        survey.is_steady(id)
+            && heard.is_some_and(|it| !it.report.recovering.contains(&LogId::Partition(partition.id)))
+    };
+    let replicas = partition.replicas.iter().filter_map(|id| placer.host(*id));
+    let to = replicas
+        .filter(|to| from.fitness != Fitness::Fit || from.leads > to.leads + 1 + to.leads / 4)
+        .filter(|to| is_ready(to.id))
+        .min_by_key(|to| to.leads)?;
+    let (from, to) = (from.id, to.id);
+    survey.is_free(partition).then(|| {
+        placer.move_lead(from, to);
+        (partition.id, from, to)
+    })
+}

@@ -1,0 +1,232 @@
+//! How each node is, by its latest report and by its silence.
+//!
+//! Silence counts only while the controller was listening, so an election or a pause of its own process
+//! condemns nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Timestamp};
+
+use crate::map::Entry;
+use crate::{Change, Map, Policy, Registration, Report};
+
+/// How much a node should be given, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fitness {
+    Fit,
+    /// Its peers have lately found it much too slow.
+    Slow,
+    Draining,
+    /// Silent or stopping, and probably back soon. It keeps what it has.
+    Down,
+    Full,
+    /// Superseded, or silent for too long.
+    Gone,
+}
+
+#[derive(Debug)]
+pub(super) struct Census {
+    /// The node that the controller runs on.
+    pub me: NodeId,
+    policy: Policy,
+    listening_since: Instant,
+    heard: FastMap<NodeId, Heard>,
+    /// The actual voters of the metadata group and the ledgers, and when they were reported.
+    voters: BTreeMap<LogId, (Instant, Vec<NodeId>)>,
+    /// The median of the nodes' clocks at the last tick.
+    clock: Option<Now>,
+    /// No sealed file has been given a new holder since this index.
+    rehomed_at: Option<u64>,
+}
+
+#[derive(Debug)]
+pub(super) struct Heard {
+    pub report: Report,
+    pub at: Instant,
+    up_since: Instant,
+    accused_since: Option<Instant>,
+    shunned_until: Instant,
+}
+
+impl Census {
+    pub fn new(me: NodeId, now: Instant, policy: Policy) -> Self {
+        let (heard, voters) = Default::default();
+        Self { me, policy, listening_since: now, heard, voters, clock: None, rehomed_at: None }
+    }
+
+    pub fn record(&mut self, now: Instant, mut report: Report) {
+        let last = self.heard.get(&report.member.id);
+        let same_boot = last.filter(|last| last.report.boot == report.boot);
+        if same_boot.is_some_and(|last| report.map_index < last.report.map_index) {
+            return;
+        }
+        for (group, voters) in report.groups_led.drain(..) {
+            if group != LogId::Metadata || report.member.id == self.me {
+                self.voters.insert(group, (now, voters));
+            }
+        }
+        report.lacking.sort_unstable();
+        let up_since =
+            same_boot.filter(|last| now - last.at < self.policy.gone_after).map_or(now, |it| it.up_since);
+        let (accused_since, shunned_until) =
+            last.map(|last| (last.accused_since, last.shunned_until)).unwrap_or_default();
+        self.heard
+            .insert(report.member.id, Heard { report, at: now, up_since, accused_since, shunned_until });
+    }
+
+    pub fn on_applied(&mut self, map: &Map, change: &Change) {
+        match change {
+            Change::Rehome { add, .. } if !add.is_empty() => self.rehomed_at = Some(map.index()),
+            Change::Forget(node) => _ = self.heard.remove(node),
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Now, map: &Map, since_last: Duration) {
+        if since_last > self.patience(map) {
+            self.listening_since = now.instant;
+        }
+        self.rehomed_at.get_or_insert(map.index());
+        let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now.instant, map, it.id())).collect();
+        let mut clocks: Vec<_> = up.iter().map(|it| later(it.report.clock, now.instant - it.at)).collect();
+        clocks.sort_unstable();
+        let accused = accused(&up);
+        self.clock = clocks.get(clocks.len().saturating_sub(1) / 2).map(|&wall| Now { wall, ..now });
+        for (id, heard) in &mut self.heard {
+            heard.accused_since = accused.contains(id).then(|| heard.accused_since.unwrap_or(now.instant));
+            if heard.accused_since.is_some_and(|since| now.instant - since >= self.policy.slow_after) {
+                heard.shunned_until = now.instant + self.policy.quarantine;
+            }
+        }
+    }
+
+    /// The time of day as most nodes have it.
+    pub fn clock(&self, now: Now) -> Timestamp {
+        self.clock.map_or(now.wall, |then| later(then.wall, now.instant - then.instant))
+    }
+
+    /// How long a node may be silent and still be up.
+    pub fn patience(&self, map: &Map) -> Duration {
+        self.policy.down_after.max(map.report_interval() * 3)
+    }
+
+    /// For how long reports have been coming in.
+    pub fn age(&self, now: Instant) -> Duration {
+        now - self.listening_since
+    }
+
+    /// Whether every node that is up has had its chance to report.
+    pub fn is_warm(&self, now: Instant, map: &Map) -> bool {
+        self.age(now) >= map.report_interval() * 2 || self.is_complete(now, map)
+    }
+
+    /// Whether every node is up.
+    pub fn is_complete(&self, now: Instant, map: &Map) -> bool {
+        map.nodes().all(|node| node.superseded || self.is_up(now, map, node.member.id))
+    }
+
+    /// The latest report of a node that is up.
+    pub fn latest(&self, now: Instant, map: &Map, id: NodeId) -> Option<&Heard> {
+        let node = map.node(id).filter(|node| !node.superseded)?;
+        self.heard.get(&id).filter(|it| it.report.boot == node.boot && now - it.at < self.patience(map))
+    }
+
+    pub fn is_up(&self, now: Instant, map: &Map, id: NodeId) -> bool {
+        self.latest(now, map, id).is_some()
+    }
+
+    pub fn can_write(&self, now: Instant, map: &Map, id: NodeId) -> bool {
+        self.latest(now, map, id).is_some_and(|heard| !heard.report.disk_full && !heard.report.stopping)
+    }
+
+    pub fn uptime(&self, now: Instant, id: NodeId) -> Duration {
+        self.heard.get(&id).map_or(Duration::ZERO, |heard| now - heard.up_since)
+    }
+
+    /// How long a node has been down.
+    pub fn downtime(&self, now: Instant, map: &Map, id: NodeId) -> Duration {
+        let last = self.heard.get(&id).map_or(self.listening_since, |it| it.at.max(self.listening_since));
+        (now - last).saturating_sub(self.patience(map))
+    }
+
+    pub fn fitness(&self, now: Instant, map: &Map, id: NodeId) -> Fitness {
+        let Some(node) = map.node(id).filter(|node| !node.superseded) else { return Fitness::Gone };
+        match self.latest(now, map, id) {
+            None if node.draining || self.downtime(now, map, id) >= self.policy.gone_after => Fitness::Gone,
+            None => Fitness::Down,
+            Some(heard) if heard.report.disk_full => Fitness::Full,
+            Some(_) if node.draining => Fitness::Draining,
+            Some(heard) if heard.report.stopping => Fitness::Down,
+            Some(heard) if now < heard.shunned_until => Fitness::Slow,
+            Some(_) => Fitness::Fit,
+        }
+    }
+
+    /// Whether a node has said, since it was last told to hold a sealed file, that it does.
+    pub fn has_file(&self, now: Instant, map: &Map, id: NodeId, sealed: &Entry) -> bool {
+        self.latest(now, map, id).is_some_and(|Heard { report, .. }| {
+            report.map_index >= sealed.homed_at
+                && report.lacking.len() >= report.lacking_count
+                && report.lacking.binary_search(&sealed.partition.id).is_err()
+        })
+    }
+
+    /// Whether a report speaks for every sealed file that its node has been given.
+    pub fn is_current(&self, report: &Report) -> bool {
+        self.rehomed_at.is_some_and(|index| report.map_index >= index)
+    }
+
+    /// Who votes in the metadata group or a ledger, if its leader has said so lately.
+    pub fn voters(&self, now: Instant, map: &Map, group: LogId) -> Option<&[NodeId]> {
+        self.voters
+            .get(&group)
+            .filter(|(at, _)| now - *at < self.patience(map))
+            .map(|(_, voters)| &voters[..])
+    }
+
+    /// Whether nothing names a node, in the map or in a group's Raft membership.
+    pub fn is_idle(&self, now: Instant, map: &Map, id: NodeId) -> bool {
+        let is_out = |group| self.voters(now, map, group).is_some_and(|voters| !voters.contains(&id));
+        !map.needs(id) && map.groups().all(|(group, _)| is_out(group))
+    }
+
+    /// The nodes that can leave the map.
+    pub fn forgettable(&self, now: Instant, map: &Map) -> impl Iterator<Item = NodeId> {
+        let is_dead = move |id| self.downtime(now, map, id) >= self.policy.forget_after;
+        let dead = map.nodes().filter(move |node| node.superseded || is_dead(node.member.id));
+        dead.map(|node| node.member.id).filter(move |id| self.is_idle(now, map, *id))
+    }
+
+    /// Whether the node whose address `claim` would take is still reporting. If so the claim may be
+    /// a late one from before that node began, unless it has seen that node in the map.
+    pub fn is_contested(&self, now: Instant, map: &Map, claim: &Registration) -> bool {
+        map.nodes().filter(|node| node.member.address == claim.member.address).any(|node| {
+            let heard = self.latest(now, map, node.member.id);
+            node.member.id != claim.member.id
+                && claim.map_index < node.boot_since
+                && heard.is_some_and(|heard| now - heard.at < map.report_interval() * 2)
+        })
+    }
+}
+
+impl Heard {
+    fn id(&self) -> NodeId {
+        self.report.member.id
+    }
+}
+
+/// The nodes that are slow by the word of two others. One word is not enough, since a slow node finds
+/// all its peers slow. If many are accused, the cluster is overloaded and moving work will not help.
+fn accused(up: &[&Heard]) -> Vec<NodeId> {
+    let mut accusers = BTreeMap::<NodeId, usize>::new();
+    for peer in up.iter().flat_map(|heard| &heard.report.slow_peers) {
+        *accusers.entry(*peer).or_default() += 1;
+    }
+    accusers.retain(|_, count| *count >= 2);
+    if 3 * accusers.len() > up.len() { Vec::new() } else { accusers.into_keys().collect() }
+}
+
+fn later(time: Timestamp, by: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(by.as_millis() as u64))
+}

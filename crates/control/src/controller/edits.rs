@@ -1,0 +1,120 @@
+//! Checking what an administrator asks for, and turning it into an [`Edit`] of the map.
+
+use tidelog_protocol::wire::{AdminChange, Refusal};
+use tidelog_protocol::{Address, Autoscale, StreamSettings};
+
+use super::placement::{IDLE_WEIGHT, Placer};
+use super::survey::Survey;
+use crate::{Edit, Map, NewStream};
+
+const MAX_NAME_BYTES: usize = 128;
+const MAX_PARTITIONS: u32 = 16_384;
+const MAX_REPLICAS: u8 = 9;
+const MAX_STREAMS: usize = 10_000;
+const MAX_TAGS: usize = 50;
+const MAX_TAG_BYTES: usize = 512;
+
+pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) -> Result<Edit, Refusal> {
+    let map = survey.map;
+    let named = |name: String| map.stream_named(&name).ok_or(Refusal::UnknownStream(name));
+    match change {
+        AdminChange::CreateStream { name, partitions, hash, settings } => {
+            check_new_stream(map, &name, partitions)?;
+            check_settings(&settings)?;
+            check_replicas(map, settings.replicas)?;
+            let replicas =
+                (0..partitions).map(|_| placer.place(settings.replicas.into(), IDLE_WEIGHT)).collect();
+            Ok(Edit::CreateStream(NewStream { name, hash, settings, at: survey.clock, replicas }))
+        }
+        AdminChange::ConfigureStream(name, settings) => {
+            let stream = named(name)?;
+            check_settings(&settings)?;
+            if settings.replicas != stream.settings.replicas {
+                check_replicas(map, settings.replicas)?;
+            }
+            Ok(Edit::ConfigureStream(stream.id, settings))
+        }
+        AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
+        AdminChange::Reshard(name, reshard) => {
+            placer.plan(survey, named(name)?.id, reshard).map(Edit::Reshard)
+        }
+        AdminChange::Drain(address) => set_draining(map, &address, true),
+        AdminChange::Undrain(address) => set_draining(map, &address, false),
+    }
+}
+
+/// How many nodes could take a replica, now or when they are back.
+pub(super) fn hosts(map: &Map) -> usize {
+    map.nodes().filter(|node| !node.superseded && !node.draining).count()
+}
+
+fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Refusal> {
+    let node =
+        map.nodes().find(|node| node.member.address == *address && !node.superseded).ok_or_else(|| {
+            Refusal::NotFound(format!("no node advertises {address}: `tidelog status` shows those there are"))
+        })?;
+    if draining && !node.draining {
+        let replicas = map.streams().map(|stream| usize::from(stream.settings.replicas)).max().unwrap_or(0);
+        let needed = replicas.max(map.voters().len().min(3));
+        require(hosts(map) > needed, || {
+            format!("the cluster needs {needed} nodes for its replicas: add a node before draining {address}")
+        })?;
+    }
+    Ok(Edit::SetDraining(node.member.id, draining))
+}
+
+fn check_new_stream(map: &Map, name: &str, partitions: u32) -> Result<(), Refusal> {
+    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
+    require(is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()), || {
+        format!("a stream's name is 1 to {MAX_NAME_BYTES} letters, digits, `_`, `-` or `.`")
+    })?;
+    if map.stream_named(name).is_some() {
+        return Err(Refusal::StreamExists(name.into()));
+    }
+    require((1..=MAX_PARTITIONS).contains(&partitions), || {
+        format!("a stream has 1 to {MAX_PARTITIONS} partitions, not {partitions}")
+    })?;
+    require(map.lineages().count() < MAX_STREAMS, || {
+        format!("the cluster has {MAX_STREAMS} streams, which is its limit: delete one first")
+    })
+}
+
+fn check_replicas(map: &Map, replicas: u8) -> Result<(), Refusal> {
+    require((1..=MAX_REPLICAS).contains(&replicas), || {
+        format!("a stream has 1 to {MAX_REPLICAS} replicas, not {replicas}")
+    })?;
+    let nodes = hosts(map);
+    require(usize::from(replicas) <= nodes, || {
+        format!(
+            "{replicas} replicas need {replicas} nodes, and the cluster has {nodes}: \
+             add nodes, or pass --replicas {nodes}"
+        )
+    })
+}
+
+fn check_settings(settings: &StreamSettings) -> Result<(), Refusal> {
+    let StreamSettings { autoscale, retention, roll_bytes, tags, .. } = settings;
+    autoscale.iter().try_for_each(check_autoscale)?;
+    require(*roll_bytes > 0, || "the size at which partitions roll must be above zero".into())?;
+    require(retention.age.is_none_or(|age| !age.is_zero()) && retention.bytes != Some(0), || {
+        "a retention of zero would delete everything: leave it out to keep everything".into()
+    })?;
+    let are_short = tags.iter().all(|(key, value)| key.len() + value.len() <= MAX_TAG_BYTES);
+    require(are_short && tags.len() <= MAX_TAGS, || {
+        format!("a stream has at most {MAX_TAGS} tags, each of at most {MAX_TAG_BYTES} bytes")
+    })
+}
+
+fn check_autoscale(&Autoscale { min, max, records_per_s, bytes_per_s }: &Autoscale) -> Result<(), Refusal> {
+    require(1 <= min && min <= max && max <= MAX_PARTITIONS, || {
+        format!("autoscaling needs MIN..MAX with 1 <= MIN <= MAX <= {MAX_PARTITIONS}, not {min}..{max}")
+    })?;
+    let mut rates = records_per_s.iter().chain(&bytes_per_s).peekable();
+    require(rates.peek().is_some() && rates.all(|rate| rate.is_normal() && *rate > 0.0), || {
+        "autoscaling needs a rate above zero for one partition to carry: pass --partition-rate".into()
+    })
+}
+
+fn require(holds: bool, complaint: impl FnOnce() -> String) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(Refusal::Invalid(complaint())) }
+}

@@ -1,0 +1,215 @@
+//! The controller: it answers administrators, and decides what to reshard, move and delete.
+//!
+//! It exists only on the metadata leader and is made anew at each election. Nothing that it decides
+//! needs to be right for the log to be safe: the map checks every change, and each parent's own log
+//! decides its seal.
+//!
+//! Reports feed the [`census`] of nodes and the [`loads`] of partitions. At every tick each policy looks
+//! at a [`Survey`] of those and says what it wants:
+//!
+//! | policy | wants |
+//! |---|---|
+//! | [`rolls`] | open partitions off bad nodes, and capped in size and age |
+//! | [`autoscale`] | as many partitions as the load asks for |
+//! | [`balance`] | replicas and leaders spread evenly |
+//! | [`copies`] | every sealed file at its full count |
+//! | [`seats`] | live voters in the metadata group and the ledgers |
+//! | [`retention`] | old history deleted |
+
+mod agenda;
+mod autoscale;
+mod balance;
+mod census;
+mod copies;
+mod edits;
+mod loads;
+mod placement;
+mod requests;
+mod retention;
+mod rolls;
+mod seats;
+mod status;
+mod survey;
+
+use tidelog_protocol::wire::{Call, Refusal, Response};
+use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random};
+
+use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
+use agenda::Agenda;
+use autoscale::Autoscaler;
+use census::Census;
+use copies::Copier;
+use loads::Loads;
+use placement::Placer;
+use requests::Requests;
+pub use status::answer_from_map;
+use survey::Survey;
+
+/// Something for the controller's host to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Order {
+    /// Append this to the metadata group's log.
+    Propose(Change),
+    /// Answer a client.
+    Reply(Call, Result<Response, Refusal>),
+    /// Ask the deciding parent for the intent's outcome. It aborts unless it has decided.
+    DemandDecision(Intent),
+    /// Ask a leader to hand over.
+    TransferLeader {
+        /// The group.
+        log: LogId,
+        /// Who leads it.
+        from: NodeId,
+        /// Who should.
+        to: NodeId,
+    },
+}
+
+/// Decides what the cluster does next. Every method must be given the host's newest map.
+#[derive(Debug)]
+pub struct Controller {
+    policy: Policy,
+    random: Random,
+    census: Census,
+    loads: Loads,
+    agenda: Agenda,
+    requests: Requests,
+    autoscaler: Autoscaler,
+    copier: Copier,
+    /// Kept for a tick, so that a burst of requests pays for one.
+    placer: Option<Placer>,
+    last_tick: Instant,
+}
+
+impl Controller {
+    /// The controller for the leader `me`, which must have applied all earlier terms' entries.
+    pub fn new(me: NodeId, policy: Policy, now: Now, random: Random) -> Self {
+        Self {
+            census: Census::new(me, now.instant, policy.clone()),
+            agenda: Agenda::new(policy.clone()),
+            loads: Loads::default(),
+            requests: Requests::default(),
+            autoscaler: Autoscaler::default(),
+            copier: Copier::default(),
+            placer: None,
+            last_tick: now.instant,
+            policy,
+            random,
+        }
+    }
+
+    /// Takes a node's report, and registers the node if it is new or has restarted.
+    pub fn on_report(&mut self, now: Now, map: &Map, mut report: Report, orders: &mut Vec<Order>) {
+        let Report { member, zone, boot, map_index, .. } = &report;
+        if !map.node(member.id).is_some_and(|node| node.boot == *boot && !node.superseded) {
+            let claim = Registration {
+                member: member.clone(),
+                zone: zone.clone(),
+                boot: *boot,
+                map_index: *map_index,
+            };
+            if map.is_news(&claim) && !self.census.is_contested(now.instant, map, &claim) {
+                self.agenda.propose(now.instant, Change::Register(claim), orders);
+                self.census.record(now.instant, report);
+            }
+            return;
+        }
+        if !self.census.is_up(now.instant, map, member.id) || report.stopping {
+            self.placer = None;
+        }
+        for partition in std::mem::take(&mut report.led) {
+            self.loads.record(now.instant, map, report.member.id, partition);
+        }
+        self.census.record(now.instant, report);
+    }
+
+    /// Takes the committed decision of an intent's deciding parent. A seal's children must have opened.
+    pub fn on_outcome(
+        &mut self,
+        now: Now,
+        map: &Map,
+        intent: IntentId,
+        decision: Decision,
+        orders: &mut Vec<Order>,
+    ) {
+        if map.intent(intent).is_some() {
+            let at = self.census.clock(now);
+            self.agenda.propose(now.instant, Change::Publish { intent, decision, at }, orders);
+        }
+    }
+
+    /// Takes each change as the host applies it.
+    pub fn on_applied(
+        &mut self,
+        now: Now,
+        map: &Map,
+        change: &Change,
+        applied: &Applied,
+        orders: &mut Vec<Order>,
+    ) {
+        self.agenda.on_applied(now.instant, map, change, applied);
+        self.loads.on_applied(now.instant, map, applied);
+        self.census.on_applied(map, change);
+        self.requests.answer(map, &applied.answered, orders);
+        if applied.begun.is_none() && !matches!(change, Change::Publish { .. }) {
+            self.placer = None;
+        }
+    }
+
+    /// Does whatever is due, and says when to come back.
+    pub fn turn(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) -> Instant {
+        let elapsed = now.instant - self.last_tick;
+        if elapsed >= self.policy.tick {
+            self.last_tick = now.instant;
+            self.placer = None;
+            self.census.tick(now, map, elapsed);
+            self.agenda.tick(now.instant, map, orders);
+            if self.census.is_warm(now.instant, map) {
+                self.autoscaler.observe(now.instant, map, &mut self.loads, elapsed);
+                self.reshard(now, map, orders);
+                self.keep_house(now, map, orders);
+            }
+        }
+        self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
+    }
+
+    /// Begins the reshards that the policies want, the most urgent first.
+    fn reshard(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
+        let Self { policy, census, loads, agenda, random, .. } = self;
+        let survey = Survey::new(now, map, policy, census, loads, agenda);
+        let placer = self.placer.insert(Placer::new(&survey, random));
+        let mut wishes = rolls::wishes(&survey, placer);
+        wishes.extend(self.autoscaler.wishes(&survey));
+
+        let mut plans = placer.grant(&survey, wishes);
+        let mut transfers = Vec::new();
+        // Evening out can wait for a quiet moment, and reshards do much of it in passing.
+        if plans.is_empty() {
+            plans = balance::replicas(&survey, placer);
+        }
+        if plans.is_empty() {
+            transfers = balance::leaders(&survey, placer);
+        }
+        for (plan @ Plan { stream, reshard, .. }, reason) in &plans {
+            let stream = map.stream(*stream).map(|stream| &stream.name);
+            tracing::info!(stream, ?reshard, %reason, "decided to reshard");
+            agenda.propose(now.instant, Change::Reshard(plan.clone()), orders);
+        }
+        for (partition, from, to) in transfers {
+            tracing::info!(%partition, %from, %to, "moving a leader");
+            agenda.rest(now.instant, partition);
+            orders.push(Order::TransferLeader { log: LogId::Partition(partition), from, to });
+        }
+    }
+
+    fn keep_house(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
+        let survey = Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda);
+        let mut changes = seats::changes(&survey);
+        changes.extend(self.copier.change(&survey));
+        changes.extend(retention::changes(&survey));
+        changes.extend(self.census.forgettable(now.instant, map).map(Change::Forget));
+        for change in changes {
+            self.agenda.propose(now.instant, change, orders);
+        }
+    }
+}

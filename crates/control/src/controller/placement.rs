@@ -1,0 +1,182 @@
+//! Choosing nodes for new partitions.
+//!
+//! Each replica goes to the fittest node; among those, to the zone that the partition uses least; and
+//! there, to the node with the least load. Load is counted as it will be once every reshard under way
+//! has finished, so a hundred placements in one tick do not all pick the same node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::seq::SliceRandom;
+use tidelog_protocol::wire::{Refusal, Reshard};
+use tidelog_protocol::{FastMap, NodeId, Partition, PartitionId, Random, StreamId};
+
+use super::census::Fitness;
+use super::survey::{Survey, Wish, parents};
+use crate::{Change, Edit, Plan};
+
+/// Below this many records a second, a partition's load is too little to steer by.
+const TRICKLE_PER_S: f64 = 500.0;
+/// This many bytes cost a node about as much as one more record.
+const BYTES_PER_RECORD: f64 = 1000.0;
+/// What a replica weighs before it has any load. One with the mean load weighs twice this.
+pub(super) const IDLE_WEIGHT: f64 = 1.0;
+
+#[derive(Debug)]
+pub(super) struct Placer {
+    /// In random order, which breaks ties.
+    hosts: Vec<Host>,
+    places: FastMap<NodeId, usize>,
+    mean_work: f64,
+}
+
+#[derive(Debug)]
+pub(super) struct Host {
+    pub id: NodeId,
+    pub fitness: Fitness,
+    /// The weight of its open replicas.
+    pub load: f64,
+    pub leads: usize,
+    zone: usize,
+}
+
+impl Placer {
+    pub fn new(survey: &Survey, random: &mut Random) -> Self {
+        let mut zones = BTreeMap::new();
+        let mut hosts = Vec::new();
+        for node in survey.map.nodes().filter(|node| !node.superseded) {
+            let (id, unused) = (node.member.id, zones.len());
+            let zone = *zones.entry(&node.zone).or_insert(unused);
+            hosts.push(Host { id, fitness: survey.fitness(id), load: 0.0, leads: 0, zone });
+        }
+        hosts.shuffle(random);
+        let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
+        let works: Vec<_> = survey.map.all_open().map(|open| work(survey, open.partition.id)).collect();
+        let mean_work = TRICKLE_PER_S.max(works.iter().sum::<f64>() / works.len().max(1) as f64);
+        let mut placer = Self { hosts, places, mean_work };
+        placer.count_existing(survey);
+        placer
+    }
+
+    fn count_existing(&mut self, survey: &Survey) {
+        for open in survey.map.all_open().map(|entry| &entry.partition).filter(|it| !survey.is_engaged(it.id))
+        {
+            self.add(&open.replicas, leader(survey, open), self.weight(survey, open.id));
+        }
+        for intent in survey.map.intents() {
+            let weight = self.child_weight(survey, intent.parents(), intent.children.len());
+            intent.children.iter().for_each(|child| self.add_new(&child.replicas, weight));
+        }
+        for plan in survey.agenda.plans() {
+            let weight = self.child_weight(survey, parents(plan.reshard), plan.replicas.len());
+            plan.replicas.iter().for_each(|replicas| self.add_new(replicas, weight));
+        }
+        for change in survey.agenda.proposals() {
+            if let Change::Asked(_, Ok(Edit::CreateStream(new))) = change {
+                new.replicas.iter().for_each(|replicas| self.add_new(replicas, IDLE_WEIGHT));
+            }
+        }
+    }
+
+    pub fn hosts(&self) -> &[Host] {
+        &self.hosts
+    }
+
+    pub fn host(&self, id: NodeId) -> Option<&Host> {
+        self.places.get(&id).map(|place| &self.hosts[*place])
+    }
+
+    /// What each of a partition's replicas adds to its node's load.
+    pub fn weight(&self, survey: &Survey, partition: PartitionId) -> f64 {
+        self.child_weight(survey, [partition].into_iter(), 1)
+    }
+
+    /// Places the children of as many wishes as there is room for, and keeps their reasons.
+    pub fn grant(&mut self, survey: &Survey, wishes: Vec<Wish>) -> Vec<(Plan, String)> {
+        let mut taken = BTreeSet::new();
+        let unopposed = wishes.into_iter().filter(|wish| parents(wish.reshard).all(|id| taken.insert(id)));
+        let planned = unopposed.take(survey.room());
+        planned
+            .filter_map(|wish| Some((self.plan(survey, wish.stream, wish.reshard).ok()?, wish.reason)))
+            .filter(|(plan, _)| plan.replicas.iter().all(|child| survey.has_majority(child)))
+            .collect()
+    }
+
+    /// Places the children of one reshard.
+    pub fn plan(&mut self, survey: &Survey, stream: StreamId, reshard: Reshard) -> Result<Plan, Refusal> {
+        let shape = survey.map.shape(stream, reshard)?;
+        shape.parents.iter().for_each(|parent| self.release(survey, parent));
+        let count = survey.map.stream(stream).map_or(0, |stream| stream.settings.replicas);
+        let weight = self.child_weight(survey, parents(reshard), shape.ranges.len());
+        let replicas = shape.ranges.iter().map(|_| self.place(count.into(), weight)).collect();
+        Ok(Plan { stream, reshard, replicas })
+    }
+
+    /// The replicas for one new partition, with its leader first.
+    pub fn place(&mut self, count: usize, weight: f64) -> Vec<NodeId> {
+        let mut chosen: Vec<&Host> = Vec::with_capacity(count);
+        for _ in 0..count {
+            let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
+            let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| other.id != host.id));
+            let best = others.min_by(|a, b| {
+                let by_rank = (a.fitness, crowding(a)).cmp(&(b.fitness, crowding(b)));
+                by_rank.then(a.load.total_cmp(&b.load)).then(a.leads.cmp(&b.leads))
+            });
+            chosen.extend(best);
+        }
+        self.settle(chosen.iter().map(|host| host.id).collect(), weight)
+    }
+
+    /// Counts a new partition on `replicas`, and puts first the one that should lead it.
+    pub fn settle(&mut self, mut replicas: Vec<NodeId>, weight: f64) -> Vec<NodeId> {
+        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.fitness, host.leads)));
+        self.add_new(&replicas, weight);
+        replicas
+    }
+
+    /// Stops counting a partition that is about to be sealed.
+    pub fn release(&mut self, survey: &Survey, partition: &Partition) {
+        let weight = self.weight(survey, partition.id);
+        partition.replicas.iter().for_each(|id| self.update(*id, |host| host.load -= weight));
+        if let Some(leader) = leader(survey, partition) {
+            self.update(leader, |host| host.leads = host.leads.saturating_sub(1));
+        }
+    }
+
+    pub fn move_lead(&mut self, from: NodeId, to: NodeId) {
+        self.update(from, |host| host.leads = host.leads.saturating_sub(1));
+        self.update(to, |host| host.leads += 1);
+    }
+
+    fn child_weight(
+        &self,
+        survey: &Survey,
+        parents: impl Iterator<Item = PartitionId>,
+        children: usize,
+    ) -> f64 {
+        IDLE_WEIGHT + parents.map(|id| work(survey, id)).sum::<f64>() / children as f64 / self.mean_work
+    }
+
+    fn add_new(&mut self, replicas: &[NodeId], weight: f64) {
+        self.add(replicas, replicas.first().copied(), weight);
+    }
+
+    fn add(&mut self, replicas: &[NodeId], leader: Option<NodeId>, weight: f64) {
+        replicas.iter().for_each(|id| self.update(*id, |host| host.load += weight));
+        leader.into_iter().for_each(|id| self.update(id, |host| host.leads += 1));
+    }
+
+    fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Host)) {
+        if let Some(place) = self.places.get(&id) {
+            change(&mut self.hosts[*place]);
+        }
+    }
+}
+
+fn work(survey: &Survey, partition: PartitionId) -> f64 {
+    survey.loads.get(partition).map_or(0.0, |load| load.records_per_s + load.bytes_per_s / BYTES_PER_RECORD)
+}
+
+/// Who leads a partition, or else who is meant to.
+fn leader(survey: &Survey, partition: &Partition) -> Option<NodeId> {
+    survey.loads.get(partition.id).and_then(|load| load.leader).or(partition.replicas.first().copied())
+}

@@ -1,0 +1,136 @@
+//! Administrators' requests, from their arrival to their answer.
+//!
+//! A request is held for a moment when the controller is about to know better: a new one has not heard
+//! from the nodes, a new partition has not named its leader, or "healthy" would rest on old reports.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Call, Nonce, Refusal, Response};
+use tidelog_protocol::{Instant, Now};
+
+use super::placement::Placer;
+use super::survey::Survey;
+use super::{Controller, Order, edits, status};
+use crate::map::Answer;
+use crate::{Change, Map};
+
+/// The longest that a question is held.
+const LONGEST_HOLD: Duration = Duration::from_millis(800);
+/// How often held requests are looked at.
+const RECHECK: Duration = Duration::from_millis(20);
+const MAX_HELD: usize = 4096;
+const MAX_WAITING: usize = 16_384;
+/// A client that asks again has given up on its earlier calls, but duplicates may arrive in any order.
+const CALLS_PER_NONCE: usize = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Requests {
+    held: Vec<Held>,
+    recheck_at: Instant,
+    /// The calls whose change has been proposed.
+    waiting: BTreeMap<Nonce, Vec<Call>>,
+}
+
+#[derive(Debug)]
+struct Held {
+    asked_at: Instant,
+    call: Call,
+    request: AdminRequest,
+}
+
+impl Requests {
+    pub fn answer(&mut self, map: &Map, nonces: &[Nonce], orders: &mut Vec<Order>) {
+        for nonce in nonces {
+            if let Some(Answer::Given(answer)) = map.answer(*nonce) {
+                let calls = self.waiting.remove(nonce).unwrap_or_default();
+                orders.extend(calls.into_iter().map(|call| reply(call, (**answer).clone())));
+            }
+        }
+    }
+
+    fn wait(&mut self, nonce: Nonce, call: Call) {
+        let calls = self.waiting.entry(nonce).or_default();
+        calls.truncate(CALLS_PER_NONCE - 1);
+        calls.insert(0, call);
+    }
+}
+
+impl Controller {
+    /// Takes a request. The host must have confirmed, since it arrived, that it still leads.
+    pub fn on_request(
+        &mut self,
+        now: Now,
+        map: &Map,
+        call: Call,
+        request: AdminRequest,
+        orders: &mut Vec<Order>,
+    ) {
+        if self.requests.held.len() >= MAX_HELD || self.requests.waiting.len() >= MAX_WAITING {
+            return orders.push(reply(call, Err(Refusal::Unavailable("the controller is busy".into()))));
+        }
+        self.serve(now, map, Held { asked_at: now.instant, call, request }, orders);
+    }
+
+    /// Serves the held requests that can be, and says when to look again.
+    pub(super) fn serve_held(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) -> Instant {
+        if now.instant >= self.requests.recheck_at {
+            self.requests.recheck_at = now.instant + RECHECK.max(map.report_interval() / 25);
+            for held in std::mem::take(&mut self.requests.held) {
+                self.serve(now, map, held, orders);
+            }
+        }
+        if self.requests.held.is_empty() { Instant::NEVER } else { self.requests.recheck_at }
+    }
+
+    fn serve(&mut self, now: Now, map: &Map, held: Held, orders: &mut Vec<Order>) {
+        let survey = Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda);
+        let deadline = held.asked_at + LONGEST_HOLD;
+        let answer = match &held.request {
+            AdminRequest::Status => {
+                status::cluster(&survey, deadline).map(|it| Ok(AdminResponse::Status(it)))
+            }
+            AdminRequest::Describe { stream, .. }
+                if now.instant < deadline && status::awaits_leader(&survey, stream, held.asked_at) =>
+            {
+                None
+            }
+            AdminRequest::Describe { stream, lineage } => {
+                Some(status::describe(map, Some(&survey), stream, *lineage))
+            }
+            AdminRequest::ListStreams => Some(Ok(status::streams(map))),
+            AdminRequest::Change(nonce, change) => match map.answer(*nonce) {
+                Some(Answer::Given(answer)) => Some((**answer).clone()),
+                Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),
+                None if !is_ready_for(&survey, change) => None,
+                None => {
+                    let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
+                    let edit = edits::edit(&survey, placer, change.clone());
+                    self.agenda.propose(now.instant, Change::Asked(*nonce, edit), orders);
+                    return self.requests.wait(*nonce, held.call);
+                }
+            },
+        };
+        match answer {
+            Some(answer) => orders.push(reply(held.call, answer)),
+            None => self.requests.held.push(held),
+        }
+    }
+}
+
+/// Whether the controller knows the nodes well enough to place what `change` needs.
+fn is_ready_for(&Survey { now, map, census, .. }: &Survey, change: &AdminChange) -> bool {
+    match change {
+        // Just after `init`, nodes are still joining.
+        AdminChange::CreateStream { settings, .. } => {
+            let has_enough = edits::hosts(map) >= settings.replicas.into();
+            has_enough && census.is_complete(now, map) || census.age(now) >= census.patience(map)
+        }
+        AdminChange::Reshard(..) => census.is_warm(now, map),
+        _ => true,
+    }
+}
+
+fn reply(call: Call, answer: Result<AdminResponse, Refusal>) -> Order {
+    Order::Reply(call, answer.map(Response::Admin))
+}

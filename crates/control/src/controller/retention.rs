@@ -1,0 +1,38 @@
+//! Deleting old history: whole sealed partitions, in the order in which they were sealed.
+//!
+//! A partition's age counts from its seal, by the median of the nodes' clocks. Records therefore live
+//! somewhat longer than was asked, and never shorter because one clock is wrong.
+
+use tidelog_protocol::{PartitionId, Retention};
+
+use super::survey::Survey;
+use crate::Change;
+use crate::map::Lineage;
+
+/// The most partitions of one stream that go in one tick.
+const EXPIRIES_PER_TICK: usize = 1024;
+
+pub(super) fn changes(survey: &Survey) -> Vec<Change> {
+    let limited = survey.map.lineages().filter(|it| it.stream.settings.retention != Retention::default());
+    limited
+        .filter_map(|lineage| {
+            let through = newest_expired(survey, lineage)?;
+            tracing::info!(stream = lineage.stream.name, %through, "deleting history that is past retention");
+            Some(Change::Expire { stream: lineage.stream.id, through })
+        })
+        .collect()
+}
+
+fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
+    let Retention { age: max_age, bytes: max_bytes } = lineage.stream.settings.retention;
+    let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
+    let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
+    let sealed = lineage.sealed().take(EXPIRIES_PER_TICK).filter_map(|id| survey.map.entry(id));
+    let expired = sealed.take_while(|entry| {
+        let age = survey.clock - entry.sealed_at;
+        let is_surplus = max_age.is_some_and(|max| age >= max) || max_bytes.is_some_and(|max| bytes > max);
+        bytes = bytes.saturating_sub(entry.partition.ending.map_or(0, |ending| ending.bytes));
+        is_surplus && age >= survey.policy.linger
+    });
+    expired.last().map(|entry| entry.partition.id)
+}

@@ -1,0 +1,91 @@
+//! When an open partition must roll: its replicas are in the wrong place, or it has grown too big or old.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::wire::Reshard;
+use tidelog_protocol::{NodeId, Partition, StreamSettings};
+
+use super::census::Fitness;
+use super::placement::Placer;
+use super::survey::{Survey, Wish};
+use crate::map::Entry;
+
+/// Retention deletes whole partitions, so it overshoots its limits by one part in this many.
+const RETENTION_STEPS: u32 = 4;
+/// Retention by size does not cut files smaller than this.
+const SMALLEST_CUT_BYTES: u64 = 16 << 10;
+
+/// What placement could offer a child.
+struct Supply {
+    nodes: usize,
+    zones: usize,
+}
+
+/// The rolls that are due, repairs first.
+pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
+    let fit: Vec<_> = placer.hosts().iter().filter(|it| it.fitness == Fitness::Fit).map(|it| it.id).collect();
+    let zones: BTreeSet<_> =
+        fit.iter().filter(|id| survey.is_steady(**id)).map(|id| survey.zone(*id)).collect();
+    let supply = Supply { nodes: fit.len(), zones: zones.len() };
+
+    let (mut repairs, mut cuts) = (Vec::new(), Vec::new());
+    for lineage in survey.map.lineages() {
+        let (stream, settings) = (lineage.stream.id, &lineage.stream.settings);
+        let open = lineage.open().filter_map(|id| survey.map.entry(id));
+        for entry in open.filter(|entry| survey.is_free(&entry.partition)) {
+            let wish = |reason| Wish { stream, reshard: Reshard::Roll(entry.partition.id), reason };
+            match misplaced(survey, &entry.partition, settings.replicas.into(), &supply) {
+                Some(reason) => repairs.push(wish(reason)),
+                None => cuts.extend(outgrown(survey, entry, settings, lineage.open().len()).map(wish)),
+            }
+        }
+    }
+    repairs.extend(cuts);
+    repairs
+}
+
+/// Why a child would be better placed. A bad replica is no reason while there is no better node.
+fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Supply) -> Option<String> {
+    let replicas = &partition.replicas;
+    let fit = replicas.iter().filter(|node| survey.fitness(**node) == Fitness::Fit).count();
+    if replicas.len() != wanted && supply.nodes >= wanted {
+        Some(format!("it has {} replicas, and its stream wants {wanted}", replicas.len()))
+    } else if fit < wanted.min(supply.nodes) {
+        replicas.iter().find_map(|node| complaint(survey, *node))
+    } else {
+        let is_crowded = fit == wanted && survey.spread(replicas) < wanted.min(supply.zones);
+        is_crowded.then(|| "its replicas share a zone, and another zone has room".into())
+    }
+}
+
+fn complaint(survey: &Survey, node: NodeId) -> Option<String> {
+    let trouble = match survey.fitness(node) {
+        Fitness::Fit | Fitness::Down => return None,
+        Fitness::Slow => "is slow",
+        Fitness::Draining => "is draining",
+        Fitness::Full => "has a full disk",
+        Fitness::Gone => "is gone",
+    };
+    Some(format!("its replica on {} {trouble}", survey.map.member(node)?.address))
+}
+
+fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings: usize) -> Option<String> {
+    let load = survey.fresh_load(entry.partition.id)?;
+    let age = survey.clock - entry.opened_at;
+    let is_too_old = |limit| load.total_bytes > 0 && age >= survey.policy.rest.max(limit / RETENTION_STEPS);
+    let is_too_big = |limit: u64| {
+        let step = limit / u64::from(RETENTION_STEPS) / siblings as u64;
+        age >= survey.policy.rest && load.total_bytes >= step.max(SMALLEST_CUT_BYTES)
+    };
+    if load.total_bytes >= settings.roll_bytes {
+        Some(format!("it holds {} bytes", load.total_bytes))
+    } else if load.producers >= survey.policy.max_producers {
+        Some(format!("its producer table holds {} sessions", load.producers))
+    } else if settings.retention.age.is_some_and(is_too_old) {
+        Some(format!("it is {} s old, and retention deletes only what is sealed", age.as_secs()))
+    } else if settings.retention.bytes.is_some_and(is_too_big) {
+        Some(format!("it holds {} bytes, and retention deletes only what is sealed", load.total_bytes))
+    } else {
+        None
+    }
+}

@@ -1,0 +1,117 @@
+//! What a policy may look at, and how it says what it wants.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::wire::Reshard;
+use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId, Timestamp};
+
+use super::agenda::Agenda;
+use super::census::{Census, Fitness};
+use super::loads::{Load, Loads};
+use crate::{Map, Policy};
+
+/// The cluster at one moment.
+pub(super) struct Survey<'a> {
+    pub now: Instant,
+    /// The time of day, as most nodes have it.
+    pub clock: Timestamp,
+    pub map: &'a Map,
+    pub policy: &'a Policy,
+    pub census: &'a Census,
+    pub loads: &'a Loads,
+    pub agenda: &'a Agenda,
+    /// The parents in plans that are on their way through the log.
+    claimed: BTreeSet<PartitionId>,
+}
+
+/// A reshard that a policy wants, before its children are placed.
+pub(super) struct Wish {
+    pub stream: StreamId,
+    pub reshard: Reshard,
+    pub reason: String,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(
+        now: Now,
+        map: &'a Map,
+        policy: &'a Policy,
+        census: &'a Census,
+        loads: &'a Loads,
+        agenda: &'a Agenda,
+    ) -> Self {
+        let claimed = agenda.plans().flat_map(|plan| parents(plan.reshard)).collect();
+        Self { now: now.instant, clock: census.clock(now), map, policy, census, loads, agenda, claimed }
+    }
+
+    pub fn fitness(&self, node: NodeId) -> Fitness {
+        self.census.fitness(self.now, self.map, node)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.census.is_up(self.now, self.map, node)
+    }
+
+    /// Whether a node is fit, and has been up for long enough that moving work onto it is no gamble.
+    pub fn is_steady(&self, node: NodeId) -> bool {
+        self.fitness(node) == Fitness::Fit && self.census.uptime(self.now, node) >= self.policy.rest
+    }
+
+    /// The zone of a node in the map.
+    pub fn zone(&self, node: NodeId) -> &'a str {
+        self.map.node(node).map_or("", |node| &node.zone)
+    }
+
+    /// How many of `nodes` are in `zone`.
+    pub fn crowding(&self, zone: &str, nodes: &[NodeId]) -> usize {
+        nodes.iter().filter(|node| self.zone(**node) == zone).count()
+    }
+
+    /// How many zones `nodes` are spread over.
+    pub fn spread(&self, nodes: &[NodeId]) -> usize {
+        (0..nodes.len()).filter(|&n| self.crowding(self.zone(nodes[n]), &nodes[..n]) == 0).count()
+    }
+
+    /// A partition's load, if a leader that is still up has reported it lately.
+    pub fn fresh_load(&self, partition: PartitionId) -> Option<&'a Load> {
+        let patience = self.census.patience(self.map);
+        let is_fresh = |load: &&Load| self.now - load.heard_at < patience;
+        self.loads.get(partition).filter(is_fresh).filter(|load| load.leader.is_some_and(|it| self.is_up(it)))
+    }
+
+    /// Whether a reshard of this partition is under way.
+    pub fn is_engaged(&self, partition: PartitionId) -> bool {
+        self.claimed.contains(&partition) || self.map.intent_of(partition).is_some()
+    }
+
+    /// Whether the controller may reshard this partition now, with a fair hope that it will work.
+    pub fn is_free(&self, partition: &Partition) -> bool {
+        !self.is_engaged(partition.id)
+            && !self.agenda.is_resting(self.now, partition.id)
+            && self.fresh_load(partition.id).is_some()
+            && self.has_majority(&partition.replicas)
+    }
+
+    /// Whether most of `replicas` can commit an entry.
+    pub fn has_majority(&self, replicas: &[NodeId]) -> bool {
+        let can_write = |node: &&NodeId| self.census.can_write(self.now, self.map, **node);
+        2 * replicas.iter().filter(can_write).count() > replicas.len()
+    }
+
+    /// How many more intents the controller may begin by itself.
+    pub fn room(&self) -> usize {
+        // One that has lost its majority may wait for ever, and must not hold up the rest.
+        let is_moving = |id| self.fresh_load(id).is_some();
+        let pending = self.map.intents().filter(|intent| is_moving(intent.decider)).count();
+        self.policy.max_intents.saturating_sub(pending + self.agenda.plans().count())
+    }
+}
+
+/// The partitions that a reshard would seal.
+pub(super) fn parents(reshard: Reshard) -> impl Iterator<Item = PartitionId> {
+    let (first, second) = match reshard {
+        Reshard::Split(id, _) | Reshard::Roll(id) => (id, None),
+        Reshard::Merge(one, other) => (one, Some(other)),
+    };
+    std::iter::once(first).chain(second)
+}

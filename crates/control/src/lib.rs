@@ -1,0 +1,21 @@
+//! What the cluster is, and what it should do next.
+//!
+//! The [`Map`] is the state of the metadata group: nodes, streams, lineage and intents. Every node keeps
+//! a copy by applying the same committed [`Change`]s, and makes itself match it.
+//!
+//! The [`Controller`] runs on the metadata leader. It reads the map and the nodes' [`Report`]s, and gives
+//! [`Order`]s. All that it knows beyond the map can be learnt again in one round of reports.
+//!
+//! Neither does I/O, reads a clock or sees a record.
+
+mod change;
+mod controller;
+mod map;
+mod policy;
+mod report;
+
+pub use change::{Applied, Change, Edit, NewStream, Plan, Registration};
+pub use controller::{Controller, Order, answer_from_map};
+pub use map::{Map, NodeInfo, Standing};
+pub use policy::Policy;
+pub use report::{MAX_LACKING, MAX_SAMPLE, PartitionReport, Report};

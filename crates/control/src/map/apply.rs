@@ -1,0 +1,195 @@
+//! Applying changes. It is total and deterministic: a change that no longer fits does nothing.
+
+use tidelog_protocol::wire::{AdminResponse, Founding, Nonce, Refusal};
+use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp};
+
+use super::{Entry, Lineage, Map};
+use crate::{Applied, Change, Edit, NewStream, Registration};
+
+/// How many Raft groups share the consumer groups' state.
+const LEDGER_SHARDS: usize = 4;
+
+impl Map {
+    /// Applies the change that committed at `index`.
+    pub fn apply(&mut self, index: u64, change: &Change) -> Applied {
+        self.index = index;
+        let mut applied = Applied::default();
+        match change {
+            Change::Found(founding) => self.found(founding),
+            Change::Register(claim) => self.roster.register(index, claim),
+            Change::Forget(node) if self.needs(*node) => {}
+            Change::Forget(node) => self.roster.forget(*node),
+            Change::Asked(nonce, edit) => self.grant(*nonce, edit, &mut applied),
+            // If it no longer fits, the controller will think again.
+            Change::Reshard(plan) => _ = self.begin(plan, None, &mut applied),
+            Change::Publish { intent, decision, at } => self.publish(*intent, decision, *at, &mut applied),
+            Change::Rehome { add, drop } => {
+                add.iter().for_each(|&(id, node)| self.add_holder(id, node, &mut applied));
+                drop.iter().for_each(|&(id, node)| self.drop_holder(id, node, &mut applied));
+            }
+            Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
+            Change::Seat(group, voters) => self.seat(*group, voters),
+        }
+        applied
+    }
+
+    /// Whether registering `claim` would change anything.
+    pub(crate) fn is_news(&self, claim: &Registration) -> bool {
+        self.roster.is_news(claim)
+    }
+
+    fn found(&mut self, founding: &Founding) {
+        if self.founding.is_some() {
+            return;
+        }
+        (self.founding, self.founded_at) = (Some(founding.clone()), self.index);
+        self.voters = founding.voters.iter().map(|founder| self.roster.admit(founder).member.id).collect();
+        let mut voters = self.voters.clone();
+        for _ in 0..LEDGER_SHARDS {
+            // Each shard prefers another leader.
+            voters.rotate_left(self.voters.len().min(1));
+            self.ledgers.push(voters.clone());
+        }
+    }
+
+    fn seat(&mut self, group: LogId, voters: &[NodeId]) {
+        let seats = match group {
+            LogId::Metadata => Some(&mut self.voters),
+            LogId::Ledger(shard) => self.ledgers.get_mut(shard as usize),
+            LogId::Map | LogId::Partition(_) => None,
+        };
+        if let Some(seats) = seats.filter(|_| self.roster.is_group(voters)) {
+            *seats = voters.to_vec();
+        }
+    }
+
+    fn grant(&mut self, nonce: Nonce, edit: &Result<Edit, Refusal>, applied: &mut Applied) {
+        if self.answers.get(nonce).is_some() {
+            return;
+        }
+        let result = match edit {
+            Ok(Edit::CreateStream(new)) => self.create_stream(new, applied),
+            Ok(Edit::ConfigureStream(id, settings)) => {
+                let lineage = self.streams.get_mut(id).ok_or_else(just_deleted);
+                lineage.map(|lineage| lineage.stream.settings = settings.clone())
+            }
+            Ok(Edit::DeleteStream(id)) => self.delete_stream(*id, applied),
+            Ok(Edit::Reshard(plan)) => self.begin(plan, Some(nonce), applied),
+            Ok(Edit::SetDraining(id, draining)) => {
+                self.roster.get_mut(*id).ok_or_else(nodes_changed).map(|node| node.draining = *draining)
+            }
+            Err(refusal) => Err(refusal.clone()),
+        };
+        if applied.begun.is_some() {
+            self.answers.promise(nonce);
+        } else {
+            self.answers.give(nonce, result.map(|()| AdminResponse::Done));
+            applied.answered.push(nonce);
+        }
+    }
+
+    fn create_stream(&mut self, new: &NewStream, applied: &mut Applied) -> Result<(), Refusal> {
+        let NewStream { name, hash, settings, at, replicas } = new.clone();
+        if self.names.contains_key(&name) {
+            return Err(Refusal::StreamExists(name));
+        }
+        if replicas.is_empty() || !replicas.iter().all(|group| self.roster.is_group(group)) {
+            return Err(nodes_changed());
+        }
+        self.last_stream.0 += 1;
+        let stream = self.last_stream;
+        self.names.insert(name.clone(), stream);
+        self.streams
+            .insert(stream, Lineage::new(Stream { id: stream, name, hash, created_at: at, settings }));
+        for (range, replicas) in HashRange::ALL.slices(replicas.len() as u32).zip(replicas) {
+            let id = self.allocate(&replicas, applied);
+            let (parents, children) = Default::default();
+            let partition =
+                Partition { id, stream, range, parents, children, replicas, start: 0, ending: None };
+            self.open(partition, self.index, at);
+        }
+        Ok(())
+    }
+
+    fn delete_stream(&mut self, id: StreamId, applied: &mut Applied) -> Result<(), Refusal> {
+        let lineage = self.streams.remove(&id).ok_or_else(just_deleted)?;
+        self.names.remove(&lineage.stream.name);
+        let intents: Vec<_> = self.intents().filter(|intent| intent.stream == id).map(|it| it.id).collect();
+        for intent in intents {
+            self.end(intent, Err(Refusal::UnknownStream(lineage.stream.name.clone())), applied);
+        }
+        for id in lineage.all() {
+            self.remove(id, applied);
+        }
+        Ok(())
+    }
+
+    fn expire(&mut self, stream: StreamId, through: PartitionId, applied: &mut Applied) {
+        let Some(lineage) = self.streams.get(&stream) else { return };
+        let Some(last) = lineage.sealed().position(|id| id == through) else { return };
+        for id in lineage.sealed().take(last + 1).collect::<Vec<_>>() {
+            if let (Some(partition), Some(lineage)) =
+                (self.remove(id, applied), self.streams.get_mut(&stream))
+            {
+                lineage.expire(&partition);
+            }
+        }
+    }
+
+    fn add_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
+        let Some(entry) = self.partitions.get_mut(&id) else { return };
+        let Partition { replicas, ending, .. } = &mut entry.partition;
+        if ending.is_some() && !replicas.contains(&node) && self.roster.get(node).is_some() {
+            replicas.push(node);
+            entry.homed_at = self.index;
+            if replicas.len() > entry.copies.into() {
+                self.moving.insert(id);
+            }
+            self.roster.place(id, &[node]);
+            applied.touched.push(id);
+        }
+    }
+
+    fn drop_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
+        let Some(entry) = self.partitions.get_mut(&id).filter(|_| self.moving.contains(&id)) else { return };
+        entry.partition.replicas.retain(|holder| *holder != node);
+        if entry.partition.replicas.len() == entry.copies.into() {
+            self.moving.remove(&id);
+        }
+        self.roster.unplace(id, &[node]);
+        applied.touched.push(id);
+    }
+
+    /// Names a new partition, and places it.
+    pub(super) fn allocate(&mut self, replicas: &[NodeId], applied: &mut Applied) -> PartitionId {
+        self.last_partition.0 += 1;
+        self.roster.place(self.last_partition, replicas);
+        applied.touched.push(self.last_partition);
+        self.last_partition
+    }
+
+    pub(super) fn open(&mut self, partition: Partition, planned_at: u64, opened_at: Timestamp) {
+        let Some(lineage) = self.streams.get_mut(&partition.stream) else { return };
+        lineage.add(&partition);
+        let (epoch, copies, sealed_at) = (lineage.epoch, partition.replicas.len() as u8, Timestamp(0));
+        let entry =
+            Entry { partition, planned_at, homed_at: planned_at, epoch, opened_at, sealed_at, copies };
+        self.partitions.insert(entry.partition.id, Box::new(entry));
+    }
+
+    fn remove(&mut self, id: PartitionId, applied: &mut Applied) -> Option<Partition> {
+        let partition = self.partitions.remove(&id)?.partition;
+        self.roster.unplace(id, &partition.replicas);
+        self.moving.remove(&id);
+        applied.touched.push(id);
+        Some(partition)
+    }
+}
+
+fn just_deleted() -> Refusal {
+    Refusal::NotFound("the stream has just been deleted".into())
+}
+
+pub(super) fn nodes_changed() -> Refusal {
+    Refusal::NotFound("a node left the cluster just as this was asked: try again".into())
+}

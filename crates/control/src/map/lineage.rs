@@ -1,0 +1,117 @@
+//! One stream's partitions, indexed for the three who ask: producers, readers and retention.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Routes;
+use tidelog_protocol::{Checkpoint, Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
+use tidelog_protocol::{RangeMap, Stream, marks};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    pub stream: Stream,
+    /// Rises with every reshard.
+    pub epoch: u64,
+    /// The size of its sealed partitions, counting one copy.
+    pub sealed_bytes: u64,
+    /// The open partitions, by first hash.
+    open: BTreeMap<KeyHash, PartitionId>,
+    /// The open partitions, by the epoch at which they opened.
+    routes: BTreeMap<(u64, PartitionId), HashRange>,
+    /// Every partition, in id order. A reader's question is a scan, so these are small and contiguous.
+    spans: VecDeque<Span>,
+    /// The sealed partitions in the order of their seals, in which parents precede their children.
+    sealed: VecDeque<PartitionId>,
+    /// Retention has deleted records below these offsets, and none at or above them.
+    floor: RangeMap<Offset>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Span {
+    id: PartitionId,
+    range: HashRange,
+    end: Offset,
+}
+
+/// The end of a span that is open.
+const ENDLESS: Offset = Offset::MAX;
+
+impl Lineage {
+    pub(super) fn new(stream: Stream) -> Self {
+        let (open, routes, spans, sealed, floor) = Default::default();
+        Self { stream, epoch: 1, sealed_bytes: 0, open, routes, spans, sealed, floor }
+    }
+
+    /// The open partitions, in hash order.
+    pub fn open(&self) -> impl ExactSizeIterator<Item = PartitionId> {
+        self.open.values().copied()
+    }
+
+    /// The sealed partitions, oldest first.
+    pub fn sealed(&self) -> impl Iterator<Item = PartitionId> {
+        self.sealed.iter().copied()
+    }
+
+    /// Every partition, in id order.
+    pub fn all(&self) -> impl Iterator<Item = PartitionId> {
+        self.spans.iter().map(|span| span.id)
+    }
+
+    pub(super) fn open_at(&self, hash: KeyHash) -> Option<PartitionId> {
+        self.open.range(..=hash).next_back().map(|(_, id)| *id)
+    }
+
+    pub(super) fn routes(&self, since_epoch: u64) -> Routes {
+        let newer = self.routes.range((since_epoch.saturating_add(1), PartitionId(0))..);
+        Routes { epoch: self.epoch, partitions: newer.map(|((_, id), range)| (*range, *id)).collect() }
+    }
+
+    /// The partitions above `after` that a reader at `from` has yet to finish.
+    pub(super) fn unread(&self, from: &Checkpoint, after: PartitionId) -> impl Iterator<Item = PartitionId> {
+        let is_unread = move |span: &&Span| {
+            let shared = span.range.intersection(from.range);
+            shared.is_some_and(|shared| span.end == ENDLESS || span.end > from.next.lowest(shared))
+        };
+        let start = self.spans.partition_point(|span| span.id <= after);
+        self.spans.range(start..).filter(is_unread).map(|span| span.id)
+    }
+
+    /// The floor inside `range`, and zero outside it, which keeps a narrow reader's pages small.
+    pub(super) fn floor_within(&self, range: HashRange) -> RangeMap<Offset> {
+        let mut floor = RangeMap::default();
+        self.floor.within(range).for_each(|(run, offset)| floor.set(run, *offset));
+        floor
+    }
+
+    /// Adds an open partition at the current epoch. Its parents must have been sealed.
+    pub(super) fn add(&mut self, &Partition { id, range, .. }: &Partition) {
+        self.open.insert(range.first(), id);
+        self.routes.insert((self.epoch, id), range);
+        self.spans.insert(self.place_of(id), Span { id, range, end: ENDLESS });
+    }
+
+    pub(super) fn seal(&mut self, partition: &Partition, opened_in_epoch: u64, ending: &Ending) {
+        self.open.remove(&partition.range.first());
+        self.routes.remove(&(opened_in_epoch, partition.id));
+        let place = self.place_of(partition.id);
+        self.spans[place].end = ending.offset;
+        self.sealed.push_back(partition.id);
+        self.sealed_bytes = self.sealed_bytes.saturating_add(ending.bytes);
+    }
+
+    /// Drops `partition`, which must be the oldest sealed one.
+    pub(super) fn expire(&mut self, partition: &Partition) {
+        self.sealed.pop_front();
+        self.spans.remove(self.place_of(partition.id));
+        let Some(ending) = &partition.ending else { return };
+        self.sealed_bytes = self.sealed_bytes.saturating_sub(ending.bytes);
+        // An empty partition takes no record with it, so it must not expire anyone's checkpoint.
+        if ending.offset > partition.start && marks::rule("retention keeps a floor") {
+            self.floor.raise(partition.range, ending.offset);
+        }
+    }
+
+    fn place_of(&self, id: PartitionId) -> usize {
+        self.spans.partition_point(|span| span.id < id)
+    }
+}

@@ -1,0 +1,281 @@
+//! The map: the metadata group's state, of which every node keeps a copy.
+//!
+//! Whatever changes are applied, in whatever order:
+//! - each stream's open partitions tile the hash space, and none has children;
+//! - a partition is in at most one intent;
+//! - a partition's [`Standing`] only moves forward, and no id is used twice;
+//! - every node that a partition or a group names is in the map.
+
+mod answers;
+mod apply;
+mod lineage;
+mod reshard;
+mod roster;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Founding, LineagePage, Nonce, Routes};
+use tidelog_protocol::{
+    Checkpoint, Child, Intent, IntentId, KeyHash, Located, LogId, Member, NodeId, Partition, PartitionId,
+    Stream, StreamId, Timestamp,
+};
+
+pub(crate) use answers::Answer;
+use answers::Answers;
+pub(crate) use lineage::Lineage;
+pub use roster::NodeInfo;
+use roster::Roster;
+
+/// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    index: u64,
+    founding: Option<Founding>,
+    founded_at: u64,
+    roster: Roster,
+    voters: Vec<NodeId>,
+    ledgers: Vec<Vec<NodeId>>,
+    streams: BTreeMap<StreamId, Lineage>,
+    names: BTreeMap<String, StreamId>,
+    /// Boxed, because ids arrive in order and so leave the tree's nodes half empty.
+    partitions: BTreeMap<PartitionId, Box<Entry>>,
+    intents: BTreeMap<IntentId, Pending>,
+    /// The parents and the children of every pending intent.
+    engaged: BTreeMap<PartitionId, IntentId>,
+    /// Sealed partitions with a holder to spare, because a file is being moved.
+    moving: BTreeSet<PartitionId>,
+    answers: Answers,
+    last_stream: StreamId,
+    last_partition: PartitionId,
+    last_intent: IntentId,
+}
+
+/// An open or sealed partition, and the map's notes on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub partition: Partition,
+    planned_at: u64,
+    /// The index at which it was sealed, or last gained a holder.
+    pub homed_at: u64,
+    /// The stream's epoch when it opened.
+    epoch: u64,
+    pub opened_at: Timestamp,
+    pub sealed_at: Timestamp,
+    /// How many good copies it should have.
+    pub copies: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Pending {
+    intent: Intent,
+    planned_at: u64,
+    asked_by: Option<Nonce>,
+}
+
+/// Where a partition id is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing<'a> {
+    /// This copy of the map has not allocated the id yet.
+    Unborn,
+    /// It is the child of an intent that has no published outcome.
+    Reserved(&'a Intent, &'a Child),
+    /// It has no published seal.
+    Open(&'a Partition),
+    /// Its seal is published.
+    Sealed(&'a Partition),
+    /// Its intent was aborted, retention has deleted it, or its stream is deleted.
+    Gone,
+}
+
+impl Map {
+    /// The index of the last change applied.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// How the cluster was founded. The founders are the first voters of every ledger too.
+    pub fn founding(&self) -> Option<&Founding> {
+        self.founding.as_ref()
+    }
+
+    /// One node, superseded or not.
+    pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {
+        self.roster.get(id)
+    }
+
+    /// Every node in id order, with superseded ones that something still names.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &NodeInfo> {
+        self.roster.iter()
+    }
+
+    /// Where a node is.
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.node(id).map(|node| &node.member)
+    }
+
+    /// How often each node reports. It grows with the cluster, to spare the metadata leader.
+    pub fn report_interval(&self) -> Duration {
+        let nodes = self.nodes().len() as u64;
+        Duration::from_millis((nodes * 12).clamp(500, 2000).max(nodes * 5 / 4))
+    }
+
+    /// The nodes that should vote in the metadata group. Its leader moves Raft's membership towards them.
+    pub fn voters(&self) -> &[NodeId] {
+        &self.voters
+    }
+
+    /// The same for each shard of the consumer groups' state.
+    pub fn ledgers(&self) -> &[Vec<NodeId>] {
+        &self.ledgers
+    }
+
+    /// The index that made a ledger. All are made at the founding.
+    pub fn ledger_planned_at(&self, _shard: u32) -> u64 {
+        self.founded_at
+    }
+
+    /// The metadata group and the ledgers, each with the voters that it should have.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = (LogId, &[NodeId])> {
+        let ledgers = (0..).zip(&self.ledgers).map(|(shard, voters)| (LogId::Ledger(shard), &voters[..]));
+        std::iter::once((LogId::Metadata, self.voters())).chain(ledgers)
+    }
+
+    /// One stream.
+    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.streams.get(&id).map(|lineage| &lineage.stream)
+    }
+
+    /// The stream that has this name now.
+    pub fn stream_named(&self, name: &str) -> Option<&Stream> {
+        self.stream(*self.names.get(name)?)
+    }
+
+    /// Every stream, by name.
+    pub fn streams(&self) -> impl Iterator<Item = &Stream> {
+        self.names.values().filter_map(|id| self.stream(*id))
+    }
+
+    /// Where `id` is in its life.
+    pub fn standing(&self, id: PartitionId) -> Standing<'_> {
+        if let Some(Entry { partition, .. }) = self.entry(id) {
+            return if partition.ending.is_some() {
+                Standing::Sealed(partition)
+            } else {
+                Standing::Open(partition)
+            };
+        }
+        let reserved = self.pending_with(id).and_then(|Pending { intent, .. }| {
+            Some(Standing::Reserved(intent, intent.children.iter().find(|child| child.id == id)?))
+        });
+        reserved.unwrap_or(if id > self.last_partition { Standing::Unborn } else { Standing::Gone })
+    }
+
+    /// The index that reserved or created a partition, or zero if it is unborn or gone.
+    pub fn planned_at(&self, id: PartitionId) -> u64 {
+        let reserved = || self.pending_with(id).map(|pending| pending.planned_at);
+        self.entry(id).map(|entry| entry.planned_at).or_else(reserved).unwrap_or(0)
+    }
+
+    /// An intent that has no published outcome.
+    pub fn intent(&self, id: IntentId) -> Option<&Intent> {
+        self.intents.get(&id).map(|pending| &pending.intent)
+    }
+
+    /// Every intent that has no published outcome.
+    pub fn intents(&self) -> impl ExactSizeIterator<Item = &Intent> {
+        self.intents.values().map(|pending| &pending.intent)
+    }
+
+    /// The pending intent that would seal `parent`.
+    pub fn intent_of(&self, parent: PartitionId) -> Option<&Intent> {
+        let intent = &self.pending_with(parent)?.intent;
+        intent.parents().any(|id| id == parent).then_some(intent)
+    }
+
+    /// Whether an intent was begun and is no longer pending.
+    pub fn has_ended(&self, id: IntentId) -> bool {
+        id <= self.last_intent && !self.intents.contains_key(&id)
+    }
+
+    /// The reserved, open and sealed partitions that a node should hold, in id order.
+    pub fn placed_on(&self, node: NodeId) -> impl Iterator<Item = PartitionId> {
+        self.node(node).into_iter().flat_map(|node| node.placed.iter().copied())
+    }
+
+    /// Whether `partition` is among those [placed on](Self::placed_on) `node`.
+    pub fn should_hold(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.node(node).is_some_and(|node| node.placed.contains(&partition))
+    }
+
+    /// The open partition that takes `hash`.
+    pub fn open_at(&self, stream: StreamId, hash: KeyHash) -> Option<&Partition> {
+        Some(&self.entry(self.streams.get(&stream)?.open_at(hash)?)?.partition)
+    }
+
+    /// A stream's open partitions, in hash order.
+    pub fn open_partitions(&self, stream: StreamId) -> impl Iterator<Item = &Partition> {
+        let ids = self.streams.get(&stream).into_iter().flat_map(Lineage::open);
+        ids.filter_map(|id| Some(&self.entry(id)?.partition))
+    }
+
+    /// The open partitions that opened after `since_epoch`. Epochs start at 1, so zero gives them all.
+    pub fn routes(&self, stream: StreamId, since_epoch: u64) -> Option<Routes> {
+        Some(self.streams.get(&stream)?.routes(since_epoch))
+    }
+
+    /// A partition with its replicas' addresses. Superseded nodes have none.
+    pub fn locate(&self, partition: &Partition) -> Located {
+        let nodes = partition.replicas.iter().filter_map(|id| self.node(*id));
+        let holders = nodes.filter(|node| !node.superseded).map(|node| node.member.clone()).collect();
+        Located { partition: partition.clone(), holders }
+    }
+
+    /// Up to `limit` of the partitions above `after` that a reader at `from` has yet to finish.
+    pub fn lineage(&self, from: &Checkpoint, after: PartitionId, limit: usize) -> Option<LineagePage> {
+        let lineage = self.streams.get(&from.stream)?;
+        let mut unread = lineage.unread(from, after).filter_map(|id| self.entry(id));
+        let partitions = unread.by_ref().take(limit).map(|entry| self.locate(&entry.partition)).collect();
+        Some(LineagePage {
+            partitions,
+            more: unread.next().is_some(),
+            floor: lineage.floor_within(from.range),
+        })
+    }
+
+    pub(crate) fn entry(&self, id: PartitionId) -> Option<&Entry> {
+        self.partitions.get(&id).map(Box::as_ref)
+    }
+
+    pub(crate) fn lineages(&self) -> impl Iterator<Item = &Lineage> {
+        self.streams.values()
+    }
+
+    pub(crate) fn lineage_of(&self, stream: StreamId) -> Option<&Lineage> {
+        self.streams.get(&stream)
+    }
+
+    /// Every stream's open partitions.
+    pub(crate) fn all_open(&self) -> impl Iterator<Item = &Entry> {
+        self.lineages().flat_map(Lineage::open).filter_map(|id| self.entry(id))
+    }
+
+    /// The sealed partitions that have more holders than they need.
+    pub(crate) fn moving(&self) -> impl Iterator<Item = &Entry> {
+        self.moving.iter().filter_map(|id| self.entry(*id))
+    }
+
+    /// Whether any partition or group names `node`.
+    pub(crate) fn needs(&self, node: NodeId) -> bool {
+        self.placed_on(node).next().is_some() || self.groups().any(|(_, voters)| voters.contains(&node))
+    }
+
+    pub(crate) fn answer(&self, nonce: Nonce) -> Option<&Answer> {
+        self.answers.get(nonce)
+    }
+
+    fn pending_with(&self, id: PartitionId) -> Option<&Pending> {
+        self.intents.get(self.engaged.get(&id)?)
+    }
+}

@@ -1,0 +1,66 @@
+//! What each node tells the controller. Reports may be lost, repeated or late.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{BootId, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp};
+
+/// The most partitions that [`Report::lacking`] lists.
+pub const MAX_LACKING: usize = 2048;
+/// The most hashes that are of use in one [`PartitionReport::sample`].
+pub const MAX_SAMPLE: usize = 32;
+
+/// How a node is. It sends one every [`Map::report_interval`](crate::Map::report_interval), and soon
+/// after it gains a leadership. Its first report is also how it joins, or registers a new boot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who and where it is.
+    pub member: Member,
+    /// The nodes that may fail together with it.
+    pub zone: String,
+    /// This run of its process.
+    pub boot: BootId,
+    /// Its wall clock. Retention goes by the median, so one wrong clock deletes nothing.
+    pub clock: Timestamp,
+    /// The index of the map that the rest is measured against.
+    pub map_index: u64,
+    /// Whether its disk has no room.
+    pub disk_full: bool,
+    /// Whether it is shutting down.
+    pub stopping: bool,
+    /// The open partitions that it leads.
+    pub led: Vec<PartitionReport>,
+    /// Sealed files that it should hold and does not, or has damaged.
+    pub lacking: Vec<PartitionId>,
+    /// How many such files there are, listed or not.
+    pub lacking_count: usize,
+    /// Its replicas that are demoted or catching up.
+    pub recovering: Vec<LogId>,
+    /// Peers that answer, but much too slowly.
+    pub slow_peers: Vec<NodeId>,
+    /// The actual voters of the metadata group and the ledgers, for those that it leads.
+    pub groups_led: Vec<(LogId, Vec<NodeId>)>,
+}
+
+/// How an open partition is, by its leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartitionReport {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The leader's term.
+    pub term: u64,
+    /// One past its last record.
+    pub next_offset: Offset,
+    /// The size of all its blocks.
+    pub total_bytes: u64,
+    /// The records that it took during `interval`.
+    pub records: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// The time since the last report, or since this node began to lead.
+    pub interval: Duration,
+    /// The hashes of some of those records, each as likely to be chosen as any other.
+    pub sample: Vec<KeyHash>,
+    /// How many sessions its producer table holds.
+    pub producers: usize,
+}
