@@ -1,0 +1,46 @@
+//! A bounded map that forgets what has not been used lately.
+
+use std::hash::Hash;
+
+use tidelog_protocol::FastMap;
+
+/// Two generations. What is used moves to the young one, and when that has half of the budget the old
+/// one is dropped. Unlike a concurrent cache, it behaves the same on every run.
+pub struct Cache<K, V> {
+    young: FastMap<K, (V, usize)>,
+    old: FastMap<K, (V, usize)>,
+    young_weight: usize,
+    budget: usize,
+}
+
+impl<K: Hash + Eq, V: Clone> Cache<K, V> {
+    pub fn new(budget: usize) -> Self {
+        Self { young: FastMap::default(), old: FastMap::default(), young_weight: 0, budget }
+    }
+
+    pub fn get(&mut self, key: K) -> Option<V> {
+        if let Some((value, _)) = self.young.get(&key) {
+            return Some(value.clone());
+        }
+        let (value, weight) = self.old.remove(&key)?;
+        self.insert(key, value.clone(), weight);
+        Some(value)
+    }
+
+    pub fn insert(&mut self, key: K, value: V, weight: usize) {
+        self.remove(&key);
+        if self.young_weight + weight > self.budget / 2 {
+            self.old = std::mem::take(&mut self.young);
+            self.young_weight = 0;
+        }
+        self.young_weight += weight;
+        self.young.insert(key, (value, weight));
+    }
+
+    pub fn remove(&mut self, key: &K) {
+        self.old.remove(key);
+        if let Some((_, weight)) = self.young.remove(key) {
+            self.young_weight -= weight;
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! A disk in memory that can be made to do all that real ones do wrong, the same way for the same seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidelog_protocol::Random;
+
+use super::{Disk, FileName, SECTOR_BYTES, Space};
+use crate::Fatal;
+
+/// A data folder for tests and simulations. A clone is a block-level image: nothing tells it from the
+/// original.
+#[derive(Default)]
+pub struct MemoryDisk(Mutex<Folder>);
+
+type Inode = u64;
+
+#[derive(Clone, Default)]
+struct Folder {
+    files: BTreeMap<Inode, File>,
+    names: BTreeMap<FileName, Inode>,
+    synced_names: BTreeMap<FileName, Inode>,
+    unsynced_links: Vec<Link>,
+    next_inode: Inode,
+    /// How many times over the folder has been copied.
+    copies: u64,
+    capacity_bytes: Option<u64>,
+    syncs_fail: bool,
+    changes_until_outage: Option<u64>,
+}
+
+/// A creation, a rename or a removal.
+#[derive(Clone, Copy)]
+struct Link {
+    inode: Inode,
+    from: Option<FileName>,
+    to: Option<FileName>,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    bytes: Vec<u8>,
+    synced_len: usize,
+    /// What each sector that has changed since the last sync held then, by where it starts.
+    synced_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
+}
+
+impl MemoryDisk {
+    /// An empty folder with no limit on its size.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Loses power: a random part of what was not synced is kept. The disk works again afterwards.
+    pub fn crash(&self, random: &mut Random) {
+        let mut folder = self.folder();
+        let keep_chance = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
+        let mut names = folder.synced_names.clone();
+        folder
+            .unsynced_links
+            .iter()
+            .filter(|_| random.random_bool(0.5))
+            .for_each(|link| link.apply(&mut names));
+        folder.names = names;
+        folder.settle_names();
+        folder.files.values_mut().for_each(|file| file.tear(random, keep_chance));
+        (folder.syncs_fail, folder.changes_until_outage) = (false, None);
+    }
+
+    /// What `cp -r` would make of the folder now: the same bytes in other files.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        let mut folder = self.folder().clone();
+        folder.copies += 1;
+        folder.settle_names();
+        folder.files.values_mut().for_each(File::sync);
+        Self(Mutex::new(folder))
+    }
+
+    /// Becomes what `other` is now.
+    pub fn restore(&self, other: &Self) {
+        let folder = other.folder().clone();
+        *self.folder() = folder;
+    }
+
+    /// Limits the size of all files together.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.folder().capacity_bytes = bytes;
+    }
+
+    /// The size of all files together.
+    pub fn used_bytes(&self) -> u64 {
+        self.folder().used_bytes()
+    }
+
+    /// Makes every sync fail until the next crash.
+    pub fn fail_syncs(&self) {
+        self.folder().syncs_fail = true;
+    }
+
+    /// Lets this many more changes and syncs through and fails the rest until the next crash, which can
+    /// thereby fall in the middle of a job.
+    pub fn fail_after(&self, changes: u64) {
+        self.folder().changes_until_outage = Some(changes);
+    }
+
+    /// Any one of the files.
+    pub fn any_file(&self, random: &mut Random) -> Option<FileName> {
+        self.folder().names.keys().copied().collect::<Vec<_>>().choose(random).copied()
+    }
+
+    /// Changes a file behind its owner's back, durably.
+    pub fn tamper(&self, name: FileName, change: impl FnOnce(&mut Vec<u8>)) {
+        if let Ok(file) = self.folder().file(name) {
+            change(&mut file.bytes);
+            file.sync();
+        }
+    }
+
+    /// Flips one bit of a file.
+    pub fn flip(&self, name: FileName, random: &mut Random) {
+        self.garble(name, 1, random);
+    }
+
+    /// Flips a bit in each of up to `bytes` consecutive bytes, in the part of a file that is in use.
+    pub fn garble(&self, name: FileName, bytes: usize, random: &mut Random) {
+        self.tamper(name, |file| {
+            let at = random.random_range(0..=file.iter().rposition(|byte| *byte != 0).unwrap_or(0));
+            file.iter_mut().skip(at).take(bytes).for_each(|byte| *byte ^= 1 << random.random_range(0..8));
+        });
+    }
+
+    /// Cuts a file short.
+    pub fn cut(&self, name: FileName, random: &mut Random) {
+        self.tamper(name, |file| file.truncate(random.random_range(0..file.len().max(1))));
+    }
+
+    /// Deletes a file, durably.
+    pub fn lose(&self, name: FileName) {
+        let mut folder = self.folder();
+        folder.names.remove(&name);
+        folder.settle_names();
+    }
+
+    fn folder(&self) -> MutexGuard<'_, Folder> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The folder, if it still has power.
+    fn folder_to_change(&self) -> io::Result<MutexGuard<'_, Folder>> {
+        let mut folder = self.folder();
+        if let Some(left) = &mut folder.changes_until_outage {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated loss of power"))?;
+        }
+        Ok(folder)
+    }
+
+    fn folder_to_sync(&self) -> Result<MutexGuard<'_, Folder>, Fatal> {
+        let folder = self.folder_to_change().map_err(Fatal)?;
+        if folder.syncs_fail { Err(Fatal(io::Error::other("simulated failure to sync"))) } else { Ok(folder) }
+    }
+}
+
+impl Clone for MemoryDisk {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.folder().clone()))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        Ok(self.folder().names.keys().copied().collect())
+    }
+
+    fn size(&self, name: FileName) -> io::Result<u64> {
+        Ok(self.folder().file(name)?.bytes.len() as u64)
+    }
+
+    fn fingerprint(&self, name: FileName) -> io::Result<u64> {
+        let folder = self.folder();
+        Ok(folder.inode(name)? ^ (folder.copies << 40))
+    }
+
+    fn read(&self, name: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
+        let mut folder = self.folder();
+        let rest = folder.file(name)?.bytes.get(at as usize..).unwrap_or_default();
+        Ok(rest[..bytes.min(rest.len())].to_vec())
+    }
+
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+        let range = at as usize..at as usize + bytes.len();
+        let mut folder = self.folder_to_change()?;
+        let file = folder.grow(name, range.end)?;
+        file.unsync(range.clone());
+        file.bytes[range].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn resize(&self, name: FileName, bytes: u64) -> io::Result<()> {
+        let mut folder = self.folder_to_change()?;
+        let file = folder.grow(name, bytes as usize)?;
+        file.unsync(bytes as usize..file.bytes.len());
+        file.bytes.truncate(bytes as usize);
+        Ok(())
+    }
+
+    fn sync(&self, name: FileName) -> Result<(), Fatal> {
+        self.folder_to_sync()?.grow(name, 0).map_err(Fatal)?.sync();
+        Ok(())
+    }
+
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        let mut folder = self.folder_to_change()?;
+        let inode = folder.inode(from)?;
+        folder.link(Link { inode, from: Some(from), to: Some(to) });
+        Ok(())
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        let mut folder = self.folder_to_change()?;
+        if let Ok(inode) = folder.inode(name) {
+            folder.link(Link { inode, from: Some(name), to: None });
+        }
+        Ok(())
+    }
+
+    fn sync_folder(&self) -> Result<(), Fatal> {
+        self.folder_to_sync()?.settle_names();
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let folder = self.folder();
+        Ok(match folder.capacity_bytes {
+            Some(total_bytes) => {
+                Space { free_bytes: total_bytes.saturating_sub(folder.used_bytes()), total_bytes }
+            }
+            None => Space { free_bytes: u64::MAX, total_bytes: u64::MAX },
+        })
+    }
+
+    fn page_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
+}
+
+impl Folder {
+    fn inode(&self, name: FileName) -> io::Result<Inode> {
+        self.names.get(&name).copied().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    fn file(&mut self, name: FileName) -> io::Result<&mut File> {
+        let inode = self.inode(name)?;
+        Ok(self.files.entry(inode).or_default())
+    }
+
+    /// The file, made if need be, and at least this long.
+    fn grow(&mut self, name: FileName, len: usize) -> io::Result<&mut File> {
+        if !self.names.contains_key(&name) {
+            self.next_inode += 1;
+            self.link(Link { inode: self.next_inode, from: None, to: Some(name) });
+        }
+        let growth = len.saturating_sub(self.file(name)?.bytes.len());
+        if growth > 0 && self.capacity_bytes.is_some_and(|limit| self.used_bytes() + growth as u64 > limit) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let file = self.file(name)?;
+        file.bytes.resize(file.bytes.len() + growth, 0);
+        Ok(file)
+    }
+
+    fn link(&mut self, link: Link) {
+        link.apply(&mut self.names);
+        self.unsynced_links.push(link);
+    }
+
+    fn settle_names(&mut self) {
+        self.synced_names = self.names.clone();
+        self.unsynced_links.clear();
+        let named: BTreeSet<_> = self.names.values().collect();
+        self.files.retain(|inode, _| named.contains(inode));
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.names
+            .values()
+            .filter_map(|inode| self.files.get(inode))
+            .map(|file| file.bytes.len() as u64)
+            .sum()
+    }
+}
+
+impl Link {
+    fn apply(&self, names: &mut BTreeMap<FileName, Inode>) {
+        if let Some(from) = self.from {
+            names.remove(&from);
+        }
+        if let Some(to) = self.to {
+            names.insert(to, self.inode);
+        }
+    }
+}
+
+impl File {
+    /// Remembers what `range` held at the last sync, before it changes.
+    fn unsync(&mut self, range: Range<usize>) {
+        for start in (range.start - range.start % SECTOR_BYTES..range.end).step_by(SECTOR_BYTES) {
+            self.synced_sectors.entry(start).or_insert_with(|| {
+                let held = &self.bytes[start..self.bytes.len().min(start + SECTOR_BYTES)];
+                let mut sector = [0; SECTOR_BYTES];
+                sector[..held.len()].copy_from_slice(held);
+                sector
+            });
+        }
+    }
+
+    fn sync(&mut self) {
+        self.synced_len = self.bytes.len();
+        self.synced_sectors.clear();
+    }
+
+    fn tear(&mut self, random: &mut Random, keep_chance: f64) {
+        if !random.random_bool(keep_chance) {
+            self.bytes.resize(self.synced_len, 0);
+        }
+        for (start, sector) in &self.synced_sectors {
+            if !random.random_bool(keep_chance) {
+                self.bytes.iter_mut().skip(*start).zip(sector).for_each(|(byte, synced)| *byte = *synced);
+            }
+        }
+        self.sync();
+    }
+}

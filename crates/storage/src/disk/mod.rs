@@ -1,0 +1,72 @@
+//! All that storage asks of a disk: one flat folder of files.
+//!
+//! A change to a file is durable after [`Disk::sync`], and a file's name after [`Disk::sync_folder`].
+//! Until then a crash may keep any part of it, but a sector is only ever old or new.
+
+mod memory;
+mod name;
+mod quota;
+mod real;
+
+use std::io;
+use std::ops::Range;
+
+pub use memory::MemoryDisk;
+pub use name::FileName;
+pub use real::RealDisk;
+
+use crate::Fatal;
+
+/// The most that a disk is trusted to write all or nothing of.
+pub const SECTOR_BYTES: usize = 512;
+
+/// How much room a folder has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// What may still be written.
+    pub free_bytes: u64,
+    /// What it could hold if it were empty.
+    pub total_bytes: u64,
+}
+
+/// A data folder. Running out of room is [`io::ErrorKind::StorageFull`].
+pub trait Disk: Send + Sync {
+    /// The files, in order.
+    fn list(&self) -> io::Result<Vec<FileName>>;
+
+    /// The length of a file.
+    fn size(&self, file: FileName) -> io::Result<u64>;
+
+    /// A number that changes if the file is replaced by a copy.
+    fn fingerprint(&self, file: FileName) -> io::Result<u64>;
+
+    /// Reads `bytes` bytes, or fewer if the file ends first.
+    fn read(&self, file: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>>;
+
+    /// Writes, creating or lengthening the file as needed.
+    fn write(&self, file: FileName, at: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Creates, cuts or zero-fills a file to this length, and reserves the room if it can.
+    fn resize(&self, file: FileName, bytes: u64) -> io::Result<()>;
+
+    /// Makes a file's content durable. A failed sync cannot be retried: the data may be gone already.
+    fn sync(&self, file: FileName) -> Result<(), Fatal>;
+
+    /// Renames a file, replacing any that has the new name.
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()>;
+
+    /// Removes a file, if there is one.
+    fn remove(&self, file: FileName) -> io::Result<()>;
+
+    /// Makes creations, renames and removals durable.
+    fn sync_folder(&self) -> Result<(), Fatal>;
+
+    /// How much room there is now.
+    fn space(&self) -> io::Result<Space>;
+
+    /// Writes to the write-ahead log are aligned to this, on disk and in memory. It is a multiple of 512.
+    fn page_bytes(&self) -> usize;
+
+    /// Hints that these synced bytes will not be read soon.
+    fn evict(&self, _file: FileName, _bytes: Range<u64>) {}
+}

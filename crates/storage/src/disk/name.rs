@@ -1,0 +1,57 @@
+//! The files of a data folder.
+
+use std::fmt;
+
+use tidelog_protocol::PartitionId;
+
+/// A file that storage keeps. Anything else in the folder is left alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileName {
+    /// One of the two copies of the node's id and its list of write-ahead files.
+    Manifest(u8),
+    /// Part of the write-ahead log. The numbers say nothing of their order.
+    Wal(u64),
+    /// A log's snapshot.
+    Snapshot(u64),
+    /// The committed entries of an open partition.
+    Segment(PartitionId),
+    /// A sealed partition.
+    Sealed(PartitionId),
+    /// A sealed partition that is being copied from another node.
+    Incoming(PartitionId),
+    /// A sealed file found in a folder that no longer says whose it is. Only an operator can tell.
+    Orphan(PartitionId),
+}
+
+impl FileName {
+    /// The inverse of `to_string`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (kind, number) = text.split_once('-')?;
+        let number: u64 = number.parse().ok()?;
+        let name = match kind {
+            "manifest" => Self::Manifest(number.try_into().ok()?),
+            "wal" => Self::Wal(number),
+            "snapshot" => Self::Snapshot(number),
+            "segment" => Self::Segment(PartitionId(number)),
+            "sealed" => Self::Sealed(PartitionId(number)),
+            "incoming" => Self::Incoming(PartitionId(number)),
+            "orphan" => Self::Orphan(PartitionId(number)),
+            _ => return None,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Manifest(copy) => write!(f, "manifest-{copy}"),
+            Self::Wal(number) => write!(f, "wal-{number}"),
+            Self::Snapshot(number) => write!(f, "snapshot-{number}"),
+            Self::Segment(partition) => write!(f, "segment-{partition}"),
+            Self::Sealed(partition) => write!(f, "sealed-{partition}"),
+            Self::Incoming(partition) => write!(f, "incoming-{partition}"),
+            Self::Orphan(partition) => write!(f, "orphan-{partition}"),
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! A folder of the real file system.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::UNIX_EPOCH;
+
+use tidelog_protocol::{FastMap, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::quota::Quota;
+use super::{Disk, FileName, Space};
+use crate::cache::Cache;
+use crate::{Fatal, OpenError};
+
+const CACHED_FILES: usize = 256;
+const MAX_UNSYNCED_FILES: usize = 256;
+const PAGE_BYTES: usize = 4096;
+
+/// A data folder, locked against other processes for as long as this lives.
+pub struct RealDisk {
+    path: PathBuf,
+    folder: File,
+    files: Mutex<Files>,
+    quota: Mutex<Quota>,
+}
+
+struct Files {
+    cached: Cache<FileName, Arc<File>>,
+    /// Kept open until they are synced, because the kernel may forget a failed write-back with the
+    /// file's last descriptor.
+    unsynced: FastMap<FileName, Arc<File>>,
+}
+
+impl RealDisk {
+    /// Opens the folder, making it if need be.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(missing) {
+            File::open(parent)?.sync_all()?;
+        }
+        // The lock is on the folder itself, so there is no lock file for anyone to delete or restore.
+        let folder = File::open(&path)?;
+        match folder.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(path)),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+        }
+        let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default() };
+        Ok(Self { path, folder, files: Mutex::new(files), quota: Mutex::default() })
+    }
+
+    fn path_of(&self, name: FileName) -> PathBuf {
+        self.path.join(name.to_string())
+    }
+
+    /// The lock is held while opening, so that a rename cannot leave a stale descriptor in the cache.
+    fn file(&self, name: FileName, create: bool) -> io::Result<Arc<File>> {
+        let mut files = lock(&self.files);
+        if let Some(file) = files.cached.get(name).or_else(|| files.unsynced.get(&name).cloned()) {
+            return Ok(file);
+        }
+        let file = OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name))?;
+        if matches!(name, FileName::Wal(_)) {
+            system::bypass_cache(&file);
+        }
+        let file = Arc::new(file);
+        files.cached.insert(name, file.clone(), 1);
+        Ok(file)
+    }
+
+    fn file_to_change(&self, name: FileName) -> io::Result<Arc<File>> {
+        let file = self.file(name, true)?;
+        let mut files = lock(&self.files);
+        if files.unsynced.len() < MAX_UNSYNCED_FILES {
+            files.unsynced.insert(name, file.clone());
+        }
+        Ok(file)
+    }
+
+    /// Counts a change of size against the quota, if there is one.
+    fn charge(&self, name: FileName, new_bytes: impl FnOnce(u64) -> u64) -> io::Result<()> {
+        let mut quota = lock(&self.quota);
+        if !quota.is_set() {
+            return Ok(());
+        }
+        let old_bytes = self.size(name).unwrap_or(0);
+        quota.resize(old_bytes, new_bytes(old_bytes))
+    }
+
+    /// Closes a file whose name has changed hands. Closing a removed file is slow, so not under the lock.
+    fn forget(&self, name: FileName) {
+        let mut files = lock(&self.files);
+        let last_holders = (files.cached.get(name), files.unsynced.remove(&name));
+        files.cached.remove(&name);
+        drop(files);
+        drop(last_holders);
+    }
+}
+
+impl Disk for RealDisk {
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        let mut names = Vec::new();
+        for file in fs::read_dir(&self.path)? {
+            names.extend(file?.file_name().to_str().and_then(FileName::parse));
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn size(&self, name: FileName) -> io::Result<u64> {
+        // A file that was deleted behind our back must not live on in the cache.
+        let metadata = fs::metadata(self.path_of(name)).inspect_err(|_| self.forget(name))?;
+        Ok(metadata.len())
+    }
+
+    fn fingerprint(&self, name: FileName) -> io::Result<u64> {
+        let metadata = fs::metadata(self.path_of(name))?;
+        let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(xxh3_64(&codec::encode(&(metadata.ino(), birth))))
+    }
+
+    fn read(&self, name: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
+        let file = match name {
+            // The cached descriptor would want an aligned buffer.
+            FileName::Wal(_) => Arc::new(File::open(self.path_of(name))?),
+            _ => self.file(name, false)?,
+        };
+        let mut buffer = vec![0; bytes];
+        let mut filled = 0;
+        while filled < bytes {
+            match file.read_at(&mut buffer[filled..], at + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.truncate(filled);
+        Ok(buffer)
+    }
+
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+        self.charge(name, |old_bytes| old_bytes.max(at + bytes.len() as u64))?;
+        self.file_to_change(name)?.write_all_at(bytes, at)
+    }
+
+    fn resize(&self, name: FileName, bytes: u64) -> io::Result<()> {
+        self.charge(name, |_| bytes)?;
+        let file = self.file_to_change(name)?;
+        if bytes > file.metadata()?.len() {
+            match rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
+                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        file.set_len(bytes)
+    }
+
+    fn sync(&self, name: FileName) -> Result<(), Fatal> {
+        let file = self.file(name, true).map_err(Fatal)?;
+        lock(&self.files).unsynced.remove(&name);
+        file.sync_data().map_err(Fatal)
+    }
+
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        self.charge(to, |_| 0)?;
+        fs::rename(self.path_of(from), self.path_of(to))?;
+        self.forget(from);
+        self.forget(to);
+        Ok(())
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        self.charge(name, |_| 0)?;
+        let result = fs::remove_file(self.path_of(name));
+        self.forget(name);
+        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    fn sync_folder(&self) -> Result<(), Fatal> {
+        self.folder.sync_all().map_err(Fatal)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stats = rustix::fs::fstatvfs(&self.folder)?;
+        let mut quota = lock(&self.quota);
+        quota.refresh(&self.path)?;
+        let (free_bytes, total_bytes) = (stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize);
+        Ok(quota.cap(Space { free_bytes, total_bytes }))
+    }
+
+    fn page_bytes(&self) -> usize {
+        PAGE_BYTES
+    }
+
+    fn evict(&self, name: FileName, bytes: std::ops::Range<u64>) {
+        if let Ok(file) = self.file(name, false) {
+            system::evict(&file, bytes);
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Both calls only make things faster, so a file system that refuses them is used as it is.
+#[cfg(target_os = "linux")]
+mod system {
+    use std::fs::File;
+    use std::num::NonZeroU64;
+    use std::ops::Range;
+
+    use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+
+    pub fn bypass_cache(file: &File) {
+        let _ = fcntl_setfl(file, OFlags::DIRECT);
+    }
+
+    pub fn evict(file: &File, bytes: Range<u64>) {
+        if let Some(length) = NonZeroU64::new(bytes.end.saturating_sub(bytes.start)) {
+            let _ = fadvise(file, bytes.start, Some(length), Advice::DontNeed);
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use std::fs::File;
+    use std::ops::Range;
+
+    pub fn bypass_cache(_: &File) {}
+
+    pub fn evict(_: &File, _: Range<u64>) {}
+}

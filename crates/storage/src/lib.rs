@@ -1,0 +1,35 @@
+//! A node's logs on disk.
+//!
+//! Every change goes first to one write-ahead log (`wal`), so that one sync covers all of a node's Raft
+//! groups. Committed entries of a partition then move to its segment file (`segment`), in chunks sorted
+//! by hash. Sealing adds a footer and renames the file. `docs/storage-format.md` has the bytes.
+//!
+//! The [`Store`] lives on the node's loop and hands out anything slow as a [`Job`]. It knows nothing of
+//! Raft's roles, the network or the time.
+//!
+//! - What [`Store::durable`] has covered survives any crash.
+//! - No byte is used before its checksum has matched.
+//! - A log that may have lost something that was durable comes back [demoted](Log::is_demoted).
+
+mod cache;
+mod disk;
+mod entry;
+mod error;
+mod job;
+mod log;
+mod options;
+mod piece;
+mod segment;
+mod store;
+mod wal;
+
+pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Space};
+pub use entry::{Entry, HardState, Snapshot};
+pub use error::{Fatal, OpenError, Unreadable};
+pub use job::{Done, Job, Lane};
+pub use log::Log;
+pub use options::Options;
+pub use store::{Counters, Event, Mark, Store};
+
+/// The version of everything that this crate writes.
+const FORMAT_VERSION: u32 = 1;

@@ -1,0 +1,136 @@
+//! What a log holds. The same few changes build it while the node runs and rebuild it at a restart.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::LogPosition;
+
+use super::{StoredSnapshot, Tail};
+use crate::segment::Chunk;
+use crate::{Entry, HardState};
+
+/// About what a chunk takes up, in memory or restated.
+const CHUNK_BYTES: usize = size_of::<Chunk>();
+
+/// All of a log but its entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    pub hard_state: HardState,
+    pub demoted: bool,
+    pub committed: u64,
+    /// The entry before the first one kept.
+    pub compacted: LogPosition,
+    /// The first entry of each term.
+    pub terms: Vec<LogPosition>,
+    /// What has been written to the segment. Only partitions have any.
+    pub chunks: Vec<Chunk>,
+    pub snapshot: Option<StoredSnapshot>,
+}
+
+/// A log as it is restated: its outline, and the entries that are in no chunk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Image {
+    pub outline: Outline,
+    pub entries: Vec<Entry>,
+}
+
+/// A log in memory. The tail has every entry that is in no chunk, and perhaps some that are.
+pub struct Content {
+    pub outline: Outline,
+    pub tail: Tail,
+}
+
+impl Outline {
+    /// The last entry that needs no place in memory or in the write-ahead log.
+    pub fn settled(&self) -> u64 {
+        self.chunks.last().map_or(self.compacted.index, |chunk| chunk.last_index)
+    }
+
+    fn bytes(&self) -> usize {
+        256 + self.chunks.len() * CHUNK_BYTES + self.snapshot.as_ref().map_or(0, StoredSnapshot::inline_bytes)
+    }
+}
+
+impl Image {
+    pub fn bytes(&self) -> usize {
+        self.outline.bytes() + self.entries.iter().map(Entry::bytes).sum::<usize>()
+    }
+}
+
+impl From<Image> for Content {
+    fn from(Image { outline, entries }: Image) -> Self {
+        let mut tail =
+            Tail::new(outline.settled(), outline.chunks.last().map_or(0, |chunk| chunk.end_offset));
+        entries.into_iter().for_each(|entry| tail.push(entry));
+        Self { outline, tail }
+    }
+}
+
+impl Content {
+    pub fn image(&self) -> Image {
+        let entries = self.tail.between(self.outline.settled(), self.tail.last_index()).cloned().collect();
+        Image { outline: self.outline.clone(), entries }
+    }
+
+    /// Roughly what restating the log would write.
+    pub fn carried_bytes(&self) -> usize {
+        self.outline.bytes() + self.tail.memory_bytes(self.outline.settled(), self.tail.last_index())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.outline.bytes() + self.tail.memory_bytes(self.tail.before(), self.tail.last_index())
+    }
+
+    pub fn term(&self, index: u64) -> Option<u64> {
+        let Outline { compacted, terms, .. } = &self.outline;
+        if index <= compacted.index || index > self.tail.last_index() {
+            return (index == compacted.index).then_some(compacted.term);
+        }
+        terms[..terms.partition_point(|first| first.index <= index)].last().map(|first| first.term)
+    }
+
+    pub fn has(&self, position: LogPosition) -> bool {
+        self.term(position.index) == Some(position.term)
+    }
+
+    /// The term of the entry that one with this index would follow, unless there can be no such entry.
+    pub fn term_before(&self, index: u64) -> Option<u64> {
+        (index > self.outline.committed).then(|| self.term(index - 1))?
+    }
+
+    /// Adds an entry for which there is a [`term_before`](Self::term_before).
+    pub fn append(&mut self, entry: Entry) {
+        let terms = &mut self.outline.terms;
+        if entry.index <= self.tail.last_index() {
+            self.tail.drop_after(entry.index - 1);
+            terms.retain(|first| first.index < entry.index);
+        }
+        if terms.last().is_none_or(|first| first.term != entry.term) {
+            terms.push(LogPosition { term: entry.term, index: entry.index });
+        }
+        self.tail.push(entry);
+    }
+
+    pub fn commit_to(&mut self, index: u64) {
+        self.outline.committed = self.outline.committed.max(index.min(self.tail.last_index()));
+    }
+
+    /// Takes a snapshot of an entry that the log [`has`](Self::has), and returns the one it replaces.
+    pub fn adopt(&mut self, snapshot: StoredSnapshot, kept_entries: Option<u64>) -> Option<StoredSnapshot> {
+        self.commit_to(snapshot.position.index);
+        let index = kept_entries.map_or(0, |kept| snapshot.position.index.saturating_sub(kept));
+        if let Some(term) = self.term(index).filter(|_| index > self.outline.settled()) {
+            self.outline.compacted = LogPosition { term, index };
+            self.outline.terms.retain(|first| first.term >= term);
+            self.tail.drop_through(index);
+        }
+        self.outline.snapshot.replace(snapshot)
+    }
+
+    /// Drops every entry, and starts again from `snapshot` or from nothing.
+    pub fn reset(&mut self, snapshot: Option<StoredSnapshot>) {
+        let compacted = snapshot.as_ref().map(|snapshot| snapshot.position).unwrap_or_default();
+        let Outline { hard_state, demoted, .. } = self.outline;
+        let committed = compacted.index;
+        let outline = Outline { hard_state, demoted, committed, compacted, snapshot, ..Outline::default() };
+        *self = Image { outline, entries: Vec::new() }.into();
+    }
+}

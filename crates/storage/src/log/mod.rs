@@ -1,0 +1,203 @@
+//! One Raft group's log, as its owner sees it.
+//!
+//! Every change shows at once, and is durable when [`Store::durable`](crate::Store::durable) reaches what
+//! [`Store::written`](crate::Store::written) said after it.
+
+mod content;
+mod snapshot;
+mod state;
+mod tail;
+
+use std::cell::{Ref, RefCell};
+use std::fmt;
+use std::rc::Rc;
+
+pub use content::{Content, Image};
+pub use snapshot::StoredSnapshot;
+pub use state::{Sealing, Shared, State};
+use tail::Tail;
+use tidelog_protocol::LogId;
+
+use crate::wal::Op;
+use crate::{Entry, HardState, Snapshot, Unreadable};
+
+/// A handle on a log. Once the log has been sealed or removed, changes through it go nowhere.
+#[derive(Clone)]
+pub struct Log {
+    state: Rc<RefCell<State>>,
+    shared: Rc<Shared>,
+}
+
+impl Log {
+    pub(crate) fn new(id: LogId, content: Content, shared: &Rc<Shared>) -> Self {
+        Self { state: Rc::new(RefCell::new(State::new(id, content, shared))), shared: shared.clone() }
+    }
+
+    /// Which log this is.
+    pub fn id(&self) -> LogId {
+        self.state().id
+    }
+
+    /// The lowest index that has not been compacted. For a partition it is always 1.
+    pub fn first_index(&self) -> u64 {
+        self.state().content.outline.compacted.index + 1
+    }
+
+    /// The highest index, or one less than the first if there are no entries.
+    pub fn last_index(&self) -> u64 {
+        self.state().content.tail.last_index()
+    }
+
+    /// The term of any entry from the one before the first to the last. It never reads the disk.
+    pub fn term(&self, index: u64) -> Option<u64> {
+        self.state().content.term(index)
+    }
+
+    /// The entries from `low` up to but not including `high`, as far as they fit in `max_bytes`, and at
+    /// least one. Old ones are read from the disk, which blocks.
+    pub fn entries(&self, low: u64, high: u64, max_bytes: u64) -> Result<Vec<Entry>, Unreadable> {
+        let state = self.state();
+        if low < self.first_index() {
+            return Err(Unreadable);
+        }
+        let (tail, high) = (&state.content.tail, high.min(self.last_index() + 1));
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut take = |entry: &Entry| {
+            bytes += entry.bytes() as u64;
+            let fits = entries.is_empty() || bytes <= max_bytes;
+            entries.extend(fits.then(|| entry.clone()));
+            fits
+        };
+        let mut next = low;
+        while next < high.min(tail.before() + 1) {
+            let chunk = state.read_chunk(next, &self.shared)?;
+            let mut wanted = chunk.iter().filter(|entry| (next..high).contains(&entry.index));
+            if !wanted.all(&mut take) {
+                return Ok(entries);
+            }
+            next = chunk.last().ok_or(Unreadable)?.index + 1;
+        }
+        if next < high {
+            tail.between(next - 1, high - 1).all(take);
+        }
+        Ok(entries)
+    }
+
+    /// Adds consecutive entries, in place of any from the same index on.
+    ///
+    /// # Panics
+    /// If they would leave a gap or replace a committed entry.
+    pub fn append(&self, entries: Vec<Entry>) {
+        let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
+        self.change(|state, shared| {
+            let (log, committed) = (state.id, state.content.outline.committed);
+            let Some(previous_term) = state.content.term_before(first_index) else {
+                panic!("entry {first_index} of {log:?} leaves a gap or replaces a committed entry");
+            };
+            for (index, entry) in (first_index..).zip(&entries) {
+                assert_eq!(entry.index, index, "entries of {log:?} are not consecutive");
+                state.content.append(entry.clone());
+            }
+            state.record(Op::Append { log, previous_term, committed, entries }, shared);
+        });
+    }
+
+    /// The term and the vote.
+    pub fn hard_state(&self) -> HardState {
+        self.state().content.outline.hard_state
+    }
+
+    /// Changes the term and the vote.
+    pub fn set_hard_state(&self, hard_state: HardState) {
+        self.change(|state, shared| {
+            if std::mem::replace(&mut state.content.outline.hard_state, hard_state) != hard_state {
+                state.record(Op::HardState(state.id, hard_state), shared);
+            }
+        });
+    }
+
+    /// The highest index known to be committed. After a restart it may be lower than it was, but never
+    /// lower than the snapshot's.
+    pub fn committed(&self) -> u64 {
+        self.state().content.outline.committed
+    }
+
+    /// Lets entries up to `index` be read as records and move to the segment. It causes no write.
+    pub fn commit_to(&self, index: u64) {
+        let mut state = self.state.borrow_mut();
+        state.content.commit_to(index);
+        if state.has_chunk_ready(&self.shared.options) {
+            state.ask_for_attention(&self.shared);
+        }
+    }
+
+    /// The newest snapshot that has been saved. A partition's is read from the disk, which blocks, and if it
+    /// is damaged there is none: the entries are all still there.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        let state = self.state();
+        state
+            .held_snapshot
+            .clone()
+            .or_else(|| state.content.outline.snapshot.as_ref()?.read(&*self.shared.disk))
+    }
+
+    /// Saves a snapshot of committed state, in the background. A partition's log keeps all its entries.
+    /// Any other then drops all but a few of those that the snapshot covers.
+    pub fn save_snapshot(&self, snapshot: Snapshot) {
+        self.change(|state, shared| {
+            if snapshot.state.len() <= shared.options.inline_snapshot_bytes {
+                state.adopt(StoredSnapshot::inline(snapshot.clone()), snapshot, shared);
+            } else {
+                state.unsaved_snapshot = Some(snapshot);
+                state.ask_for_attention(shared);
+            }
+        });
+    }
+
+    /// Replaces all entries by a snapshot from elsewhere.
+    ///
+    /// # Panics
+    /// If this is a partition's log.
+    pub fn install_snapshot(&self, snapshot: Snapshot) {
+        self.change(|state, shared| {
+            assert!(state.partition().is_none(), "a snapshot cannot stand in for a partition's records");
+            let old_file = state.snapshot_file();
+            state.content.reset(Some(StoredSnapshot::inline(snapshot.clone())));
+            (state.held_snapshot, state.unsaved_snapshot) = (Some(snapshot), None);
+            state.restate(shared);
+            shared.delete_once_durable(old_file);
+        });
+    }
+
+    /// Whether the log may have lost something that was durable, and has not caught up since.
+    pub fn is_demoted(&self) -> bool {
+        self.state().content.outline.demoted
+    }
+
+    /// Demotes the log, or says that it has caught up.
+    pub fn set_demoted(&self, demoted: bool) {
+        self.change(|state, shared| {
+            if std::mem::replace(&mut state.content.outline.demoted, demoted) != demoted {
+                state.record(Op::Demoted(state.id, demoted), shared);
+            }
+        });
+    }
+
+    pub(crate) fn state(&self) -> Ref<'_, State> {
+        self.state.borrow()
+    }
+
+    /// Changes the state, and keeps the store's totals in step.
+    pub(crate) fn change<T>(&self, change: impl FnOnce(&mut State, &Shared) -> T) -> T {
+        let mut state = self.state.borrow_mut();
+        let result = change(&mut state, &self.shared);
+        state.account(&self.shared);
+        result
+    }
+}
+
+impl fmt::Debug for Log {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} {}..={}", self.id(), self.first_index(), self.last_index())
+    }
+}

@@ -1,0 +1,133 @@
+//! The newest entries of a log, in memory.
+
+use std::collections::VecDeque;
+
+use tidelog_protocol::{Block, Offset, PageWriter};
+
+use crate::segment::{Query, Scanned};
+use crate::{Entry, Options};
+
+/// About what an entry costs beyond its bytes: its slot here and the allocator's overheads.
+const ENTRY_OVERHEAD_BYTES: usize = size_of::<Held>() + 48;
+
+/// Consecutive entries, with running totals that let sizes and offsets be found by bisection.
+pub struct Tail {
+    /// The index of the entry before the first one held.
+    before: u64,
+    totals_before: Totals,
+    held: VecDeque<Held>,
+}
+
+struct Held {
+    entry: Entry,
+    totals: Totals,
+}
+
+/// Counted up to and including one entry.
+#[derive(Clone, Copy)]
+struct Totals {
+    bytes: u64,
+    end_offset: Offset,
+}
+
+impl Tail {
+    /// An empty tail after the entry `before`, whose records end at `end_offset`.
+    pub fn new(before: u64, end_offset: Offset) -> Self {
+        Self { before, totals_before: Totals { bytes: 0, end_offset }, held: VecDeque::new() }
+    }
+
+    pub fn before(&self) -> u64 {
+        self.before
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.before + self.held.len() as u64
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        let Totals { bytes, end_offset } = self.totals(self.last_index());
+        let end_offset =
+            Block::parse(&entry.block).map_or(end_offset, |block| block.end_offset().max(end_offset));
+        self.held
+            .push_back(Held { totals: Totals { bytes: bytes + entry.bytes() as u64, end_offset }, entry });
+    }
+
+    pub fn drop_after(&mut self, index: u64) {
+        self.held.truncate((index - self.before) as usize);
+    }
+
+    pub fn drop_through(&mut self, index: u64) {
+        let index = index.max(self.before);
+        self.totals_before = self.totals(index);
+        self.held.drain(..(index - self.before) as usize);
+        self.before = index;
+        if self.held.capacity() > 4096 + 4 * self.held.len() {
+            self.held.shrink_to(2 * self.held.len());
+        }
+    }
+
+    /// Drops entries up to `index`, but for about the last `kept_bytes` of them.
+    pub fn trim(&mut self, index: u64, kept_bytes: usize) {
+        let mut first_kept = self.before;
+        while first_kept < index && self.memory_bytes(first_kept, index) > kept_bytes {
+            first_kept += 1;
+        }
+        self.drop_through(first_kept);
+    }
+
+    /// The entries after `after`, up to and including `through`.
+    pub fn between(&self, after: u64, through: u64) -> impl Iterator<Item = &Entry> {
+        self.held
+            .range((after - self.before) as usize..(through - self.before) as usize)
+            .map(|held| &held.entry)
+    }
+
+    /// What those entries take up.
+    pub fn memory_bytes(&self, after: u64, through: u64) -> usize {
+        let bytes = self.totals(through).bytes - self.totals(after).bytes;
+        bytes as usize + (through - after) as usize * ENTRY_OVERHEAD_BYTES
+    }
+
+    /// The last entry of the chunk that starts after `after`, if that is no later than `limit`.
+    pub fn chunk_end(&self, after: u64, limit: u64, options: &Options) -> Option<u64> {
+        let by_count = after + options.chunk_entries as u64;
+        let full_at = self.totals(after).bytes + options.chunk_bytes as u64;
+        if by_count > limit && self.totals(limit).bytes < full_at {
+            return None;
+        }
+        Some(
+            by_count
+                .min(self.before + 1 + self.held.partition_point(|held| held.totals.bytes < full_at) as u64),
+        )
+    }
+
+    /// A page of the records up to the entry `committed`, unless it would start before the tail does.
+    pub fn read(&self, query: Query, committed: u64) -> Option<Scanned> {
+        if query.from < self.totals_before.end_offset {
+            return None;
+        }
+        let skipped = self.held.partition_point(|held| held.totals.end_offset <= query.from) as u64;
+        let entries = self.between((self.before + skipped).min(committed), committed);
+        let (mut page, mut next, mut bytes) = (PageWriter::new(query.from, 0), query.from, 0);
+        for block in entries.filter_map(|entry| Block::parse(&entry.block).ok()) {
+            bytes += block.records.len() as u64;
+            for (offset, record, encoded) in block.iter() {
+                if offset >= next && query.range.contains(record.hash) {
+                    page.push(offset, block.saved_at, encoded);
+                    next = offset + 1;
+                    if page.bytes() >= query.max_bytes {
+                        return Some(Scanned { page: page.finish(next), bytes });
+                    }
+                }
+            }
+        }
+        Some(Scanned { page: page.finish(next.max(self.totals(committed).end_offset)), bytes })
+    }
+
+    fn totals(&self, index: u64) -> Totals {
+        match (index - self.before) as usize {
+            0 => self.totals_before,
+            count => self.held[count - 1].totals,
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The sizes that shape a store.
+
+/// The defaults suit a real node. Tests shrink them so that every path runs with little data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// A chunk ends with the entry that brings it to this size. Like `chunk_entries`, it must be the same
+    /// on all nodes, or they cannot mend each other's files.
+    pub chunk_bytes: usize,
+    /// The most entries in a chunk.
+    pub chunk_entries: usize,
+    /// Roughly the most that the write-ahead log keeps, and so the most that a restart reads. Its files
+    /// start at a small fraction of this and grow with the load.
+    pub wal_bytes: u64,
+    /// Memory for what could be read from disk again: recent entries, footers and producer tables.
+    pub cache_bytes: usize,
+    /// Snapshots up to this size go in the write-ahead log instead of a file of their own.
+    pub inline_snapshot_bytes: usize,
+    /// How many entries a compacted log keeps before its snapshot, for followers that lag a little.
+    pub kept_entries: u64,
+    /// The disk counts as full when less than this, or than a quarter of it, is free.
+    pub reserve_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            chunk_bytes: 256 << 10,
+            chunk_entries: 4096,
+            wal_bytes: 128 << 20,
+            cache_bytes: 32 << 20,
+            inline_snapshot_bytes: 16 << 10,
+            kept_entries: 1024,
+            reserve_bytes: 512 << 20,
+        }
+    }
+}
+
+impl Options {
+    /// Sizes at which a few dozen records fill chunks, recycle the write-ahead log and miss the caches.
+    pub const TINY: Self = Self {
+        chunk_bytes: 512,
+        chunk_entries: 8,
+        wal_bytes: 64 << 10,
+        cache_bytes: 2 << 10,
+        inline_snapshot_bytes: 64,
+        kept_entries: 4,
+        reserve_bytes: 128 << 10,
+    };
+}

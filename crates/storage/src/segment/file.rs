@@ -1,0 +1,74 @@
+//! Checked reads and writes at known places in a partition's file.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::PartitionId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Disk, FileName, Unreadable, piece};
+
+/// A run of pieces that is written, checked and mended as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    pub at: u64,
+    pub bytes: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+}
+
+impl Region {
+    pub fn of(at: u64, bytes: &[u8]) -> Self {
+        Self { at, bytes: bytes.len() as u32, checksum: xxh3_64(bytes) }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.at.saturating_add(self.bytes.into())
+    }
+}
+
+/// A partition's file, under whichever name it has now.
+#[derive(Clone)]
+pub struct SegmentFile {
+    pub disk: Arc<dyn Disk>,
+    pub partition: PartitionId,
+    pub name: FileName,
+}
+
+impl SegmentFile {
+    pub fn open(disk: &Arc<dyn Disk>, partition: PartitionId) -> Self {
+        Self { disk: disk.clone(), partition, name: FileName::Segment(partition) }
+    }
+
+    pub fn sealed(disk: &Arc<dyn Disk>, partition: PartitionId) -> Self {
+        Self { disk: disk.clone(), partition, name: FileName::Sealed(partition) }
+    }
+
+    /// The seed of the piece that starts at `at`.
+    pub fn seed(&self, at: u64) -> u64 {
+        self.partition.0.rotate_left(40) ^ at
+    }
+
+    /// Unchecked bytes, perhaps fewer than were asked for.
+    pub fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, Unreadable> {
+        match self.disk.read(self.name, at, bytes) {
+            // It may have been sealed since this read was planned. Its chunks have not moved.
+            Err(error)
+                if error.kind() == io::ErrorKind::NotFound && matches!(self.name, FileName::Segment(_)) =>
+            {
+                self.disk.read(FileName::Sealed(self.partition), at, bytes)
+            }
+            result => result,
+        }
+        .map_err(|_| Unreadable)
+    }
+
+    /// The body of one piece.
+    pub fn read_piece(&self, at: u64, bytes: u32) -> Result<Vec<u8>, Unreadable> {
+        let mut read = self.read(at, bytes as usize)?;
+        let body_bytes = piece::open(&read, self.seed(at))?.len();
+        read.truncate(body_bytes);
+        Ok(read)
+    }
+}

@@ -1,0 +1,92 @@
+//! The end of a sealed file, which says what the file is and where its parts are.
+//!
+//! ```text
+//! footer: a piece | trailer: the footer's size: 4 | format version: 4 | "tidelog\n"
+//! ```
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::{Ending, HashRange, Offset, PartitionId, ProducerId, StreamId};
+
+use super::{Chunk, Region, SegmentFile};
+use crate::{FORMAT_VERSION, Unreadable, piece};
+
+const MAGIC: &[u8; 8] = b"tidelog\n";
+const TRAILER_BYTES: usize = 16;
+
+/// Part of a producer table, in order: how many of each producer's numbers the partition decided.
+pub type ProducerCounts = Vec<(ProducerId, u64)>;
+
+/// It names no replicas, since those change and the file does not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footer {
+    pub id: PartitionId,
+    pub stream: StreamId,
+    pub range: HashRange,
+    pub parents: Vec<PartitionId>,
+    pub start: Offset,
+    pub ending: Ending,
+    pub chunks: Vec<Chunk>,
+    /// The pieces of the producer table, each with its first producer.
+    pub producers: Vec<(ProducerId, Region)>,
+    /// The pieces of the key table.
+    pub keys: Vec<Region>,
+}
+
+impl Footer {
+    /// Appends the footer and the trailer.
+    pub fn encode_into(&self, file: &SegmentFile, out: &mut Vec<u8>) {
+        let start = out.len();
+        codec::encode_into(self, out);
+        piece::close(out, start, file.seed(self.at()));
+        out.put_u32_le((out.len() - start) as u32);
+        out.put_u32_le(FORMAT_VERSION);
+        out.put_slice(MAGIC);
+    }
+
+    pub fn read(file: &SegmentFile) -> Result<Self, Unreadable> {
+        let size = file.disk.size(file.name).map_err(|_| Unreadable)?;
+        let trailer_at = size.checked_sub(TRAILER_BYTES as u64).ok_or(Unreadable)?;
+        let bytes = Self::size_in(&file.read(trailer_at, TRAILER_BYTES)?)?;
+        let at = trailer_at.checked_sub(bytes.into()).ok_or(Unreadable)?;
+        let footer: Self = codec::decode(&file.read_piece(at, bytes)?)?;
+        (footer.id == file.partition && footer.at() == at && footer.is_tiled())
+            .then_some(footer)
+            .ok_or(Unreadable)
+    }
+
+    fn size_in(mut trailer: &[u8]) -> Result<u32, Malformed> {
+        let bytes = trailer.try_get_u32_le().map_err(|_| Malformed)?;
+        (trailer.try_get_u32_le() == Ok(FORMAT_VERSION) && trailer == MAGIC).then_some(bytes).ok_or(Malformed)
+    }
+
+    /// All that comes before the footer, in order.
+    pub fn regions(&self) -> impl DoubleEndedIterator<Item = Region> {
+        let chunks = self.chunks.iter().map(|chunk| chunk.region);
+        chunks.chain(self.producers.iter().map(|(_, region)| *region)).chain(self.keys.iter().copied())
+    }
+
+    /// Where the footer starts.
+    pub fn at(&self) -> u64 {
+        self.regions().next_back().map_or(0, |region| region.end())
+    }
+
+    /// Whether the regions lie end to end from the start of the file.
+    pub fn is_tiled(&self) -> bool {
+        self.regions().try_fold(0, |at, region| (region.at == at).then(|| region.end())).is_some()
+    }
+
+    /// The piece of the producer table that would have `producer`.
+    pub fn producer_piece(&self, producer: ProducerId) -> Option<Region> {
+        let after = self.producers.partition_point(|(first, _)| *first <= producer);
+        Some(self.producers[after.checked_sub(1)?].1)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&*self.chunks)
+            + size_of_val(&*self.producers)
+            + size_of_val(&*self.keys)
+    }
+}

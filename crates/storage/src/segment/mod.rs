@@ -1,0 +1,20 @@
+//! A partition's file: chunks of committed entries, and once it is sealed, its tables and a footer.
+//!
+//! ```text
+//! chunk | chunk | ... | producer table | key table | footer | trailer
+//! ```
+//!
+//! Every byte is a function of the log alone, so all replicas write the same file, and any of them can
+//! mend another's. Everything here blocks, and runs in jobs.
+
+mod chunk;
+mod file;
+mod footer;
+mod records;
+mod write;
+
+pub use chunk::Chunk;
+pub use file::{Region, SegmentFile};
+pub use footer::{Footer, ProducerCounts};
+pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
+pub use write::{Appending, Closing, append, seal};

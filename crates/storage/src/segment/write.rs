@@ -1,0 +1,98 @@
+//! Adding to a partition's file, and sealing it.
+
+use bytes::Bytes;
+use tidelog_protocol::{Ending, Partition, codec};
+
+use super::{Chunk, Footer, ProducerCounts, Region, SegmentFile};
+use crate::error::WriteError;
+use crate::{Entry, FileName, piece};
+
+const PRODUCERS_A_PIECE: usize = 256;
+const KEY_BYTES_A_PIECE: usize = 64 << 10;
+/// Readers and followers that are only this far behind are served from the page cache. Everything older is
+/// dropped from it, because writes that grow the page cache are many times slower.
+const CACHED_TAIL_BYTES: u64 = 1 << 20;
+
+/// Chunks to add to a file.
+pub struct Appending {
+    pub file: SegmentFile,
+    pub previous: Option<Chunk>,
+    /// The entries of each new chunk.
+    pub chunks: Vec<Vec<Entry>>,
+    /// How much of the file has been synced.
+    pub synced_bytes: u64,
+}
+
+/// What sealing adds after the last chunk.
+#[derive(Clone)]
+pub struct Closing {
+    pub partition: Partition,
+    pub ending: Ending,
+    pub producers: ProducerCounts,
+    pub keys: Bytes,
+}
+
+/// Writes the chunks, adding to `written` those that found room, and syncs if asked, room or no room.
+pub fn append(appending: &Appending, sync: bool, written: &mut Vec<Chunk>) -> Result<(), WriteError> {
+    let Appending { file, previous, synced_bytes, .. } = appending;
+    let result = write_chunks(appending, written);
+    if sync && !matches!(result, Err(WriteError::Fatal(_))) {
+        file.disk.sync(file.name)?;
+        if *synced_bytes == 0 {
+            file.disk.sync_folder()?;
+        }
+        let end = written.last().or(previous.as_ref()).map_or(0, |chunk| chunk.region.end());
+        let cold = |bytes: u64| bytes.saturating_sub(CACHED_TAIL_BYTES);
+        file.disk.evict(file.name, cold(*synced_bytes)..cold(end));
+    }
+    result
+}
+
+fn write_chunks(appending: &Appending, written: &mut Vec<Chunk>) -> Result<(), WriteError> {
+    let (file, mut previous, mut bytes) = (&appending.file, appending.previous, Vec::new());
+    for entries in &appending.chunks {
+        bytes.reserve((entries.iter().map(Entry::bytes).sum::<usize>() * 9 / 8).saturating_sub(bytes.len()));
+        let chunk = Chunk::encode(file, previous.as_ref(), entries, &mut bytes);
+        file.disk.write(file.name, chunk.region.at, &bytes)?;
+        written.push(chunk);
+        previous = Some(chunk);
+    }
+    Ok(())
+}
+
+/// Finishes the file that has `chunks` so far. The rename is the one step that turns a log into a sealed
+/// file, and until then nothing that the log relies on has changed.
+pub fn seal(appending: &Appending, mut chunks: Vec<Chunk>, closing: Closing) -> Result<Footer, WriteError> {
+    let file = &appending.file;
+    write_chunks(appending, &mut chunks)?;
+    let Closing {
+        partition: Partition { id, stream, range, parents, start, .. },
+        ending,
+        mut producers,
+        keys,
+    } = closing;
+    let at = chunks.last().map_or(0, |chunk| chunk.region.end());
+    let mut bytes = Vec::new();
+    let mut add_piece = |body: &[u8]| {
+        let start = bytes.len();
+        bytes.extend_from_slice(body);
+        piece::close(&mut bytes, start, file.seed(at + start as u64));
+        Region::of(at + start as u64, &bytes[start..])
+    };
+    producers.sort_unstable();
+    let producers = producers
+        .chunks(PRODUCERS_A_PIECE)
+        .map(|counts| (counts[0].0, add_piece(&codec::encode(counts))))
+        .collect();
+    let keys = keys.chunks(KEY_BYTES_A_PIECE).map(add_piece).collect();
+    let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
+    footer.encode_into(file, &mut bytes);
+
+    file.disk.write(file.name, at, &bytes)?;
+    file.disk.resize(file.name, at + bytes.len() as u64)?;
+    file.disk.sync(file.name)?;
+    file.disk.evict(file.name, 0..footer.chunks.last().map_or(0, |chunk| chunk.region.at));
+    file.disk.rename(file.name, FileName::Sealed(id))?;
+    file.disk.sync_folder()?;
+    Ok(footer)
+}

@@ -1,0 +1,82 @@
+//! Writing the write-ahead log, and keeping it short.
+
+use super::Store;
+use crate::Lane;
+use crate::wal::{Op, Subject};
+
+/// The log is allowed to grow to this many times what it would cost to restate everything in it.
+const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
+/// Restating is spread over many writes, so that no acknowledgement waits long behind it.
+const RESTATED_BYTES_A_WRITE: usize = 256 << 10;
+const SEGMENT_SYNCS_AT_ONCE: usize = 4;
+
+impl Store {
+    pub(super) fn start_wal_write(&mut self) {
+        let Some(mut writer) = self.writer.take_if(|_| !self.room.wal_refused) else { return };
+        let Some((batch, bytes)) = self.shared.wal.borrow_mut().take() else {
+            self.writer = Some(writer);
+            return;
+        };
+        let write = self.durable() + 1;
+        let work = move || {
+            let result = writer.write(write, &batch);
+            // Otherwise the batch is freed here, off the loop.
+            let unwritten = result.is_err().then_some(batch);
+            (writer, result, unwritten)
+        };
+        self.spawn(Lane::Wal, work, move |store, (writer, result, unwritten)| {
+            store.wal_capacity_bytes = writer.capacity_bytes();
+            store.writer = Some(writer);
+            if let Some(disk_bytes) = store.unless_full(result)? {
+                store.shared.wal.borrow_mut().on_durable(bytes, disk_bytes);
+                store.counters.wal_syncs += 1;
+                store.counters.wal_bytes += disk_bytes;
+            }
+            if let Some(batch) = unwritten {
+                store.shared.wal.borrow_mut().put_back(batch, bytes);
+                store.room.wal_refused = true;
+            }
+            Ok(())
+        });
+    }
+
+    /// Restates whatever holds on to old writes. It only ever adds to a write that is about to start, so
+    /// an idle store stays idle.
+    pub(super) fn free_old_writes(&mut self) {
+        if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
+            return;
+        }
+        let overdue: Vec<_> = self.shared.wal.borrow().overdue(self.span_bytes()).take(1024).collect();
+        let (before, mut syncs) = (self.unsynced_bytes(), 0);
+        // A busy node's writes are large, and restating must keep up with them.
+        let budget = RESTATED_BYTES_A_WRITE.max(before / 2);
+        for subject in overdue {
+            match subject {
+                Subject::Basics => self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone())),
+                Subject::Log(id) => self.logs[&id].change(|state, shared| {
+                    if state.is_synced() {
+                        return state.restate(shared);
+                    }
+                    syncs += 1;
+                    state.wants_sync = true;
+                    state.ask_for_attention(shared);
+                }),
+            }
+            if syncs == SEGMENT_SYNCS_AT_ONCE || self.unsynced_bytes() - before > budget {
+                break;
+            }
+        }
+    }
+
+    /// How much of the write-ahead log anything may hold on to.
+    fn span_bytes(&self) -> u64 {
+        let carried = (self.shared.carried_bytes.get() + self.basics.bytes()) as u64;
+        let most = self.shared.options.wal_bytes;
+        let span = match self.is_full() {
+            // There may be no room for another file, so the log must go round in those that it has.
+            true => self.wal_capacity_bytes / 4,
+            false => (carried * SPAN_FOR_EACH_BYTE_CARRIED).clamp(most / 32, most),
+        };
+        span.max(2 * carried)
+    }
+}

@@ -1,0 +1,281 @@
+//! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
+
+mod basics;
+mod flush;
+mod open;
+mod reads;
+mod replay;
+mod room;
+mod segments;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+
+pub use basics::{Basics, Mark};
+use bytes::Bytes;
+use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
+
+use self::basics::Boot;
+use self::reads::Shelf;
+use self::room::Room;
+use crate::error::WriteError;
+use crate::log::{Image, Shared};
+use crate::wal::{Op, Writer};
+use crate::{Done, Fatal, FileName, Job, Lane, Log, Unreadable};
+
+/// How a job's result is taken in, back on the loop. Each kind of job is thereby told in one place, from
+/// its start to its end.
+pub type Outcome = Box<dyn FnOnce(&mut Store) -> Result<(), Fatal> + Send>;
+
+/// News from the store.
+#[derive(Debug)]
+pub enum Event {
+    /// The answer to [`Store::read`].
+    Read {
+        /// As given.
+        ticket: u64,
+        /// The records.
+        result: Result<Page, Unreadable>,
+    },
+    /// The answer to [`Store::count_saved`].
+    Counted {
+        /// As given.
+        ticket: u64,
+        /// How many of the producer's numbers the partition decided.
+        result: Result<u64, Unreadable>,
+    },
+    /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
+    Sealed(PartitionId),
+    /// Part of the partition's file cannot be read, and should be mended from another replica.
+    Damaged(PartitionId),
+}
+
+/// Totals since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Writes to the write-ahead log, each with one sync.
+    pub wal_syncs: u64,
+    /// Bytes written to the write-ahead log.
+    pub wal_bytes: u64,
+    /// Bytes written to any other file.
+    pub file_bytes: u64,
+    /// Bytes that were read from files to make pages.
+    pub scanned_bytes: u64,
+    /// The size of those pages.
+    pub delivered_bytes: u64,
+    /// The size of the pages that were made from memory.
+    pub recent_bytes: u64,
+}
+
+/// A node's storage. It lives on the node's loop.
+pub struct Store {
+    shared: Rc<Shared>,
+    /// `None` while it is away with a write.
+    writer: Option<Writer>,
+    wal_capacity_bytes: u64,
+    basics: Basics,
+    boot: Boot,
+    logs: BTreeMap<LogId, Log>,
+    sealed: BTreeSet<PartitionId>,
+    shelf: Shelf,
+    room: Room,
+    next_snapshot_file: u64,
+    jobs: Vec<Job>,
+    events: VecDeque<Event>,
+    counters: Counters,
+}
+
+impl Store {
+    fn new(
+        shared: Rc<Shared>,
+        writer: Writer,
+        basics: Basics,
+        boot: Boot,
+        logs: BTreeMap<LogId, Log>,
+        sealed: BTreeSet<PartitionId>,
+    ) -> Self {
+        Self {
+            wal_capacity_bytes: writer.capacity_bytes(),
+            writer: Some(writer),
+            shelf: Shelf::new(&shared.options),
+            shared,
+            basics,
+            boot,
+            logs,
+            sealed,
+            room: Room::default(),
+            next_snapshot_file: 0,
+            jobs: Vec::new(),
+            events: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// The node's incarnation.
+    pub fn node(&self) -> NodeId {
+        self.basics.node
+    }
+
+    /// This run of the node.
+    pub fn boot(&self) -> BootId {
+        self.boot.id
+    }
+
+    /// Whether the folder was damaged or was a copy, so that logs and notes may be missing altogether. It
+    /// is said again at each start until one of them has made a change durable.
+    pub fn was_damaged(&self) -> bool {
+        self.boot.saw_damage
+    }
+
+    /// The number of the write that covers every change so far.
+    pub fn written(&self) -> u64 {
+        self.shared.wal.borrow().written()
+    }
+
+    /// The number of the last write that is synced. All earlier ones are too.
+    pub fn durable(&self) -> u64 {
+        self.shared.wal.borrow().durable()
+    }
+
+    /// Proof of the last durable write, for a peer to keep.
+    pub fn mark(&self) -> Mark {
+        Mark { boot: self.boot(), write: self.durable() }
+    }
+
+    /// Checks one of this node's marks. `false` means that the disk has gone back in time.
+    pub fn has_written(&self, mark: Mark) -> bool {
+        self.basics.has_written(mark, self.durable())
+    }
+
+    /// The size of the changes that are not durable yet.
+    pub fn unsynced_bytes(&self) -> usize {
+        self.shared.wal.borrow().unsynced_bytes()
+    }
+
+    /// What the logs hold in memory. It grows when segments are written more slowly than entries come.
+    pub fn memory_bytes(&self) -> usize {
+        self.shared.memory_bytes.get()
+    }
+
+    /// Totals for metrics.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// A small value that was set in this run or an earlier one.
+    pub fn note(&self, key: &str) -> Option<Bytes> {
+        self.basics.notes.get(key).cloned()
+    }
+
+    /// Sets a small value, as durably as any other change.
+    pub fn set_note(&mut self, key: &str, value: Bytes) {
+        if self.basics.notes.insert(key.to_owned(), value.clone()).as_ref() != Some(&value) {
+            self.shared.wal.borrow_mut().push(Op::Note(key.to_owned(), value));
+        }
+    }
+
+    /// The logs, in order.
+    pub fn logs(&self) -> Vec<LogId> {
+        self.logs.keys().copied().collect()
+    }
+
+    /// Whether there is such a log.
+    pub fn has_log(&self, id: LogId) -> bool {
+        self.logs.contains_key(&id)
+    }
+
+    /// A log, which is created empty if there is none.
+    pub fn log(&mut self, id: LogId) -> Log {
+        let create = || {
+            let log = Log::new(id, Image::default().into(), &self.shared);
+            log.state().restate(&self.shared);
+            log
+        };
+        self.logs.entry(id).or_insert_with(create).clone()
+    }
+
+    /// Whether the partition's sealed file is here.
+    pub fn has_sealed(&self, partition: PartitionId) -> bool {
+        self.sealed.contains(&partition)
+    }
+
+    /// The partitions whose sealed files are here, in order.
+    pub fn sealed(&self) -> impl Iterator<Item = PartitionId> {
+        self.sealed.iter().copied()
+    }
+
+    /// Removes a log and its files, a partition's sealed file included.
+    pub fn remove(&mut self, id: LogId) {
+        let was_sealing = self.logs.get(&id).is_some_and(|log| log.state().sealing.is_some());
+        self.drop_log(id);
+        if let LogId::Partition(partition) = id {
+            self.shelf.forget(partition);
+            if self.sealed.remove(&partition) || was_sealing {
+                self.delete(FileName::Sealed(partition));
+            }
+        }
+    }
+
+    /// Adds to `jobs` all that can start now. Call it after every batch of changes.
+    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
+        self.free_old_writes();
+        self.start_segment_jobs();
+        self.start_wal_write();
+        self.start_counts();
+        self.delete_doomed_files();
+        self.watch_room();
+        jobs.append(&mut self.jobs);
+    }
+
+    /// Takes in the result of a job. After an error the store must not be used again.
+    pub fn finish(&mut self, done: Done) -> Result<(), Fatal> {
+        done.0(self)
+    }
+
+    /// The next piece of news.
+    pub fn next_event(&mut self) -> Option<Event> {
+        let damaged =
+            || self.shared.damage.borrow_mut().pop().map(|(partition, _)| Event::Damaged(partition));
+        self.events.pop_front().or_else(damaged)
+    }
+
+    /// Runs `work` in a job, and later `then` on the loop with its result.
+    fn spawn<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        work: impl FnOnce() -> T + Send + 'static,
+        then: impl FnOnce(&mut Self, T) -> Result<(), Fatal> + Send + 'static,
+    ) {
+        self.jobs.push(Job::new(lane, || {
+            let result = work();
+            Box::new(|store| then(store, result))
+        }));
+    }
+
+    fn drop_log(&mut self, id: LogId) {
+        let Some(log) = self.logs.remove(&id) else { return };
+        log.change(|state, shared| {
+            state.record(Op::Remove(id), shared);
+            state.removed = true;
+            shared.delete_once_durable(
+                state.snapshot_file().into_iter().chain(state.partition().map(FileName::Segment)),
+            );
+        });
+    }
+
+    fn delete_doomed_files(&mut self) {
+        let (shared, durable) = (self.shared.clone(), self.durable());
+        while let Some((_, file)) = shared.doomed.borrow_mut().pop_front_if(|(write, _)| *write <= durable) {
+            // A log that has been made again writes over its old segment.
+            if !matches!(file, FileName::Segment(partition) if self.has_log(LogId::Partition(partition))) {
+                self.delete(file);
+            }
+        }
+    }
+
+    fn delete(&mut self, file: FileName) {
+        let disk = self.shared.disk.clone();
+        let work = move || disk.remove(file).map_err(WriteError::from);
+        self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
+    }
+}

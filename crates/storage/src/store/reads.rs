@@ -1,0 +1,191 @@
+//! Reading records and producers' counts: from memory if they are there, and otherwise in a job.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec};
+
+use super::{Event, Store};
+use crate::cache::Cache;
+use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, Query, Region, Scanned, SegmentFile};
+use crate::{Lane, Options, Unreadable};
+
+/// What is kept in memory of sealed files.
+pub struct Shelf {
+    footers: Cache<PartitionId, Arc<Footer>>,
+    /// Pieces of producer tables, by where they start.
+    counts: Cache<(PartitionId, u64), Arc<ProducerCounts>>,
+    /// Counts that were not in memory. All of a partition's producers tend to ask at once, and share a job.
+    uncounted: BTreeMap<PartitionId, Vec<(u64, ProducerId)>>,
+}
+
+type Pieces = BTreeMap<u64, Result<Arc<ProducerCounts>, Unreadable>>;
+
+impl Shelf {
+    pub fn new(options: &Options) -> Self {
+        let (footers, counts) = (Cache::new(options.cache_bytes / 4), Cache::new(options.cache_bytes / 8));
+        Self { footers, counts, uncounted: BTreeMap::new() }
+    }
+
+    pub fn keep_footer(&mut self, footer: Arc<Footer>) {
+        let weight = footer.memory_bytes();
+        self.footers.insert(footer.id, footer, weight);
+    }
+
+    pub fn forget(&mut self, partition: PartitionId) {
+        self.footers.remove(&partition);
+    }
+
+    /// A job's way to the footer: the one in memory, or else the one on disk.
+    fn footer_of(&mut self, file: &SegmentFile) -> impl FnOnce() -> Result<Arc<Footer>, Unreadable> + use<> {
+        let (cached, file) = (self.footers.get(file.partition), file.clone());
+        move || cached.map_or_else(|| Footer::read(&file).map(Arc::new), Ok)
+    }
+}
+
+impl Store {
+    /// Reads the committed records of `range` from the offset `from` on, of an open partition or a sealed
+    /// one. [`Event::Read`] answers, perhaps at once.
+    ///
+    /// The page ends with the record that takes it to `max_bytes`, or sooner. Unless there is nothing more
+    /// to read it moves the reader on, even if it has no records.
+    pub fn read(
+        &mut self,
+        ticket: u64,
+        partition: PartitionId,
+        range: HashRange,
+        from: Offset,
+        max_bytes: usize,
+    ) {
+        let query = Query { range, from, max_bytes };
+        if self.has_sealed(partition) {
+            return self.read_sealed(ticket, partition, query);
+        }
+        let Some(log) = self.logs.get(&LogId::Partition(partition)).cloned() else {
+            return self.events.push_back(Event::Read { ticket, result: Err(Unreadable) });
+        };
+        let content = &log.state().content;
+        if let Some(Scanned { page, .. }) = content.tail.read(query, content.outline.committed) {
+            self.counters.recent_bytes += page.bytes.len() as u64;
+            return self.events.push_back(Event::Read { ticket, result: Ok(page) });
+        }
+        let chunks: Vec<_> =
+            query.remaining(&content.outline.chunks).iter().take(MAX_CHUNKS_A_READ).copied().collect();
+        let (file, suspect) =
+            (SegmentFile::open(&self.shared.disk, partition), chunks.first().map(|c| c.region));
+        let work = move || segment::read_page(&file, &chunks, 0, query);
+        self.spawn(Lane::Read, work, move |store, result| {
+            store.on_read(ticket, partition, result.map_err(|_| suspect));
+            Ok(())
+        });
+    }
+
+    fn read_sealed(&mut self, ticket: u64, partition: PartitionId, query: Query) {
+        let file = SegmentFile::sealed(&self.shared.disk, partition);
+        let footer = self.shelf.footer_of(&file);
+        let work = move || {
+            let footer = footer()?;
+            Ok((segment::read_page(&file, &footer.chunks, footer.ending.offset, query), footer))
+        };
+        self.spawn(Lane::Read, work, move |store, result: Result<_, Unreadable>| {
+            let result = result.map_err(|_| None).and_then(|(scanned, footer)| {
+                let suspect = query.remaining(&footer.chunks).first().map(|chunk| chunk.region);
+                store.shelf.keep_footer(footer);
+                scanned.map_err(|_| suspect)
+            });
+            store.on_read(ticket, partition, result);
+            Ok(())
+        });
+    }
+
+    fn on_read(&mut self, ticket: u64, partition: PartitionId, result: Result<Scanned, Option<Region>>) {
+        let result =
+            result.map_err(|region| self.on_damage(partition, region)).map(|Scanned { page, bytes }| {
+                self.counters.scanned_bytes += bytes;
+                self.counters.delivered_bytes += page.bytes.len() as u64;
+                page
+            });
+        self.events.push_back(Event::Read { ticket, result });
+    }
+
+    /// Reports a failed read, unless the file was simply removed in the meantime.
+    fn on_damage(&mut self, partition: PartitionId, region: Option<Region>) -> Unreadable {
+        if self.has_sealed(partition) || self.has_log(LogId::Partition(partition)) {
+            self.shared.damage.borrow_mut().push((partition, region));
+        }
+        Unreadable
+    }
+
+    /// Asks a sealed file how many of a producer's numbers it decided: zero if it never heard of the
+    /// producer. [`Event::Counted`] answers, perhaps at once.
+    pub fn count_saved(&mut self, ticket: u64, partition: PartitionId, producer: ProducerId) {
+        if !self.has_sealed(partition) {
+            return self.events.push_back(Event::Counted { ticket, result: Err(Unreadable) });
+        }
+        let known =
+            self.shelf.footers.get(partition).and_then(|footer| match footer.producer_piece(producer) {
+                Some(piece) => Some(count_in(&*self.shelf.counts.get((partition, piece.at))?, producer)),
+                None => Some(0),
+            });
+        match known {
+            Some(count) => self.events.push_back(Event::Counted { ticket, result: Ok(count) }),
+            None => self.shelf.uncounted.entry(partition).or_default().push((ticket, producer)),
+        }
+    }
+
+    pub(super) fn start_counts(&mut self) {
+        while let Some((partition, asked)) = self.shelf.uncounted.pop_first() {
+            let file = SegmentFile::sealed(&self.shared.disk, partition);
+            let footer = self.shelf.footer_of(&file);
+            let work = move || {
+                let read = footer().map(|footer| (read_pieces(&file, &footer, &asked), footer));
+                (asked, read)
+            };
+            self.spawn(Lane::Read, work, move |store, (asked, read)| {
+                store.on_counts(partition, &asked, read);
+                Ok(())
+            });
+        }
+    }
+
+    fn on_counts(
+        &mut self,
+        partition: PartitionId,
+        asked: &[(u64, ProducerId)],
+        read: Result<(Pieces, Arc<Footer>), Unreadable>,
+    ) {
+        for (ticket, producer) in asked.iter().copied() {
+            let result = read.as_ref().map_err(|_| Unreadable).and_then(|(pieces, footer)| {
+                let Some(piece) = footer.producer_piece(producer) else { return Ok(0) };
+                Ok(count_in(pieces[&piece.at].as_deref().map_err(|_| Unreadable)?, producer))
+            });
+            self.events.push_back(Event::Counted { ticket, result });
+        }
+        let Ok((pieces, footer)) = read else {
+            self.on_damage(partition, None);
+            return;
+        };
+        self.shelf.keep_footer(footer);
+        for (at, counts) in pieces {
+            match counts {
+                Ok(counts) => {
+                    self.shelf.counts.insert((partition, at), counts.clone(), size_of_val(&counts[..]))
+                }
+                Err(Unreadable) => drop(self.on_damage(partition, None)),
+            }
+        }
+    }
+}
+
+fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)]) -> Pieces {
+    let mut pieces = Pieces::new();
+    for piece in asked.iter().filter_map(|(_, producer)| footer.producer_piece(*producer)) {
+        let read = || Ok(Arc::new(codec::decode(&file.read_piece(piece.at, piece.bytes)?)?));
+        pieces.entry(piece.at).or_insert_with(read);
+    }
+    pieces
+}
+
+fn count_in(counts: &ProducerCounts, producer: ProducerId) -> u64 {
+    counts.binary_search_by_key(&producer, |(producer, _)| *producer).map_or(0, |at| counts[at].1)
+}

@@ -1,0 +1,99 @@
+//! Rebuilding the logs from the write-ahead log, around whatever is missing from it.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use tidelog_protocol::{LogId, marks};
+
+use super::Basics;
+use crate::Options;
+use crate::log::{Content, Image};
+use crate::wal::{Op, Scan, Subject};
+
+#[derive(Default)]
+pub struct Replay {
+    pub basics: Option<Basics>,
+    pub logs: BTreeMap<LogId, Content>,
+    /// For each subject, the write that last restated it and how far into the replay that was.
+    pub pins: BTreeMap<Subject, (u64, u64)>,
+    pub travelled_bytes: u64,
+    /// The last write that was needed and could not be read.
+    pub last_lost: Option<u64>,
+    /// Notes that outlived the basics that they belong with.
+    pub stray_notes: BTreeMap<String, Bytes>,
+}
+
+impl Replay {
+    pub fn run(scan: &Scan, options: &Options) -> io::Result<Self> {
+        let mut replay = Self::default();
+        for write in scan.needed().into_iter().flatten() {
+            match scan.read(write)? {
+                Some((batch, bytes)) => {
+                    batch.ops.into_iter().for_each(|op| replay.apply(write, op, options));
+                    replay.travelled_bytes += bytes;
+                }
+                None => {
+                    marks::reached("storage: write lost from the middle of the log");
+                    replay.last_lost = Some(write);
+                }
+            }
+        }
+        Ok(replay)
+    }
+
+    /// Whether a lost write may have changed the log since it was last restated.
+    pub fn is_touched(&self, log: LogId) -> bool {
+        let restated = self.pins.get(&Subject::Log(log)).map_or(0, |(write, _)| *write);
+        self.last_lost.is_some_and(|lost| lost > restated)
+    }
+
+    fn apply(&mut self, write: u64, op: Op, options: &Options) {
+        match op {
+            Op::Basics(basics) => {
+                self.pins.insert(Subject::Basics, (write, self.travelled_bytes));
+                self.basics = Some(basics);
+            }
+            Op::Note(key, value) => {
+                self.basics
+                    .as_mut()
+                    .map_or(&mut self.stray_notes, |basics| &mut basics.notes)
+                    .insert(key, value);
+            }
+            Op::Log(log, image) => {
+                self.pins.insert(Subject::Log(log), (write, self.travelled_bytes));
+                self.logs.insert(log, (*image).into());
+            }
+            Op::Remove(log) => {
+                self.pins.remove(&Subject::Log(log));
+                self.logs.remove(&log);
+            }
+            Op::Append { log, previous_term, committed, entries } => self.change(log, |content| {
+                if entries.first().and_then(|first| content.term_before(first.index)) == Some(previous_term) {
+                    entries.into_iter().for_each(|entry| content.append(entry));
+                    content.commit_to(committed);
+                }
+            }),
+            Op::HardState(log, hard_state) => {
+                self.change(log, |content| content.outline.hard_state = hard_state)
+            }
+            Op::Demoted(log, demoted) => self.change(log, |content| content.outline.demoted = demoted),
+            Op::Snapshot(log, snapshot) => self.change(log, |content| {
+                let compacts = !matches!(log, LogId::Partition(_));
+                if content.has(snapshot.position) {
+                    content.adopt(snapshot, compacts.then_some(options.kept_entries));
+                } else if compacts {
+                    content.reset(Some(snapshot));
+                }
+            }),
+        }
+    }
+
+    /// An op for an unknown log is from before its restatement, unless that was in a lost write.
+    fn change(&mut self, log: LogId, change: impl FnOnce(&mut Content)) {
+        if self.last_lost.is_some() {
+            self.logs.entry(log).or_insert_with(|| Image::default().into());
+        }
+        self.logs.get_mut(&log).map(change);
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeping track of free space. A write that finds none loses nothing: it waits, and is tried again.
+
+use tidelog_protocol::marks;
+
+use super::Store;
+use crate::error::WriteError;
+use crate::{Fatal, Lane, Space};
+
+#[derive(Default)]
+pub struct Room {
+    low: bool,
+    /// A write has found no room since the last tick.
+    refused: bool,
+    /// So has a write to the write-ahead log.
+    pub wal_refused: bool,
+    measuring: bool,
+    /// Measure again when this much has been written, so that the reserve cannot be used up unseen.
+    measure_at_bytes: u64,
+}
+
+impl Room {
+    /// Whether files other than the write-ahead log should be left as they are for now.
+    pub fn is_exhausted(&self) -> bool {
+        self.refused
+    }
+}
+
+impl Store {
+    /// Whether to refuse new records. It turns true while there is still room for votes, seals and the map.
+    pub fn is_full(&self) -> bool {
+        self.room.low || self.room.refused
+    }
+
+    /// Call this about once a second. It looks at the free space, and retries writes that found none.
+    pub fn tick(&mut self) {
+        if self.room.measuring {
+            return;
+        }
+        self.measure(|store| {
+            (store.room.refused, store.room.wal_refused) = (false, false);
+            let waiting = store.logs.values().map(|log| log.state());
+            waiting.filter(|state| state.has_work(&store.shared.options)).for_each(|state| {
+                state.ask_for_attention(&store.shared);
+            });
+        });
+    }
+
+    pub(super) fn watch_room(&mut self) {
+        if !self.room.measuring && self.written_bytes() >= self.room.measure_at_bytes {
+            self.measure(|_| {});
+        }
+    }
+
+    pub(super) fn on_space(&mut self, space: Space) {
+        let reserve = self.shared.options.reserve_bytes.min(space.total_bytes / 4);
+        // A margin keeps a disk that is just at the limit from going back and forth.
+        let low = space.free_bytes < if self.room.low { reserve + reserve / 8 } else { reserve };
+        if low != self.room.low {
+            tracing::warn!(free_bytes = space.free_bytes, full = low, "the room on the disk has changed");
+        }
+        self.room.low = low;
+        self.room.measure_at_bytes =
+            self.written_bytes() + (reserve / 8).max(self.shared.options.wal_bytes / 512);
+    }
+
+    /// `None` if the write found no room.
+    pub(super) fn unless_full<T>(&mut self, result: Result<T, WriteError>) -> Result<Option<T>, Fatal> {
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(WriteError::Fatal(fatal)) => Err(fatal),
+            Err(WriteError::Full) => {
+                marks::reached("storage: no room for a write");
+                (self.room.refused, self.room.low) = (true, true);
+                Ok(None)
+            }
+        }
+    }
+
+    fn written_bytes(&self) -> u64 {
+        self.counters.wal_bytes + self.counters.file_bytes
+    }
+
+    fn measure(&mut self, then: fn(&mut Self)) {
+        self.room.measuring = true;
+        let disk = self.shared.disk.clone();
+        let work = move || disk.space();
+        self.spawn(Lane::Read, work, move |store, space| {
+            store.room.measuring = false;
+            store.on_space(space.map_err(Fatal)?);
+            then(store);
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,22 @@
+//! The write-ahead log that all of a node's logs share.
+//!
+//! It is a series of numbered *writes*, each a batch of [`Op`]s with one sync. One write is in flight at a
+//! time and the next takes whatever has gathered meanwhile, so a write that is on disk proves that all
+//! earlier ones were synced.
+//!
+//! Nothing stays in it for long. Each log is *restated* now and then, as one op that replaces all its
+//! earlier ones, and each write names the oldest write that is still needed. Files older than that are
+//! written over.
+
+mod manifest;
+mod op;
+mod queue;
+mod scan;
+mod sectors;
+mod writer;
+
+pub use manifest::Manifest;
+pub use op::{Batch, Op};
+pub use queue::{Queue, Subject};
+pub use scan::Scan;
+pub use writer::Writer;

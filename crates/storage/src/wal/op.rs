@@ -1,0 +1,53 @@
+//! The changes that the write-ahead log records.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::LogId;
+
+use crate::log::{Image, StoredSnapshot};
+use crate::store::Basics;
+use crate::{Entry, HardState};
+
+/// One change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Restates all that belongs to no log.
+    Basics(Basics),
+    Note(String, Bytes),
+    /// Creates or restates a log.
+    Log(LogId, Box<Image>),
+    /// Adds entries, in place of any from the same index on. As in Raft, `previous_term` proves that they
+    /// follow on from what is there, which matters once a write has been lost.
+    Append {
+        log: LogId,
+        previous_term: u64,
+        committed: u64,
+        entries: Vec<Entry>,
+    },
+    HardState(LogId, HardState),
+    Demoted(LogId, bool),
+    Snapshot(LogId, StoredSnapshot),
+    Remove(LogId),
+}
+
+/// What one write holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Once this write is durable, those with lower numbers than this are of no more use.
+    pub oldest_needed: u64,
+    pub ops: Vec<Op>,
+}
+
+impl Op {
+    /// Roughly its size on disk.
+    pub fn bytes(&self) -> usize {
+        32 + match self {
+            Self::Basics(basics) => basics.bytes(),
+            Self::Note(key, value) => key.len() + value.len(),
+            Self::Log(_, image) => image.bytes(),
+            Self::Append { entries, .. } => entries.iter().map(Entry::bytes).sum(),
+            Self::Snapshot(_, snapshot) => snapshot.inline_bytes(),
+            Self::HardState(..) | Self::Demoted(..) | Self::Remove(_) => 0,
+        }
+    }
+}

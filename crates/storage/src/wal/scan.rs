@@ -1,0 +1,159 @@
+//! Finding the writes again after a restart, and judging whether any that was synced is gone.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tidelog_protocol::{FastMap, codec, marks};
+
+use super::manifest::{WalFile, read_or_nothing};
+use super::sectors::{self, Sector};
+use super::writer::Head;
+use super::{Batch, Manifest, Writer};
+use crate::disk::SECTOR_BYTES;
+use crate::{Disk, FileName, Options};
+
+const READ_BYTES: usize = 1 << 20;
+
+/// Where some sectors say that a write lies. After a crash a number is used again, so it may have several.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Extent {
+    file: WalFile,
+    at: u64,
+    sectors: u32,
+}
+
+/// What the write-ahead files hold.
+pub struct Scan {
+    disk: Arc<dyn Disk>,
+    extents: BTreeMap<u64, Vec<Extent>>,
+    /// The newest write that is whole, where it is, and the oldest that it needs.
+    last: Option<(u64, Extent, u64)>,
+    suspect: bool,
+}
+
+impl Extent {
+    fn bytes(&self) -> usize {
+        self.sectors as usize * SECTOR_BYTES
+    }
+
+    fn end(&self) -> Head {
+        Head { file: self.file, at: self.at + self.bytes() as u64 }
+    }
+}
+
+impl Scan {
+    pub fn new(disk: Arc<dyn Disk>, files: &[WalFile]) -> io::Result<Self> {
+        let mut scan = Self { disk, extents: BTreeMap::new(), last: None, suspect: false };
+        for file in files {
+            scan.index(*file)?;
+        }
+        for write in scan.extents.keys().rev() {
+            if let Some((batch, extent)) = scan.find(*write)? {
+                scan.last = Some((*write, extent, batch.oldest_needed));
+                break;
+            }
+        }
+        scan.suspect |= scan.has_lost_its_end(files)?;
+        Ok(scan)
+    }
+
+    /// The files to scan when no manifest lists them.
+    pub fn unlisted(disk: &dyn Disk, names: &[FileName]) -> io::Result<Vec<WalFile>> {
+        let numbers =
+            names.iter().filter_map(|name| if let FileName::Wal(n) = name { Some(*n) } else { None });
+        numbers
+            .map(|number| Ok(WalFile { number, bytes: disk.size(FileName::Wal(number))?, fingerprint: 0 }))
+            .collect()
+    }
+
+    /// Whether writes after the last whole one may have been durable.
+    pub fn is_suspect(&self) -> bool {
+        self.suspect
+    }
+
+    /// The highest number that any sector bears.
+    pub fn newest_seen(&self) -> u64 {
+        self.extents.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// The writes that make up the store.
+    pub fn needed(&self) -> Option<RangeInclusive<u64>> {
+        self.last.map(|(last, _, oldest_needed)| oldest_needed..=last)
+    }
+
+    /// A write and its size on disk, if it is whole.
+    pub fn read(&self, write: u64) -> io::Result<Option<(Batch, u64)>> {
+        Ok(self.find(write)?.map(|(batch, extent)| (batch, extent.bytes() as u64)))
+    }
+
+    /// A writer that carries on after the last whole write, if there is one.
+    pub fn into_writer(self, options: &Options, manifest: Manifest) -> Option<Writer> {
+        let (last, extent, oldest_needed) = self.last?;
+        let mut newest_writes = FastMap::default();
+        for (write, extents) in self.extents.range(..=last) {
+            newest_writes.extend(extents.iter().map(|extent| (extent.file.number, *write)));
+        }
+        Some(Writer::resume(self.disk, options, manifest, extent.end(), newest_writes, oldest_needed))
+    }
+
+    fn index(&mut self, file: WalFile) -> io::Result<()> {
+        let name = FileName::Wal(file.number);
+        if self.disk.fingerprint(name).ok() != Some(file.fingerprint)
+            && marks::rule("suspect a copied folder")
+        {
+            marks::reached("storage: write-ahead file missing or replaced");
+            self.suspect = true;
+        }
+        for start in (0..file.bytes).step_by(READ_BYTES) {
+            let wanted = READ_BYTES.min((file.bytes - start) as usize);
+            let read = read_or_nothing(&*self.disk, name, start, wanted)?;
+            self.suspect |= read.len() < wanted;
+            for (at, sector) in (start..).step_by(SECTOR_BYTES).zip(read.as_chunks().0) {
+                let Sector::Written(label) = sectors::classify(sector) else { continue };
+                let Some(at) = at.checked_sub(u64::from(label.place) * SECTOR_BYTES as u64) else { continue };
+                let extent = Extent { file, at, sectors: label.sectors };
+                let known = self.extents.entry(label.write).or_default();
+                if extent.bytes() as u64 <= file.bytes + SECTOR_BYTES as u64 && !known.contains(&extent) {
+                    known.push(extent);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn find(&self, write: u64) -> io::Result<Option<(Batch, Extent)>> {
+        for extent in self.extents.get(&write).into_iter().flatten() {
+            let payload = sectors::gather(write, extent.sectors, &self.sectors(extent)?);
+            if let Some(batch) = payload.and_then(|payload| codec::decode(&payload).ok()) {
+                return Ok(Some((batch, *extent)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Only the write after the last whole one can have been torn, and tearing garbles no sector.
+    fn has_lost_its_end(&self, files: &[WalFile]) -> io::Result<bool> {
+        let Some((last, extent, _)) = self.last else { return Ok(true) };
+        let mut lost = self.newest_seen() > last + 1;
+        for torn in self.extents.get(&(last + 1)).into_iter().flatten() {
+            marks::reached("storage: torn write");
+            lost |= self.garbled(torn)? > 0;
+        }
+        // A write may have been garbled so thoroughly that no sector names it. It has at least two.
+        for Head { file, at } in files.iter().map(|file| Head { file: *file, at: 0 }).chain([extent.end()]) {
+            lost |= self.garbled(&Extent { file, at, sectors: 2 })? == 2;
+        }
+        Ok(lost)
+    }
+
+    fn garbled(&self, extent: &Extent) -> io::Result<usize> {
+        let read = self.sectors(extent)?;
+        Ok(read.as_chunks().0.iter().filter(|sector| sectors::classify(sector) == Sector::Garbled).count())
+    }
+
+    fn sectors(&self, extent: &Extent) -> io::Result<Vec<u8>> {
+        read_or_nothing(&*self.disk, FileName::Wal(extent.file.number), extent.at, extent.bytes())
+    }
+}

@@ -1,0 +1,113 @@
+//! How one write is laid over sectors, so that a torn write and a damaged one look different.
+//!
+//! ```text
+//! sector: write number: 8 | place in the write: 4 | sectors in the write: 4 | body: 492 | checksum: 4
+//! bodies: payload length: 4 | payload checksum: 4 | payload | zeros ... and last, the XOR of the others
+//! ```
+//!
+//! A crash leaves each sector old or new, and either passes its checksum. So a sector that fails has been
+//! damaged. The last sector's parity makes up for any one other.
+
+use bytes::{Buf, BufMut};
+
+use crate::disk::SECTOR_BYTES;
+use crate::piece::{self, CHECKSUM_BYTES};
+
+const LABEL_BYTES: usize = 16;
+const BODY_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
+const SEED: u64 = crate::FORMAT_VERSION as u64;
+
+/// The room to leave before a payload, for its length and checksum.
+pub const PREFIX_BYTES: usize = 4 + CHECKSUM_BYTES;
+
+/// Which write a sector is part of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    pub write: u64,
+    pub place: u32,
+    pub sectors: u32,
+}
+
+/// What a sector turns out to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sector {
+    Blank,
+    Garbled,
+    Written(Label),
+}
+
+/// The size on disk of a payload with its prefix.
+pub fn disk_bytes(prefixed_bytes: usize, page_bytes: usize) -> usize {
+    ((prefixed_bytes.div_ceil(BODY_BYTES) + 1) * SECTOR_BYTES).next_multiple_of(page_bytes)
+}
+
+/// Fills in the prefix and lays the payload over `out`, which is [`disk_bytes`] long.
+pub fn spread(write: u64, prefixed: &mut [u8], out: &mut [u8]) {
+    let (mut prefix, payload) = prefixed.split_at_mut(PREFIX_BYTES);
+    prefix.put_u32_le(payload.len() as u32);
+    prefix.put_slice(&piece::checksum(payload, write));
+
+    let sectors = (out.len() / SECTOR_BYTES) as u32;
+    let mut parts = prefixed.chunks(BODY_BYTES);
+    let mut parity = [0; BODY_BYTES];
+    for (place, sector) in (0..).zip(out.chunks_exact_mut(SECTOR_BYTES)) {
+        let (checked, checksum) = sector.split_at_mut(LABEL_BYTES + BODY_BYTES);
+        let mut rest = &mut *checked;
+        rest.put_u64_le(write);
+        rest.put_u32_le(place);
+        rest.put_u32_le(sectors);
+        if place + 1 == sectors {
+            rest.put_slice(&parity);
+        } else {
+            let part = parts.next().unwrap_or_default();
+            xor(&mut parity, part);
+            rest.put_slice(part);
+            rest.fill(0);
+        }
+        checksum.copy_from_slice(&piece::checksum(checked, SEED));
+    }
+}
+
+pub fn classify(sector: &[u8; SECTOR_BYTES]) -> Sector {
+    if *sector == [0; SECTOR_BYTES] {
+        return Sector::Blank;
+    }
+    let Ok(mut checked) = piece::open(sector, SEED) else { return Sector::Garbled };
+    let label =
+        Label { write: checked.get_u64_le(), place: checked.get_u32_le(), sectors: checked.get_u32_le() };
+    if label.place < label.sectors { Sector::Written(label) } else { Sector::Garbled }
+}
+
+/// The payload of a write, from what was read of its sectors, unless more than one of them is amiss.
+pub fn gather(write: u64, sectors: u32, read: &[u8]) -> Option<Vec<u8>> {
+    let read = read.as_chunks::<SECTOR_BYTES>().0;
+    let mut bodies = Vec::with_capacity((read.len() + 1) * BODY_BYTES);
+    let (mut parity, mut missing) = ([0; BODY_BYTES], None);
+    for place in 0..sectors {
+        let belongs = |sector: &&_| classify(sector) == Sector::Written(Label { write, place, sectors });
+        match read.get(place as usize).filter(belongs) {
+            Some(sector) => {
+                let body = &sector[LABEL_BYTES..][..BODY_BYTES];
+                xor(&mut parity, body);
+                bodies.extend_from_slice(body);
+            }
+            None if missing.is_none() => {
+                missing = Some(bodies.len());
+                bodies.extend_from_slice(&[0; BODY_BYTES]);
+            }
+            None => return None,
+        }
+    }
+    if let Some(at) = missing {
+        tidelog_protocol::marks::reached("storage: sector rebuilt from parity");
+        bodies[at..][..BODY_BYTES].copy_from_slice(&parity);
+    }
+    let (length, rest) = bodies.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    (piece::checksum(payload, write) == *checksum).then(|| payload.to_vec())
+}
+
+fn xor(parity: &mut [u8], body: &[u8]) {
+    parity.iter_mut().zip(body).for_each(|(parity, byte)| *parity ^= byte);
+}

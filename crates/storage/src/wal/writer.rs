@@ -1,0 +1,166 @@
+//! The disk's side of the write-ahead log. It travels with the one write that is in flight.
+
+use std::sync::Arc;
+
+use tidelog_protocol::{FastMap, codec, marks};
+
+use super::manifest::WalFile;
+use super::{Batch, Manifest, sectors};
+use crate::error::WriteError;
+use crate::{Disk, FileName, Options};
+
+/// Buffers that one large write has grown beyond this are not kept.
+const KEPT_BUFFER_BYTES: usize = 8 << 20;
+
+/// Where the next write goes if it fits.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub file: WalFile,
+    pub at: u64,
+}
+
+pub struct Writer {
+    disk: Arc<dyn Disk>,
+    wal_bytes: u64,
+    manifest: Manifest,
+    head: Head,
+    /// The newest write in each file, by the file's number.
+    newest_writes: FastMap<u64, u64>,
+    /// As the last durable write has it.
+    oldest_needed: u64,
+    payload: Vec<u8>,
+    sectors: Vec<u8>,
+}
+
+impl Writer {
+    /// Carries on after the last durable write.
+    pub(super) fn resume(
+        disk: Arc<dyn Disk>,
+        options: &Options,
+        manifest: Manifest,
+        head: Head,
+        newest_writes: FastMap<u64, u64>,
+        oldest_needed: u64,
+    ) -> Self {
+        let (payload, sectors) = Default::default();
+        Self {
+            disk,
+            wal_bytes: options.wal_bytes,
+            manifest,
+            head,
+            newest_writes,
+            oldest_needed,
+            payload,
+            sectors,
+        }
+    }
+
+    /// Starts a log whose first write restates everything, in files that nothing refers to until that
+    /// write is durable. The files of `manifest` are left for the caller to remove.
+    pub fn found(
+        disk: Arc<dyn Disk>,
+        options: &Options,
+        mut manifest: Manifest,
+        write: u64,
+        batch: &Batch,
+    ) -> Result<Self, WriteError> {
+        let number = manifest.files.iter().map(|file| file.number + 1).max().unwrap_or(0);
+        let needed =
+            sectors::disk_bytes(sectors::PREFIX_BYTES + codec::encode(batch).len(), disk.page_bytes());
+        let least = least_file_bytes(options.wal_bytes);
+        let file = create(&*disk, number, least + needed as u64)?;
+        // A spare, so that the log can go round even if the disk fills at once.
+        manifest.files = vec![file, create(&*disk, number + 1, least)?];
+        manifest.revision += 1;
+        let mut writer =
+            Self::resume(disk, options, manifest, Head { file, at: 0 }, FastMap::default(), write);
+        writer.write(write, batch)?;
+        writer.manifest.save(&*writer.disk)?;
+        Ok(writer)
+    }
+
+    /// The size of all its files.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.manifest.files.iter().map(|file| file.bytes).sum()
+    }
+
+    pub fn uses(&self, file_number: u64) -> bool {
+        self.manifest.files.iter().any(|file| file.number == file_number)
+    }
+
+    /// Makes `batch` durable, and says how many bytes that took.
+    pub fn write(&mut self, write: u64, batch: &Batch) -> Result<u64, WriteError> {
+        self.payload.clear();
+        self.payload.resize(sectors::PREFIX_BYTES, 0);
+        codec::encode_into(batch, &mut self.payload);
+        let page_bytes = self.disk.page_bytes();
+        let bytes = sectors::disk_bytes(self.payload.len(), page_bytes);
+        self.head.at = self.head.at.next_multiple_of(page_bytes as u64);
+        if self.head.at + bytes as u64 > self.head.file.bytes {
+            self.head = Head { file: self.next_file(bytes as u64)?, at: 0 };
+        }
+
+        if self.sectors.len() < bytes + page_bytes {
+            self.sectors = vec![0; bytes.next_power_of_two() + page_bytes];
+        }
+        let misalignment = self.sectors.as_ptr().addr().wrapping_neg() % page_bytes;
+        let out = &mut self.sectors[misalignment..][..bytes];
+        sectors::spread(write, &mut self.payload, out);
+        let name = FileName::Wal(self.head.file.number);
+        self.disk.write(name, self.head.at, out)?;
+        if marks::rule("sync the write-ahead log") {
+            self.disk.sync(name)?;
+        }
+
+        self.head.at += bytes as u64;
+        self.newest_writes.insert(self.head.file.number, write);
+        self.oldest_needed = batch.oldest_needed;
+        if bytes > KEPT_BUFFER_BYTES {
+            (self.payload, self.sectors) = Default::default();
+        }
+        Ok(bytes as u64)
+    }
+
+    /// The file that has been free the longest, or else a new one.
+    fn next_file(&mut self, needed_bytes: u64) -> Result<WalFile, WriteError> {
+        let newest_write = |file: &WalFile| self.newest_writes.get(&file.number).copied().unwrap_or(0);
+        let is_free = |file: &WalFile| file.bytes >= needed_bytes && newest_write(file) < self.oldest_needed;
+        if let Some(file) = self.manifest.files.iter().copied().filter(is_free).min_by_key(newest_write) {
+            marks::reached("storage: write-ahead file recycled");
+            return Ok(file);
+        }
+        let least = least_file_bytes(self.wal_bytes);
+        let doubling = self.capacity_bytes().min(self.wal_bytes / 8).max(least);
+        match self.add_file(doubling.max(needed_bytes)) {
+            Err(WriteError::Full) => self.add_file(least.max(needed_bytes)),
+            result => result,
+        }
+    }
+
+    fn add_file(&mut self, bytes: u64) -> Result<WalFile, WriteError> {
+        let number = self.manifest.files.iter().map(|file| file.number + 1).max().unwrap_or(0);
+        let file = create(&*self.disk, number, bytes)?;
+        // The file stays listed even if saving fails half way, since one copy may list it already.
+        self.manifest.files.push(file);
+        self.manifest.revision += 1;
+        self.manifest.save(&*self.disk).map(|()| file).inspect_err(|_| {
+            self.newest_writes.insert(number, u64::MAX);
+        })
+    }
+}
+
+fn least_file_bytes(wal_bytes: u64) -> u64 {
+    (wal_bytes / 512).max(16 << 10)
+}
+
+fn create(disk: &dyn Disk, number: u64, bytes: u64) -> Result<WalFile, WriteError> {
+    let (name, bytes) = (FileName::Wal(number), bytes.next_multiple_of(disk.page_bytes() as u64));
+    disk.remove(name)?;
+    if let Err(error) = disk.resize(name, bytes) {
+        disk.remove(name)?;
+        return Err(error.into());
+    }
+    disk.sync(name)?;
+    disk.sync_folder()?;
+    Ok(WalFile { number, bytes, fingerprint: disk.fingerprint(name)? })
+}
