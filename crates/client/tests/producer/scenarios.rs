@@ -1,0 +1,259 @@
+//! One behaviour at a time.
+
+use std::time::Duration;
+
+use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Routing, Write};
+use tidelog_protocol::wire::{ClientFrame, Refusal, Request};
+use tidelog_protocol::{HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, marks};
+
+use crate::model::STREAM;
+use crate::world::{NODES, World};
+
+const SOON: Duration = Duration::from_millis(100);
+
+fn start(partitions: u32) -> (World, ProducerHandle) {
+    start_with(partitions, PoolOptions::default())
+}
+
+fn start_with(partitions: u32, options: PoolOptions) -> (World, ProducerHandle) {
+    let mut world = World::new(1, partitions, options);
+    let producer = world.pool.open(STREAM);
+    world.run_ms(10);
+    (world, producer)
+}
+
+fn is_saved(world: &World, token: Option<u64>) -> bool {
+    matches!(world.outcomes.get(&token.unwrap()), Some(Outcome::Saved { .. }))
+}
+
+#[test]
+fn producers_that_start_together_share_a_lookup_and_a_frame() {
+    let mut world = World::new(1, 4, PoolOptions::default());
+    for _ in 0..1000 {
+        let producer = world.pool.open(STREAM);
+        world.submit(producer, Write::new("van", "x"));
+    }
+    world.run_ms(10);
+    let count = |is: fn(&ClientFrame) -> bool| world.heard.iter().filter(|(_, frame)| is(frame)).count();
+    assert_eq!(count(|frame| matches!(frame, ClientFrame::Call(_, Request::Resolve(_)))), 1);
+    assert_eq!(count(|frame| matches!(frame, ClientFrame::Produce(_))), 1);
+    assert_eq!(world.model.log.len(), 1000);
+}
+
+#[test]
+fn each_stale_producer_needs_one_redirect_of_its_own() {
+    let (mut world, first) = start(2);
+    let second = world.pool.open(STREAM);
+    world.submit(second, Write::new("van", "x"));
+    world.run_ms(10);
+    world.model.reshard(&[PartitionId(1), PartitionId(2)], vec![HashRange::ALL]);
+    (0..30).for_each(|_| world.model.reshard_at_random(&mut world.random));
+    for producer in [first, second] {
+        for van in 0..50 {
+            world.submit(producer, Write::new(&[van], "x"));
+            world.run_ms(10);
+        }
+    }
+    assert_eq!((world.model.log.len(), world.pool.stats().redirects), (101, 2));
+}
+
+#[test]
+fn only_a_key_in_doubt_waits_for_an_unreachable_parent() {
+    let (mut world, producer) = start(2);
+    let at = |hash| Write::new("van", "x").hash(KeyHash(hash));
+    world.unreachable.insert(PartitionId(1));
+    let in_doubt = world.submit(producer, at(1));
+    world.run_ms(10);
+    world.model.reshard(&[PartitionId(1), PartitionId(2)], vec![HashRange::ALL]);
+    world.submit(producer, at(u64::MAX));
+    world.run_ms(10);
+    let (same_key, other_key) = (world.submit(producer, at(1)), world.submit(producer, at(2)));
+    world.run_ms(10);
+    assert!(is_saved(&world, other_key) && !is_saved(&world, same_key));
+    world.unreachable.clear();
+    world.run_ms(1000);
+    assert!(is_saved(&world, in_doubt) && is_saved(&world, same_key));
+}
+
+#[test]
+fn a_deadline_means_refused_until_the_record_is_sent_and_unknown_after() {
+    let mut world = World::new(1, 1, PoolOptions::default());
+    let producer = world.pool.open(STREAM);
+    world.paused.extend(NODES.map(Into::into));
+    world.submit(producer, Write::new("van", "never sent").deadline(SOON));
+    world.run_ms(200);
+    world.paused.clear();
+    world.run_ms(1000);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(producer, Write::new("van", "lost").deadline(SOON));
+    world.run_ms(200);
+    world.unreachable.clear();
+    world.submit(producer, Write::new("van", "next"));
+    world.run_ms(1000);
+    let saved = Outcome::Saved { partition: PartitionId(1), offset: Some(0) };
+    let expected = [Outcome::Refused(Reason::Deadline), Outcome::Unknown(Reason::Deadline), saved];
+    assert_eq!(world.outcomes.into_values().collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn a_key_seq_that_was_given_up_can_be_sent_again() {
+    let resend_is_saved = || {
+        let (mut world, producer) = start(1);
+        world.unreachable.insert(PartitionId(1));
+        world.submit(producer, Write::new("van", "x").key_seq(5).deadline(SOON));
+        world.submit(producer, Write::new("van", "x").key_seq(6));
+        world.run_ms(200);
+        world.unreachable.clear();
+        let again = world.submit(producer, Write::new("van", "x").key_seq(5));
+        world.run_ms(1000);
+        is_saved(&world, again)
+    };
+    assert!(resend_is_saved());
+    assert!(
+        !marks::watch(Some("giving up on a key_seq gives up on the key's later records"), resend_is_saved).0
+    );
+}
+
+#[test]
+fn an_expired_partition_leaves_unknown_only_what_was_in_doubt_there() {
+    let (mut world, producer) = start(1);
+    let idle = world.pool.open(STREAM);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(producer, Write::new("a", "x"));
+    let numbered = world.submit(producer, Write::new("b", "x").key_seq(1));
+    world.run_ms(10);
+    world.model.reshard(&[PartitionId(1)], vec![HashRange::ALL]);
+    world.model.expire(PartitionId(1));
+    world.unreachable.clear();
+    let after_idling = world.submit(idle, Write::new("c", "x"));
+    world.run_ms(1000);
+    assert_eq!(world.outcomes[&0], Outcome::Unknown(Reason::Expired));
+    assert!(is_saved(&world, numbered) && is_saved(&world, after_idling));
+}
+
+#[test]
+fn a_stream_made_again_under_its_name_is_looked_up_afresh() {
+    let (mut world, producer) = start(1);
+    world.model.stream = None;
+    for _ in 0..2 {
+        world.submit(producer, Write::new("van", "x"));
+        world.run_ms(10);
+    }
+    world.model.hash = HashFunction::Md5;
+    world.model.recreate(4);
+    let to_new_stream = world.submit(producer, Write::new("van", "x"));
+    world.run_ms(10);
+    let missing = Reason::Cluster(Box::new(Refusal::UnknownStream(STREAM.into())));
+    assert_eq!(world.outcomes[&0], Outcome::Unknown(Reason::StreamDeleted));
+    assert_eq!(world.outcomes[&1], Outcome::Refused(missing));
+    assert!(is_saved(&world, to_new_stream));
+    assert_eq!(world.model.log[0].hash, HashFunction::Md5.hash(b"van"));
+}
+
+#[test]
+fn a_busy_partition_is_probed_gently_and_a_full_buffer_pushes_back() {
+    let (mut world, producer) =
+        start_with(1, PoolOptions { buffer_bytes: 100_000, ..PoolOptions::default() });
+    world.weather.busy = 1.0;
+    let taken = std::iter::from_fn(|| world.submit(producer, Write::new("van", &[0; 1000]))).count();
+    assert!((50..=100).contains(&taken));
+    world.run_ms(10_000);
+    assert_eq!(world.batches().filter(|(_, batch)| !batch.records.is_empty()).count(), 1);
+    assert!(world.batches().count() < 50);
+    world.weather.busy = 0.0;
+    world.run_ms(1000);
+    assert_eq!(world.model.log.len(), taken);
+    assert!(world.pool.all_answered() && !world.pool.is_full());
+}
+
+#[test]
+fn the_largest_records_fit_in_frames_and_larger_ones_are_refused() {
+    let (mut world, producer) = start(4);
+    let value = vec![0; MAX_VALUE_BYTES + 1];
+    world.submit(producer, Write::new("van", &value));
+    (0..20).for_each(|van| _ = world.submit(producer, Write::new(&[van], &value[1..])));
+    world.run_ms(1000);
+    assert_eq!(world.outcomes[&0], Outcome::Refused(Reason::ValueTooLong));
+    assert_eq!(world.model.log.len(), 20);
+}
+
+#[test]
+fn a_silent_home_is_left_within_a_second_and_a_cut_off_one_within_two() {
+    let (mut world, producer) = start(1);
+    world.paused.insert(NODES[0].into());
+    let first = world.submit(producer, Write::new("van", "x"));
+    world.run_ms(800);
+    assert!(is_saved(&world, first));
+    world.cut_off.insert(NODES[1].into());
+    let second = world.submit(producer, Write::new("van", "x"));
+    world.run_ms(1800);
+    assert!(is_saved(&world, second));
+}
+
+#[test]
+fn an_idle_pool_says_nothing() {
+    let (mut world, producer) = start(1);
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(10);
+    let heard = world.heard.len();
+    world.run_ms(10_000);
+    assert_eq!((world.heard.len(), world.net.dialled), (heard, 1));
+}
+
+#[test]
+fn direct_routing_dials_the_leader_and_falls_back_to_the_home() {
+    let (mut world, producer) =
+        start_with(1, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
+    for _ in 0..2 {
+        world.submit(producer, Write::new("van", "x"));
+        world.run_ms(10);
+    }
+    assert_eq!(world.batches().map(|(node, _)| node.as_str()).collect::<Vec<_>>(), NODES[..2]);
+    world.paused.insert(NODES[1].into());
+    let relayed = world.submit(producer, Write::new("van", "x"));
+    world.run_ms(400);
+    assert!(is_saved(&world, relayed));
+}
+
+#[test]
+fn a_closed_producer_finishes_and_a_reset_one_does_not() {
+    let (mut world, closed) = start(1);
+    let reset = world.pool.open(STREAM);
+    let (finished, _) =
+        (world.submit(closed, Write::new("a", "x")), world.submit(reset, Write::new("b", "x")));
+    world.pool.close(closed);
+    world.pool.reset(reset);
+    world.run_ms(10);
+    assert!(is_saved(&world, finished));
+    assert_eq!(world.outcomes[&1], Outcome::Refused(Reason::Stopped));
+    assert_eq!(world.pool.open(STREAM), closed, "its slot is free again");
+}
+
+/// On one connection a second attempt cannot overtake the first, so this takes two.
+#[test]
+fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
+    let times_stored = || {
+        let (mut world, scout) =
+            start_with(4, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
+        let producer = world.pool.open(STREAM);
+        let at = |hash, value| Write::new("van", value).hash(KeyHash(hash));
+        world.submit(scout, at(0, "dials the leader of the first and last partitions"));
+        world.run_ms(10);
+        world.submit(scout, at(u64::MAX, "learns that it leads the last"));
+        world.run_ms(1);
+        world.paused.insert(NODES[0].into());
+        world.submit(producer, at(u64::MAX, "stuck at the home"));
+        world.run_ms(3);
+        world.submit(producer, at(u64::MAX, "goes direct, draws a gap, and both are sent again"));
+        world.run_ms(3);
+        world.weather.loss = 1.0;
+        world.run_ms(1);
+        world.weather.loss = 0.0;
+        world.model.reshard(&[PartitionId(4)], vec![world.model.open()[3].0]);
+        world.paused.clear();
+        world.run_ms(1000);
+        world.model.log.iter().filter(|record| record.value == b"stuck at the home").count()
+    };
+    assert_eq!(times_stored(), 1);
+    assert_eq!(marks::watch(Some("a bounce speaks only for one attempt"), times_stored).0, 2);
+}

@@ -1,0 +1,129 @@
+//! Random traffic in random weather, with every outcome held against the log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_client::{Outcome, PoolOptions, Reason, Routing, Write};
+use tidelog_protocol::marks;
+
+use crate::model::STREAM;
+use crate::world::{Weather, World};
+
+const SEEDS: u64 = 1000;
+const KEYS: usize = 12;
+
+struct Sent {
+    key: usize,
+    key_seq: Option<u64>,
+    has_deadline: bool,
+}
+
+/// Keys with an even number carry a `key_seq`, and now and then skip one.
+fn storm(seed: u64) -> Result<(), String> {
+    let routing = if seed.is_multiple_of(4) { Routing::Direct } else { Routing::Relay };
+    let mut world = World::new(seed, 1 + seed as u32 % 3, PoolOptions { routing, ..PoolOptions::default() });
+    let mut up_to =
+        |most: f64| if world.random.random() { world.random.random_range(0.0..most) } else { 0.0 };
+    let (loss, doubling, delay, busy) = (up_to(0.3), up_to(0.3), up_to(0.5), up_to(0.2));
+    let weather = Weather { loss, doubling, delay, busy, reset: up_to(0.02), stale_map: up_to(1.0) };
+    let (deadlines, reshards, skips, longest_gap_ms) =
+        (up_to(0.5), up_to(0.3), up_to(0.1), 2.0 + up_to(200.0));
+    world.weather = weather;
+
+    let producers = [world.pool.open(STREAM), world.pool.open(STREAM), world.pool.open(STREAM)];
+    let (mut sent, mut next_key_seq) = (Vec::new(), [0; KEYS]);
+    for token in 0..200u64 {
+        let key = world.random.random_range(0..KEYS);
+        let skip = next_key_seq[key] > 0 && world.random.random_bool(skips);
+        let key_seq =
+            key.is_multiple_of(2).then_some(if skip { u64::MAX - token } else { next_key_seq[key] });
+        next_key_seq[key] += u64::from(!skip);
+        let deadline = world.random.random_bool(deadlines).then(|| Duration::from_millis(token * 7 % 600));
+        let (key_bytes, value) = ([key as u8], token.to_le_bytes());
+        world.submit(producers[key % 3], Write { key_seq, deadline, ..Write::new(&key_bytes, &value) });
+        sent.push(Sent { key, key_seq, has_deadline: deadline.is_some() });
+        if world.random.random_bool(reshards) {
+            world.model.reshard_at_random(&mut world.random);
+        }
+        let gap_ms = world.random.random_range(0..longest_gap_ms as u64);
+        world.run_ms(gap_ms);
+    }
+    world.weather = Weather::default();
+    world.run_ms(5000);
+    check_order(&world).and_then(|()| check_outcomes(&world, &sent))
+}
+
+fn token_of(value: &[u8]) -> u64 {
+    u64::from_le_bytes(value.try_into().unwrap())
+}
+
+/// A `key_seq` key is ordered by its numbers, and any other by submission.
+fn check_order(world: &World) -> Result<(), String> {
+    let mut last = BTreeMap::new();
+    for record in &world.model.log {
+        let place = (record.key_seq.unwrap_or(token_of(&record.value)), record.offset);
+        if last.insert(&record.key, place).is_some_and(|last| last.0 >= place.0 || last.1 >= place.1) {
+            return Err(format!("doubled or out of order: {record:?}"));
+        }
+    }
+    Ok(())
+}
+
+fn check_outcomes(world: &World, sent: &[Sent]) -> Result<(), String> {
+    let stored: BTreeMap<_, _> = world.model.log.iter().map(|it| (token_of(&it.value), it)).collect();
+    for (token, record) in (0..).zip(sent) {
+        let (outcome, stored) = (world.outcomes.get(&token), stored.get(&token));
+        let is_true = match (outcome, stored) {
+            (Some(Outcome::Saved { partition, offset: Some(offset) }), Some(it)) => {
+                (it.partition, it.offset) == (*partition, *offset)
+            }
+            (Some(Outcome::Saved { partition, .. }), Some(it)) => {
+                it.partition == *partition || it.key_seq.is_some()
+            }
+            (Some(Outcome::Refused(reason)), None) | (Some(Outcome::Unknown(reason)), _) => match reason {
+                Reason::Deadline => record.has_deadline,
+                Reason::EarlierGivenUp | Reason::OutOfSequence { .. } => record.key_seq.is_some(),
+                _ => false,
+            },
+            _ => false,
+        };
+        if !is_true {
+            return Err(format!(
+                "record {token} of key {} got {outcome:?}, and the log has {stored:?}",
+                record.key
+            ));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn every_outcome_is_true_and_every_key_in_order() {
+    let ((), reached) = marks::watch(None, || {
+        (0..SEEDS).for_each(|seed| storm(seed).unwrap_or_else(|wrong| panic!("seed {seed}: {wrong}")));
+    });
+    for mark in [
+        "producer asked again for a key_seq verdict",
+        "producer gave up on a record in doubt",
+        "producer held a key that is in doubt elsewhere",
+        "producer sent records again",
+        "sealed parent had records that were in doubt",
+    ] {
+        assert!(reached.contains_key(mark), "no storm reached `{mark}`: {reached:#?}");
+    }
+}
+
+#[test]
+fn without_any_one_rule_a_storm_goes_wrong() {
+    for rule in [
+        "a count does not say that a key_seq was saved",
+        "a key waits while it is in doubt elsewhere",
+        "a producer keeps its id while records are in doubt",
+        "a producer never reuses a number under one id",
+        "only the sealed parent says that a record is not stored",
+    ] {
+        let (failed, _) = marks::watch(Some(rule), || (0..SEEDS).any(|seed| storm(seed).is_err()));
+        assert!(failed, "nothing depends on `{rule}`");
+    }
+}

@@ -1,0 +1,236 @@
+//! A pool, the model, and a network between them that does its worst.
+//!
+//! A connection to a node keeps its order until it breaks. Beyond that node, batches and receipts are
+//! lost, doubled and delayed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use tidelog_client::machine::{Home, Pool};
+use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::{Batch, ClientFrame, Greeting, NodeFrame, Receipt, Request, Response, Verdict};
+use tidelog_protocol::{Address, Instant, Member, NodeId, Now, PartitionId, Random, codec, frame};
+
+use crate::model::Model;
+
+pub const NODES: [&str; 3] = ["a:1", "b:1", "c:1"];
+
+/// The chance of each mishap, for each batch or receipt.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub doubling: f64,
+    pub delay: f64,
+    pub busy: f64,
+    pub reset: f64,
+    /// That a node has not heard of a reshard.
+    pub stale_map: f64,
+}
+
+#[derive(Default)]
+pub struct Connections {
+    pub open: BTreeMap<ConnId, (Address, Vec<u8>)>,
+    pub dialled: u64,
+}
+
+enum Event {
+    AtLeader(ConnId, Batch),
+    AtClient(ConnId, NodeFrame),
+}
+
+pub struct World {
+    pub pool: Pool,
+    pub model: Model,
+    pub weather: Weather,
+    pub random: Random,
+    pub net: Connections,
+    /// Nodes that leave what they are sent unread.
+    pub paused: BTreeSet<Address>,
+    /// Nodes that talk to clients but reach no leader.
+    pub cut_off: BTreeSet<Address>,
+    /// Partitions that nothing reaches.
+    pub unreachable: BTreeSet<PartitionId>,
+    pub outcomes: BTreeMap<u64, Outcome>,
+    /// All that nodes have heard.
+    pub heard: Vec<(Address, ClientFrame)>,
+    now: Instant,
+    /// The pool gets a turn only when it has asked for one or has news, so a forgotten timer shows.
+    wake: Instant,
+    events: BTreeMap<Instant, Vec<Event>>,
+    submitted: u64,
+}
+
+impl World {
+    pub fn new(seed: u64, partitions: u32, options: PoolOptions) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let home = Home::new([Address::from(NODES[0])], Random::from_rng(&mut random));
+        let (weather, net, paused, cut_off, unreachable, outcomes, heard, now, wake, events) =
+            Default::default();
+        let (pool, model) = (Pool::new(home, options), Model::new(partitions));
+        Self {
+            pool,
+            model,
+            weather,
+            random,
+            net,
+            paused,
+            cut_off,
+            unreachable,
+            outcomes,
+            heard,
+            now,
+            wake,
+            events,
+            submitted: 0,
+        }
+    }
+
+    /// Gives the record's token, or `None` if the buffer is full. Tokens count from 0.
+    pub fn submit(&mut self, producer: ProducerHandle, write: Write<'_>) -> Option<u64> {
+        self.pool.submit(self.now, producer, self.submitted, write).ok()?;
+        (self.submitted, self.wake) = (self.submitted + 1, self.now);
+        Some(self.submitted - 1)
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now = self.now + Duration::from_millis(1);
+            for event in self.events.remove(&self.now).unwrap_or_default() {
+                self.happen(event);
+            }
+            if self.wake <= self.now {
+                self.wake = self.pool.turn(self.clock(), &mut self.net);
+            }
+            while let Some((token, outcome)) = self.pool.next_outcome() {
+                assert_eq!(self.outcomes.insert(token, outcome), None, "{token} was answered twice");
+            }
+            for conn in self.net.open.keys().copied().collect::<Vec<_>>() {
+                self.read(conn);
+            }
+        }
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = (&Address, &Batch)> {
+        self.heard.iter().flat_map(|(node, frame)| {
+            let batches = if let ClientFrame::Produce(batches) = frame { &batches[..] } else { &[] };
+            batches.iter().map(move |batch| (node, batch))
+        })
+    }
+
+    fn clock(&self) -> Now {
+        Now { instant: self.now, ..Now::default() }
+    }
+
+    fn read(&mut self, conn: ConnId) {
+        let (node, outbox) = self.net.open.get_mut(&conn).unwrap();
+        if self.paused.contains(node) {
+            return;
+        }
+        let (node, bytes) = (node.clone(), std::mem::take(outbox));
+        let mut rest = &bytes[..];
+        while let Some(body) = frame::take(&mut rest, frame::MAX_REQUEST_BYTES).unwrap() {
+            if Greeting::accept(body).is_err() {
+                let frame: ClientFrame = codec::decode(body).unwrap();
+                self.heard.push((node.clone(), frame.clone()));
+                self.serve(conn, &node, frame);
+            }
+        }
+    }
+
+    fn serve(&mut self, conn: ConnId, node: &Address, frame: ClientFrame) {
+        let member = |at: usize| Member { id: NodeId(at as u64 + 1), address: NODES[at].into() };
+        let reply = match frame {
+            ClientFrame::Produce(_) if self.cut_off.contains(node) => return,
+            ClientFrame::Produce(batches) => {
+                return batches.into_iter().for_each(|batch| self.relay(conn, batch));
+            }
+            ClientFrame::Ping => NodeFrame::Pong,
+            ClientFrame::Call(id, request) => NodeFrame::Reply(
+                id,
+                match request {
+                    Request::Members => Ok(Response::Members((0..NODES.len()).map(member).collect())),
+                    Request::Locate(node) => Ok(Response::Locate(member(node.0 as usize - 1))),
+                    Request::Resolve(name) => self.model.resolve(&name),
+                    other => panic!("a pool has no business with {other:?}"),
+                },
+            ),
+            other => panic!("a pool has no business with {other:?}"),
+        };
+        self.after_ms(1, Event::AtClient(conn, reply));
+    }
+
+    fn relay(&mut self, conn: ConnId, batch: Batch) {
+        if let Some(verdict) =
+            self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.weather.stale_map))
+        {
+            // Slow, but not doubled: it never left the client's connection.
+            let (ms, receipt) = (self.delay_ms(), Receipt { session: batch.session, verdict });
+            self.after_ms(ms, Event::AtClient(conn, NodeFrame::Receipt(receipt)));
+        } else if !self.unreachable.contains(&batch.session.partition) {
+            self.between_nodes(|| Event::AtLeader(conn, batch.clone()));
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::AtLeader(conn, batch) => {
+                let verdict = match self.random.random_bool(self.weather.busy) {
+                    true if self.random.random() => Verdict::Unavailable,
+                    true => Verdict::Busy,
+                    false => self.model.append(&batch, !self.random.random_bool(self.weather.stale_map)),
+                };
+                let receipt = Receipt { session: batch.session, verdict };
+                self.between_nodes(|| Event::AtClient(conn, NodeFrame::Receipt(receipt.clone())));
+            }
+            Event::AtClient(conn, _) if !self.net.open.contains_key(&conn) => {}
+            Event::AtClient(conn, frame) => {
+                self.wake = self.now;
+                if self.random.random_bool(self.weather.reset) {
+                    self.net.close(conn);
+                    self.pool.on_closed(self.clock(), conn, &mut self.net);
+                } else {
+                    self.pool.on_frame(self.clock(), conn, &codec::encode(&frame), &mut self.net);
+                }
+            }
+        }
+    }
+
+    fn between_nodes(&mut self, event: impl Fn() -> Event) {
+        for _ in 0..1 + u8::from(self.random.random_bool(self.weather.doubling)) {
+            if !self.random.random_bool(self.weather.loss) {
+                let ms = self.delay_ms();
+                self.after_ms(ms, event());
+            }
+        }
+    }
+
+    fn delay_ms(&mut self) -> u64 {
+        if self.random.random_bool(self.weather.delay) { self.random.random_range(2..900) } else { 1 }
+    }
+
+    fn after_ms(&mut self, ms: u64, event: Event) {
+        self.events.entry(self.now + Duration::from_millis(ms)).or_default().push(event);
+    }
+}
+
+impl Network for Connections {
+    fn dial(&mut self, address: &Address) -> ConnId {
+        self.dialled += 1;
+        self.open.insert(ConnId(self.dialled), (address.clone(), Vec::new()));
+        ConnId(self.dialled)
+    }
+
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        self.open.get_mut(&conn).map(|(_, outbox)| outbox)
+    }
+
+    fn backlog(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).map_or(0, |(_, outbox)| outbox.len())
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.open.remove(&conn);
+    }
+}

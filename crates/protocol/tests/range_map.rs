@@ -1,0 +1,43 @@
+//! A range map against an array, over a few hashes at the bottom of the space and a few at the top.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tidelog_protocol::{HashRange, KeyHash, RangeMap, codec};
+
+const POINTS: usize = 12;
+
+fn hash(point: usize) -> KeyHash {
+    KeyHash(if point < POINTS / 2 { point as u64 } else { u64::MAX - (POINTS - 1 - point) as u64 })
+}
+
+fn span() -> impl Strategy<Value = (usize, usize, HashRange)> {
+    (0..POINTS, 0..POINTS).prop_map(|(a, b)| {
+        let (first, last) = (a.min(b), a.max(b));
+        (first, last, HashRange::new(hash(first), hash(last)).unwrap())
+    })
+}
+
+proptest! {
+    #[test]
+    fn it_agrees_with_an_array(changes in vec((span(), 0..4u8, any::<bool>()), 0..20), asked in span()) {
+        let (mut map, mut model) = (RangeMap::default(), [0; POINTS]);
+        for ((first, last, range), value, only_raise) in changes {
+            if only_raise { map.raise(range, value) } else { map.set(range, value) }
+            for old in &mut model[first..=last] {
+                *old = if only_raise { value.max(*old) } else { value };
+            }
+        }
+        prop_assert_eq!(std::array::from_fn(|point| *map.get(hash(point))), model);
+
+        let runs: Vec<_> = map.iter().collect();
+        prop_assert!(runs.windows(2).all(|pair| pair[0].1 != pair[1].1), "equal neighbours are one run");
+        prop_assert_eq!(codec::decode(&codec::encode(&map)), Ok(map.clone()));
+
+        let (first, last, range) = asked;
+        let tiled = map.within(range).map(|(run, _)| Some(run)).reduce(|left, right| left?.join(right?));
+        prop_assert_eq!(tiled.flatten(), Some(range));
+        prop_assert!(map.within(range).all(|(run, value)| map.get(run.first()) == value));
+        prop_assert!(model[first..=last].iter().all(|value| map.lowest(range) <= *value));
+        prop_assert!(map.within(range).any(|(_, value)| *value == map.lowest(range)));
+    }
+}
