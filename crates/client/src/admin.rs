@@ -28,7 +28,7 @@ use crate::{Client, Driver, Error};
 /// ```
 #[derive(Clone, Debug)]
 pub struct Admin {
-    client: Client,
+    pub(crate) client: Client,
     driver: Driver<Home>,
 }
 

@@ -1,8 +1,10 @@
 //! What can go wrong with a call. What becomes of a record is an outcome, not an error.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{HashRange, Offset};
 
 /// Why a call to the cluster failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,4 +27,37 @@ pub enum Error {
     /// The answer does not go with the question.
     #[error("the node's answer makes no sense: check that it runs the same version as this client")]
     Protocol,
+    /// Retention has deleted records that the reader had yet to read.
+    #[error(
+        "the checkpoint has expired: retention has deleted offsets {}..{} of hashes {range}. \
+         To go on without them, read from the start, or reset the group",
+        missing.start, missing.end - 1
+    )]
+    Expired {
+        /// The first hashes that were found to have a gap.
+        range: HashRange,
+        /// From the checkpoint's offset up to the first that is kept.
+        missing: Range<Offset>,
+    },
+    /// The checkpoint is not a place in the stream of this name.
+    #[error("the checkpoint is not of stream `{0}`, but of another, or of a deleted one that had its name")]
+    OtherStream(String),
+    /// The checkpoint speaks for other hashes than are to be read.
+    #[error(
+        "the checkpoint is of hashes {checkpoint}, not {asked}: resume with the range that it was taken with"
+    )]
+    OtherRange {
+        /// The checkpoint's range.
+        checkpoint: HashRange,
+        /// The reader's range.
+        asked: HashRange,
+    },
+    /// The stream has been deleted while it was being read.
+    #[error("stream `{0}` has been deleted")]
+    StreamDeleted(String),
+    /// The group took this member for dead, and refused its commit.
+    #[error(
+        "the group has replaced this member, so the records since its last commit will be delivered again"
+    )]
+    Expelled,
 }

@@ -6,16 +6,25 @@ mod admin;
 mod client;
 mod driver;
 mod error;
+mod groups;
+mod member;
 mod pool;
 mod producer;
+mod reader;
 mod write;
 
 pub use admin::Admin;
 pub use client::{Client, ClientOptions};
 pub use driver::Driver;
 pub use error::Error;
-pub use machine::{Full, PoolOptions, PoolStats, ProducerHandle, Routing};
+pub use groups::{GroupDescription, GroupSummary};
+pub use machine::{
+    Full, GroupEvent, GroupOptions, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, Routing,
+    Start, Waiting,
+};
+pub use member::GroupMember;
 pub use pool::ProducerPool;
 pub use producer::{Delivery, Producer};
+pub use reader::Reader;
 pub use tidelog_protocol as protocol;
 pub use write::{Outcome, Reason, Write};

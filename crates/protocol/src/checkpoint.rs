@@ -32,6 +32,13 @@ impl Checkpoint {
         Self { stream, range, next: RangeMap::default() }
     }
 
+    /// The part of `next` that speaks for `range`.
+    pub fn of(stream: StreamId, range: HashRange, next: &RangeMap<Offset>) -> Self {
+        let mut checkpoint = Self::origin(stream, range);
+        checkpoint.next.copy(range, next);
+        checkpoint
+    }
+
     /// Whether the record with this hash and offset has been read.
     pub fn covers(&self, hash: KeyHash, offset: Offset) -> bool {
         offset < *self.next.get(hash)

@@ -46,6 +46,11 @@ impl<T: Clone + PartialEq> RangeMap<T> {
         self.update(range, |old| *old = value.clone());
     }
 
+    /// Gives every hash in `range` the value that it has in `source`.
+    pub fn copy(&mut self, range: HashRange, source: &Self) {
+        source.within(range).for_each(|(run, value)| self.set(run, value.clone()));
+    }
+
     /// Changes the value of every hash in `range`.
     pub fn update(&mut self, range: HashRange, mut change: impl FnMut(&mut T)) {
         let start = self.cut_before(range.first());

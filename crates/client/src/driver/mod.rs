@@ -85,6 +85,28 @@ impl<E> Driver<E> {
         }
     }
 
+    /// As [`wait`](Self::wait), but the machine gets a turn whenever `wants_turn` says so, and only then.
+    pub async fn poll<T>(
+        &self,
+        mut poll: impl FnMut(&mut E, Now) -> Poll<T>,
+        wants_turn: impl Fn(&E, Now) -> bool,
+    ) -> T {
+        loop {
+            let turned = self.shared().turned.notified();
+            {
+                let (mut state, now) = (self.shared().lock(), now());
+                let polled = poll(&mut state.machine, now);
+                if wants_turn(&state.machine, now) {
+                    wake(state);
+                }
+                if let Poll::Ready(taken) = polled {
+                    return taken;
+                }
+            }
+            turned.await;
+        }
+    }
+
     fn shared(&self) -> &Shared<E> {
         &self.0.0
     }

@@ -8,11 +8,15 @@ mod calls;
 mod founding;
 mod home;
 mod link;
+mod member;
 mod pool;
+mod read;
 
 pub use backoff::Backoff;
 pub use calls::Answer;
 pub use founding::founding_for;
 pub use home::Home;
 pub use link::{Link, Silent};
+pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle, Routing};
+pub use read::{Reader, ReaderOptions, Records, Start, Waiting};

@@ -9,8 +9,6 @@ use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
 pub const LEASE: Duration = Duration::from_secs(5);
-/// The longest that a coordinator sits on the answer to a [`Heartbeat::patient`] heartbeat.
-pub const LONGEST_HOLD: Duration = Duration::from_millis(800);
 /// The longest name of a group, and the longest label of a member.
 pub const MAX_NAME_BYTES: usize = 255;
 
@@ -76,8 +74,6 @@ pub struct Heartbeat {
     pub holding: RangeMap<bool>,
     /// It is leaving the group.
     pub leaving: bool,
-    /// The answer may wait until there is news, for up to [`LONGEST_HOLD`].
-    pub patient: bool,
 }
 
 /// Whether a member has been let in yet.
@@ -120,9 +116,13 @@ pub struct Assignment {
     pub since: u64,
     /// Higher than in any assignment by which another member had these hashes before.
     pub fence: u64,
-    /// The hashes that it owns and is to keep, with their committed offsets. It should finish with any
-    /// others that it holds, and let go of them.
+    /// The hashes that are meant for it.
+    pub share: HashRange,
+    /// Those of them that nobody else has any more, with their committed offsets. It should finish with
+    /// any other hashes that it holds, and let go of them.
     pub ranges: Vec<(HashRange, Offset)>,
+    /// How long after this heartbeat to send the next.
+    pub beat_again_in: Duration,
 }
 
 /// A group at one moment.

@@ -1,0 +1,152 @@
+//! One spell as a member of a group: its heartbeats, its lease, and what it has been assigned.
+//!
+//! One heartbeat is out at a time, and is repeated unchanged until it is answered. Each claims all that
+//! the last answer granted. So whatever the member may be delivering, the ledger has it as the owner,
+//! unless it has dismissed the member, which it does only after the lease has run out.
+
+use tidelog_protocol::wire::{
+    Assignment, CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, LEASE, Request,
+    Response, Tenure,
+};
+use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap, marks};
+
+use crate::Error;
+use crate::machine::Home;
+
+/// An answer that the rest of the member must act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum News {
+    NoSuchGroup,
+    Dismissed { cleanly: bool },
+}
+
+#[derive(Debug)]
+pub(super) struct Membership {
+    id: MemberId,
+    tenure: Tenure,
+    last_sent: u64,
+    last_answered: u64,
+    out: Option<Sent>,
+    beat_at: Instant,
+    lease_until: Instant,
+    assignment: Option<Assignment>,
+    /// The hashes of `assignment`.
+    assigned: RangeMap<bool>,
+    /// The hashes that it has read, and is not known to have let go of. Its progress is told for these.
+    read: RangeMap<bool>,
+}
+
+#[derive(Debug)]
+struct Sent {
+    call: CallId,
+    at: Instant,
+    holding: RangeMap<bool>,
+}
+
+impl Membership {
+    pub fn new(label: &str, home: &mut Home) -> Self {
+        Self {
+            id: MemberId::random(home.random()),
+            tenure: Tenure::Joining(label.into()),
+            last_sent: 0,
+            last_answered: 0,
+            out: None,
+            beat_at: Instant(0),
+            lease_until: Instant(0),
+            assignment: None,
+            assigned: RangeMap::default(),
+            read: RangeMap::default(),
+        }
+    }
+
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.assignment.as_ref()
+    }
+
+    pub fn assigned(&self) -> &RangeMap<bool> {
+        &self.assigned
+    }
+
+    pub fn has_lease(&self, now: Instant) -> bool {
+        now < self.lease_until || !marks::rule("a member delivers only within its lease")
+    }
+
+    /// Where to take up `range`. Hashes that came back before they were let go of have been read
+    /// beyond their commit, up to `handed_out`.
+    pub fn starting_offsets(&self, range: HashRange, handed_out: &RangeMap<Offset>) -> RangeMap<Offset> {
+        let committed = self.assignment.iter().flat_map(|assignment| assignment.ranges.iter().copied());
+        let read =
+            self.read.ranges().flat_map(|read| handed_out.within(read)).map(|(run, next)| (run, *next));
+        let mut offsets = RangeMap::default();
+        for (run, next) in committed.chain(read) {
+            run.intersection(range).into_iter().for_each(|run| offsets.raise(run, next));
+        }
+        offsets
+    }
+
+    pub fn on_reading(&mut self, range: HashRange) {
+        self.read.set(range, true);
+    }
+
+    /// Brings the next heartbeat forward, and gives its number.
+    pub fn beat_soon(&mut self) -> u64 {
+        self.beat_at = Instant(0);
+        self.last_sent + 1
+    }
+
+    pub fn is_answered(&self, seq: u64) -> bool {
+        self.last_answered >= seq
+    }
+
+    /// When the next heartbeat should be sent.
+    pub fn due(&self) -> Instant {
+        if self.out.is_some() { Instant::NEVER } else { self.beat_at }
+    }
+
+    /// Sends a heartbeat, which holds on to the assignment and to whatever else is `in_use`.
+    pub fn beat(
+        &mut self,
+        now: Instant,
+        key: &GroupKey,
+        (in_use, processed): (impl Iterator<Item = HashRange>, &RangeMap<Offset>),
+        leaving: bool,
+        home: &mut Home,
+    ) {
+        let holding: RangeMap<bool> = self.assigned.ranges().chain(in_use).collect();
+        let progress = self.read.ranges().flat_map(|range| processed.within(range));
+        self.last_sent += 1;
+        let beat = Heartbeat {
+            member: self.id,
+            tenure: self.tenure.clone(),
+            seq: self.last_sent,
+            progress: progress.map(|(range, next)| (range, *next)).collect(),
+            holding: holding.clone(),
+            leaving,
+        };
+        let call = home.call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(beat))));
+        (self.out, self.beat_at) = (Some(Sent { call, at: now, holding }), Instant::NEVER);
+    }
+
+    /// Takes the answer to its heartbeat, if that has come.
+    pub fn listen(&mut self, home: &mut Home) -> Result<Option<News>, Error> {
+        let answer = self.out.as_ref().and_then(|sent| home.take_answer(sent.call));
+        let (Some(sent), Some(answer)) = (self.out.take_if(|_| answer.is_some()), answer) else {
+            return Ok(None);
+        };
+        let assignment = match answer? {
+            Response::Group(GroupResponse::Assigned(assignment)) => assignment,
+            Response::Group(GroupResponse::Dismissed { cleanly }) => {
+                return Ok(Some(News::Dismissed { cleanly }));
+            }
+            Response::Group(GroupResponse::Missing) => return Ok(Some(News::NoSuchGroup)),
+            _ => return Err(Error::Protocol),
+        };
+        (self.tenure, self.last_answered) = (Tenure::Since(assignment.since), self.last_sent);
+        self.lease_until = sent.at + LEASE;
+        self.beat_at = self.beat_at.min(sent.at + assignment.beat_again_in);
+        self.read = sent.holding.ranges().flat_map(|range| self.read.ranges_within(range)).collect();
+        self.assigned = assignment.ranges.iter().map(|(range, _)| *range).collect();
+        self.assignment = Some(assignment);
+        Ok(None)
+    }
+}

@@ -1,0 +1,168 @@
+//! One member of a consumer group: a reader whose hashes are dealt out by a coordinator.
+
+mod errands;
+mod membership;
+mod options;
+mod session;
+
+use std::task::Poll;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Stream};
+
+pub use options::{GroupEvent, GroupOptions};
+use session::Session;
+
+use super::read::{Opening, dispatch};
+use super::{Home, Waiting};
+use crate::Error;
+
+/// The state machine of a [`GroupMember`](crate::GroupMember). Poll it after each turn, and give it a
+/// turn after any call that changes it.
+#[derive(Debug)]
+pub struct Member {
+    home: Home,
+    group: String,
+    options: GroupOptions,
+    opening: Opening,
+    session: Option<Session>,
+    left_unopened: bool,
+    failure: Option<Error>,
+}
+
+impl Member {
+    /// A member of `group`, which reads the stream named `stream`. It makes the group if need be.
+    pub fn new(home: Home, stream: &str, group: &str, options: GroupOptions) -> Self {
+        let opening = Opening::new(stream, HashRange::ALL, None, options.until_end);
+        Self {
+            home,
+            group: group.into(),
+            options,
+            opening,
+            session: None,
+            left_unopened: false,
+            failure: None,
+        }
+    }
+
+    /// The stream, once the group has let it in.
+    pub fn joined(&self) -> Poll<Result<&Stream, Error>> {
+        self.check()?;
+        let session = self.session.as_ref().filter(|session| session.membership.assignment().is_some());
+        session.map_or(Poll::Pending, |session| Poll::Ready(Ok(&session.stream)))
+    }
+
+    /// The next event, or `None` once it is leaving or has got to the end of a read
+    /// [`until_end`](GroupOptions::until_end). Calling this says that the last event has been dealt with.
+    /// An error is final.
+    pub fn poll(&mut self, now: Instant) -> Poll<Result<Option<GroupEvent>, Error>> {
+        self.check()?;
+        match &mut self.session {
+            Some(session) => session.poll(now, &mut self.home).map(Ok),
+            None if self.left_unopened => Poll::Ready(Ok(None)),
+            None => Poll::Pending,
+        }
+    }
+
+    /// Whether [`poll`](Self::poll) has left work that should not wait for the next frame or timer.
+    pub fn wants_turn(&self, now: Instant) -> bool {
+        self.failure.is_none() && self.session.as_ref().is_some_and(|session| session.wants_turn(now))
+    }
+
+    /// Right after [`GroupEvent::Gained`]: starts those hashes from `place`, wherever it speaks for them.
+    pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
+        self.session.as_mut().map_or(Ok(()), |session| session.start_from(place))
+    }
+
+    /// Commits every record that has been handed out. [`committed`](Self::committed) says how that went.
+    pub fn commit(&mut self) {
+        self.session.iter_mut().for_each(Session::commit);
+    }
+
+    /// Commits every record that has been handed out, and leaves the group.
+    /// [`committed`](Self::committed) says when it has.
+    pub fn leave(&mut self) {
+        match &mut self.session {
+            Some(session) => session.leave(&mut self.home),
+            None => self.left_unopened = true,
+        }
+    }
+
+    /// How the last [`commit`](Self::commit) or [`leave`](Self::leave) went. Ask before polling again.
+    pub fn committed(&self) -> Poll<Result<(), Error>> {
+        self.check()?;
+        self.session.as_ref().map_or(Poll::Ready(Ok(())), Session::committed)
+    }
+
+    /// For each range that it reads, what has been handed out.
+    pub fn checkpoints(&self) -> Vec<Checkpoint> {
+        self.session.iter().flat_map(Session::checkpoints).collect()
+    }
+
+    /// Whether it reads just the share that is meant for it, as far as it has heard.
+    pub fn is_settled(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            let share = session.membership.assignment().map(|assignment| assignment.share);
+            share.is_some() && session.reading.ranges().eq(share)
+        })
+    }
+
+    /// What is holding it up, if anything but a lack of new records is.
+    pub fn waiting_for(&self, now: Instant) -> Option<Waiting> {
+        match &self.session {
+            Some(session) if session.membership.has_lease(now) => session.walk.waiting_for(&self.home),
+            _ => Some(Waiting::Cluster(self.trouble().into())),
+        }
+    }
+
+    /// The last thing that went wrong with a call, in words for a person.
+    pub fn trouble(&self) -> &str {
+        self.home.trouble()
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn advance(&mut self, now: Instant, net: &mut dyn Network) -> Result<Instant, Error> {
+        if self.session.is_none()
+            && let Some(bounds) = self.opening.advance(now, &mut self.home)?
+        {
+            self.session = Some(Session::new(now, bounds, &self.group, self.options.clone(), &mut self.home));
+        }
+        let due = match &mut self.session {
+            Some(session) => session.turn(now, &mut self.home, net)?,
+            None => self.opening.due(),
+        };
+        Ok(due.min(self.home.tend(now, false, net)))
+    }
+}
+
+impl Endpoint for Member {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        dispatch(
+            now,
+            conn,
+            body,
+            (&mut self.home, self.session.as_mut().map(|session| &mut session.walk)),
+            net,
+        );
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.home.on_closed(now, conn, net);
+        if let Some(session) = &mut self.session {
+            session.walk.on_closed(now.instant, conn);
+        }
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        if self.failure.is_some() || self.left_unopened {
+            return Instant::NEVER;
+        }
+        self.advance(now.instant, net).unwrap_or_else(|failure| {
+            self.failure = Some(failure);
+            Instant::NEVER
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! Reads a hash range of a stream, in each key's order, through any resharding.
+//!
+//! - [`opening`] finds the stream and the bounds of the read.
+//! - [`position`] knows where each hash is in the lineage, and so what may be delivered.
+//! - [`feed`] gets one partition's pages, over the connections in [`holders`].
+//! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
+
+#![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
+
+mod feed;
+mod holders;
+mod lookups;
+mod opening;
+mod options;
+mod position;
+mod records;
+mod walk;
+
+use std::task::Poll;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::{Checkpoint, Instant, Now, Stream};
+
+pub(crate) use opening::{Bounds, Opening};
+pub use options::{ReaderOptions, Start, Waiting};
+pub use records::Records;
+pub(crate) use walk::{Walk, dispatch};
+
+use super::Home;
+use crate::Error;
+
+/// The state machine of a [`Reader`](crate::Reader). Give it a turn after [`poll`](Self::poll).
+#[derive(Debug)]
+pub struct Reader {
+    home: Home,
+    options: ReaderOptions,
+    opening: Opening,
+    open: Option<(Bounds, Walk)>,
+    failure: Option<Error>,
+}
+
+impl Reader {
+    /// A reader of the stream named `stream`.
+    pub fn new(home: Home, stream: &str, options: ReaderOptions) -> Self {
+        let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
+        Self { home, options, opening, open: None, failure: None }
+    }
+
+    /// The stream, once the place to start from is fixed.
+    pub fn opened(&self) -> Poll<Result<&Stream, Error>> {
+        match (&self.open, &self.failure) {
+            (Some((bounds, _)), _) => Poll::Ready(Ok(&bounds.stream)),
+            (None, Some(failure)) => Poll::Ready(Err(failure.clone())),
+            (None, None) => Poll::Pending,
+        }
+    }
+
+    /// The next records, or `None` at the end of a read [`until_end`](ReaderOptions::until_end).
+    /// An error is final.
+    pub fn poll(&mut self) -> Poll<Result<Option<Records>, Error>> {
+        if let Some(failure) = &self.failure {
+            return Poll::Ready(Err(failure.clone()));
+        }
+        let Some((bounds, walk)) = &mut self.open else { return Poll::Pending };
+        let is_over = |walk: &Walk| self.options.until_end && walk.has_reached(&bounds.end);
+        let records = if is_over(walk) { None } else { walk.poll() };
+        if records.is_some() || is_over(walk) { Poll::Ready(Ok(records)) } else { Poll::Pending }
+    }
+
+    /// Whether [`poll`](Self::poll) has left work that should not wait for the next frame or timer.
+    pub fn wants_turn(&self) -> bool {
+        self.failure.is_none() && self.open.as_ref().is_some_and(|(_, walk)| walk.wants_turn())
+    }
+
+    /// Covers exactly the records that have been handed out. There is none until it has opened.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.open.as_ref().map(|(_, walk)| walk.checkpoint(self.options.range))
+    }
+
+    /// What is holding it up, if anything but a lack of new records is.
+    pub fn waiting_for(&self) -> Option<Waiting> {
+        match &self.open {
+            Some((_, walk)) => walk.waiting_for(&self.home),
+            None => Some(Waiting::Cluster(self.home.trouble().into())),
+        }
+    }
+
+    /// The size of the records that have arrived and not been handed out.
+    pub fn buffered_bytes(&self) -> usize {
+        self.open.as_ref().map_or(0, |(_, walk)| walk.buffered_bytes())
+    }
+
+    fn advance(&mut self, now: Instant, net: &mut dyn Network) -> Result<Instant, Error> {
+        if self.open.is_none()
+            && let Some(bounds) = self.opening.advance(now, &mut self.home)?
+        {
+            let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes);
+            walk.adopt(self.options.range, &bounds.start, &mut self.home);
+            if self.options.start == Start::Earliest {
+                walk.follow_floor();
+            }
+            self.open = Some((bounds, walk));
+        }
+        let due = match &mut self.open {
+            Some((_, walk)) => walk.turn(now, &mut self.home, net)?,
+            None => self.opening.due(),
+        };
+        Ok(due.min(self.home.tend(now, false, net)))
+    }
+}
+
+impl Endpoint for Reader {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        dispatch(now, conn, body, (&mut self.home, self.open.as_mut().map(|(_, walk)| walk)), net);
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.home.on_closed(now, conn, net);
+        if let Some((_, walk)) = &mut self.open {
+            walk.on_closed(now.instant, conn);
+        }
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        if self.failure.is_some() {
+            return Instant::NEVER;
+        }
+        self.advance(now.instant, net).unwrap_or_else(|failure| {
+            self.failure = Some(failure);
+            Instant::NEVER
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! What has to be known before reading begins: which stream a name means, and where it starts and ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+
+use super::Start;
+use crate::Error;
+use crate::machine::{Answer, Home};
+
+const MAX_OPEN_CALLS: usize = 64;
+/// Gives a node whose map is behind some time to catch up.
+const BEFORE_RESOLVING_AGAIN: Duration = Duration::from_millis(100);
+
+/// The bounds of a read.
+#[derive(Clone, Debug)]
+pub(crate) struct Bounds {
+    pub stream: Stream,
+    /// Where to begin, if that was asked for.
+    pub start: RangeMap<Offset>,
+    /// Above every record that was saved before the opening began, if that was asked for.
+    pub end: RangeMap<Offset>,
+}
+
+/// Finds the [`Bounds`] of a read.
+#[derive(Debug)]
+pub(crate) struct Opening {
+    name: String,
+    range: HashRange,
+    start: Option<Start>,
+    needs_end: bool,
+    bounds: Option<Bounds>,
+    resolve_at: Instant,
+    open: Vec<(CallId, Question)>,
+    to_ask: BTreeMap<PartitionId, HashRange>,
+    asked: BTreeSet<PartitionId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Question {
+    Stream,
+    Floor,
+    EndOf(HashRange),
+}
+
+impl Opening {
+    pub fn new(name: &str, range: HashRange, start: Option<Start>, needs_end: bool) -> Self {
+        let needs_end = needs_end || start == Some(Start::Latest);
+        let (bounds, resolve_at, open, to_ask, asked) = Default::default();
+        Self { name: name.into(), range, start, needs_end, bounds, resolve_at, open, to_ask, asked }
+    }
+
+    /// When it needs a turn even if no answer comes.
+    pub fn due(&self) -> Instant {
+        self.resolve_at
+    }
+
+    /// Takes its answers and asks its next questions. It gives the bounds once, when all are answered.
+    pub fn advance(&mut self, now: Instant, home: &mut Home) -> Result<Option<Bounds>, Error> {
+        for (call, question) in std::mem::take(&mut self.open) {
+            match home.take_answer(call) {
+                Some(answer) => self.on_answer(now, question, answer, home)?,
+                None => self.open.push((call, question)),
+            }
+        }
+        if self.resolve_at <= now {
+            self.resolve_at = Instant::NEVER;
+            self.open.push((home.call(Request::Resolve(self.name.clone())), Question::Stream));
+        }
+        while self.open.len() < MAX_OPEN_CALLS
+            && let Some((partition, range)) = self.to_ask.pop_first()
+        {
+            self.asked.insert(partition);
+            self.open.push((home.call(Request::End(partition)), Question::EndOf(range)));
+        }
+        let is_done = self.open.is_empty() && self.resolve_at == Instant::NEVER;
+        let mut bounds = self.bounds.take_if(|_| is_done);
+        if let (Some(bounds), Some(Start::Latest)) = (&mut bounds, &self.start) {
+            bounds.start = bounds.end.clone();
+        }
+        Ok(bounds)
+    }
+
+    fn on_answer(
+        &mut self,
+        now: Instant,
+        question: Question,
+        answer: Answer,
+        home: &mut Home,
+    ) -> Result<(), Error> {
+        match (question, answer, &mut self.bounds) {
+            (Question::Stream, Ok(Response::Resolve(stream, routes)), _) => {
+                self.on_stream(stream, home)?;
+                routes.partitions.into_iter().for_each(|(range, partition)| self.want_end(partition, range));
+            }
+            (Question::Floor, Ok(Response::Lineage(page)), Some(bounds)) => bounds.start = page.floor,
+            (Question::EndOf(range), Ok(Response::End(End::Open(end))), Some(bounds)) => {
+                bounds.end.raise(range, end)
+            }
+            (Question::EndOf(_), Ok(Response::End(End::Sealed(succession))), _) => {
+                marks::reached("reader chased the end through a seal");
+                for child in succession.children {
+                    self.want_end(child.partition.id, child.partition.range);
+                }
+            }
+            (Question::EndOf(_), Err(Refusal::NotFound(_)), _) => {
+                self.asked.clear();
+                self.resolve_at = now + BEFORE_RESOLVING_AGAIN;
+            }
+            (_, Err(refusal), _) => return Err(refusal.into()),
+            _ => return Err(Error::Protocol),
+        }
+        Ok(())
+    }
+
+    fn on_stream(&mut self, stream: Stream, home: &mut Home) -> Result<(), Error> {
+        if let Some(bounds) = &self.bounds {
+            let is_same = bounds.stream.id == stream.id;
+            return if is_same { Ok(()) } else { Err(Error::StreamDeleted(stream.name)) };
+        }
+        let mut start = RangeMap::default();
+        match &self.start {
+            Some(Start::Checkpoint(checkpoint)) => start = offsets_of(checkpoint, &stream, self.range)?,
+            Some(Start::Earliest) => {
+                let (from, after) = (Checkpoint::origin(stream.id, self.range), PartitionId(u64::MAX - 1));
+                self.open.push((home.call(Request::Lineage { from, after }), Question::Floor));
+            }
+            Some(Start::Latest) | None => {}
+        }
+        self.bounds = Some(Bounds { stream, start, end: RangeMap::default() });
+        Ok(())
+    }
+
+    fn want_end(&mut self, partition: PartitionId, range: HashRange) {
+        if let Some(range) = range.intersection(self.range)
+            && self.needs_end
+            && !self.asked.contains(&partition)
+        {
+            self.to_ask.insert(partition, range);
+        }
+    }
+}
+
+/// The offsets of a checkpoint, if it was taken of just this stream and range.
+fn offsets_of(checkpoint: &Checkpoint, stream: &Stream, range: HashRange) -> Result<RangeMap<Offset>, Error> {
+    if checkpoint.stream != stream.id {
+        Err(Error::OtherStream(stream.name.clone()))
+    } else if checkpoint.range != range {
+        Err(Error::OtherRange { checkpoint: checkpoint.range, asked: range })
+    } else {
+        Ok(checkpoint.next.clone())
+    }
+}

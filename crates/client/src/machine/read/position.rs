@@ -1,0 +1,282 @@
+//! Where each hash is in the lineage, and so what may be delivered next.
+//!
+//! Every hash has one chain of partitions. Two maps say how far along it the reader is: `next`, the
+//! offset that is its checkpoint, and `at`, the partition that it is in. Both only rise.
+//!
+//! A hash moves in just two ways. It is *placed* by the first page of a listing, which is one node's
+//! whole account of its chain. Or it follows the link from a finished partition to a child. Later pages
+//! may come from nodes whose maps differ, so they say only what to fetch ahead, and move nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelog_protocol::wire::{LineagePage, Succession};
+use tidelog_protocol::{
+    Checkpoint, HashRange, Located, Member, Offset, PartitionId, RangeMap, StreamId, marks,
+};
+
+use super::Records;
+use crate::Error;
+
+/// Below every partition, so a hash that is still to be placed holds up any that it could be in.
+const UNPLACED: PartitionId = PartitionId(0);
+/// Above every partition, so a hash that is not being read holds up none.
+const NOT_READ: PartitionId = PartitionId(u64::MAX);
+
+/// The part of one partition that one subscription reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Leg {
+    pub partition: PartitionId,
+    pub range: HashRange,
+}
+
+/// What is known of a partition that is still to be finished.
+#[derive(Debug)]
+pub(super) struct Known {
+    range: HashRange,
+    start: Offset,
+    end: Option<Offset>,
+    children: Vec<PartitionId>,
+    pub holders: Vec<Member>,
+}
+
+impl Known {
+    pub fn is_sealed(&self) -> bool {
+        self.end.is_some()
+    }
+}
+
+/// The legs that will be wanted next, in the order in which they will be.
+#[derive(Debug, Default)]
+pub(super) struct Ahead {
+    pub legs: Vec<Leg>,
+    /// The partition that would have come next, if only it had been listed.
+    pub unlisted: Option<PartitionId>,
+}
+
+#[derive(Debug)]
+pub(super) struct Position {
+    stream: StreamId,
+    next: RangeMap<Offset>,
+    at: RangeMap<PartitionId>,
+    reading: RangeMap<bool>,
+    /// It has every partition that `at` names.
+    known: BTreeMap<PartitionId, Known>,
+    /// A hash need not wait for the others of a merged child.
+    eager: bool,
+    /// It was asked for the oldest records there are and has delivered none, so none can have expired.
+    pub follows_floor: bool,
+}
+
+impl Position {
+    /// A position that reads no hash yet.
+    pub fn new(stream: StreamId, eager: bool) -> Self {
+        let (next, reading, known) = Default::default();
+        Self { stream, next, at: RangeMap::filled(NOT_READ), reading, known, eager, follows_floor: false }
+    }
+
+    /// Starts reading `range` from `next`.
+    pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>) {
+        self.next.copy(range, next);
+        if !marks::rule("each record is held against its own hash's offset") {
+            self.next.set(range, next.lowest(range));
+        }
+        self.at.set(range, UNPLACED);
+        self.reading.set(range, true);
+    }
+
+    /// Stops reading `range`. Its offsets stay as they are.
+    pub fn abandon(&mut self, range: HashRange) {
+        self.at.set(range, NOT_READ);
+        self.reading.set(range, false);
+        self.forget_finished();
+    }
+
+    pub fn next(&self) -> &RangeMap<Offset> {
+        &self.next
+    }
+
+    pub fn checkpoint(&self, range: HashRange) -> Checkpoint {
+        Checkpoint::of(self.stream, range, &self.next)
+    }
+
+    pub fn known(&self, partition: PartitionId) -> Option<&Known> {
+        self.known.get(&partition)
+    }
+
+    pub fn known_count(&self) -> usize {
+        self.known.len()
+    }
+
+    /// The least range that has every hash being read.
+    pub fn hull(&self) -> Option<HashRange> {
+        HashRange::new(self.reading.ranges().next()?.first(), self.reading.ranges().last()?.last())
+    }
+
+    pub fn unplaced(&self) -> impl Iterator<Item = HashRange> {
+        self.at.iter().filter(|(_, at)| **at == UNPLACED).map(|(run, _)| run)
+    }
+
+    /// Whether every hash being read has got to its offset in `end`.
+    pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
+        let mut runs = self.reading.ranges().flat_map(|range| end.within(range));
+        runs.all(|(run, end)| self.next.lowest(run) >= *end)
+    }
+
+    /// The first offset that `leg` needs.
+    pub fn first_needed(&self, leg: Leg) -> Offset {
+        self.next.lowest(leg.range).max(self.known(leg.partition).map_or(0, |known| known.start))
+    }
+
+    /// Whether `leg` is still to come: some of its hashes have yet to get there, and none has set off.
+    pub fn is_ahead(&self, leg: Leg) -> bool {
+        let Some(known) = self.known(leg.partition) else { return false };
+        let mut places = self.at.within(known.range);
+        self.at.lowest(known.range) < leg.partition
+            && !(self.eager && places.any(|(_, at)| *at == leg.partition))
+    }
+
+    /// The legs whose records may be delivered, oldest first.
+    pub fn ready(&self) -> Vec<Leg> {
+        let all_have_arrived = |leg: &Leg| {
+            self.known(leg.partition)
+                .is_some_and(|known| self.eager || self.at.lowest(known.range) == leg.partition)
+        };
+        let legs = self.at.iter().map(|(range, at)| Leg { partition: *at, range });
+        let mut ready: Vec<_> = legs.filter(all_have_arrived).collect();
+        ready.sort_unstable();
+        ready
+    }
+
+    /// About `count` legs that follow the ready ones.
+    pub fn ahead(&self, count: usize) -> Ahead {
+        let places = self.at.iter().map(|(_, at)| *at);
+        let mut frontier: BTreeSet<_> = places.filter(|at| ![UNPLACED, NOT_READ].contains(at)).collect();
+        let mut ahead = Ahead::default();
+        while ahead.legs.len() < count
+            && let Some(partition) = frontier.pop_first()
+        {
+            let Some(known) = self.known(partition) else {
+                ahead.unlisted = Some(partition);
+                break;
+            };
+            let legs = self.reading.ranges_within(known.range).map(|range| Leg { partition, range });
+            ahead.legs.extend(legs.filter(|leg| self.is_ahead(*leg)));
+            // A sibling that is outside the reader's range is never listed, and must not be missed.
+            let listed = || known.children.iter().filter(|child| self.known.contains_key(child));
+            let unlisted = known.children.first().filter(|_| listed().next().is_none());
+            frontier.extend(listed().chain(unlisted).filter(|child| **child > partition));
+        }
+        ahead
+    }
+
+    /// Moves past the next page of a ready leg, and gives back those of its records that are new.
+    pub fn deliver(&mut self, leg: Leg, mut records: Records) -> Records {
+        let span = records.span();
+        if self.next.within(leg.range).any(|(_, next)| *next > span.start) {
+            marks::reached("reader filtered a page by its checkpoint");
+            records = records.unread(&self.next);
+        }
+        if marks::rule("a checkpoint never falls") {
+            self.next.raise(leg.range, span.end);
+        } else {
+            self.next.set(leg.range, span.end);
+        }
+        self.follows_floor &= records.is_empty();
+        records
+    }
+
+    /// Notes how a partition has ended. That moves nothing, since its last pages may be undelivered.
+    pub fn on_succession(&mut self, partition: PartitionId, succession: Succession) {
+        let Some(known) = self.known.get_mut(&partition) else { return };
+        known.end = Some(succession.end);
+        known.children = succession.children.iter().map(|child| child.partition.id).collect();
+        for child in succession.children {
+            if !self.known.contains_key(&child.partition.id) {
+                self.learn(child);
+            }
+        }
+    }
+
+    /// Moves the hashes of a leg that has been delivered to its end on into the children.
+    pub fn finish(&mut self, leg: Leg) {
+        let Some(children) = self.known(leg.partition).map(|known| known.children.clone()) else { return };
+        children.into_iter().for_each(|child| self.enter(leg.range, child));
+        if self.known(leg.partition).is_some_and(|known| self.at.lowest(known.range) > leg.partition) {
+            self.known.remove(&leg.partition);
+        }
+    }
+
+    /// Steps over partitions that hold nothing more for the reader, without troubling their holders.
+    pub fn skip_spent(&mut self) {
+        while let Some(legs) = Some(self.spent()).filter(|legs| !legs.is_empty()) {
+            marks::reached("reader stepped over a spent partition");
+            legs.into_iter().for_each(|leg| self.finish(leg));
+        }
+    }
+
+    fn spent(&self) -> Vec<Leg> {
+        let mut legs = self.ready();
+        if !marks::rule("an empty parent waits for its own parents") {
+            legs.extend(self.ahead(2).legs);
+        }
+        legs.retain(|leg| {
+            let known = &self.known[&leg.partition];
+            let children = known.children.iter().filter(|child| **child > leg.partition);
+            let onward: RangeMap<bool> =
+                children.filter_map(|child| Some(self.known(*child)?.range)).collect();
+            known.end.is_some_and(|end| end <= self.first_needed(*leg)) && onward.lowest(leg.range)
+        });
+        legs
+    }
+
+    /// Takes in a page of lineage. If it is a first page, `places` is the range that was asked about.
+    pub fn on_lineage(&mut self, page: LineagePage, places: Option<HashRange>) -> Result<(), Error> {
+        self.heed_floor(&page.floor)?;
+        let mut oldest = RangeMap::filled(UNPLACED);
+        for located in page.partitions.into_iter().rev() {
+            oldest.set(located.partition.range, located.partition.id);
+            self.learn(located);
+        }
+        for (run, partition) in places.into_iter().flat_map(|range| oldest.within(range)) {
+            self.enter(run, *partition);
+        }
+        self.forget_finished();
+        Ok(())
+    }
+
+    fn heed_floor(&mut self, floor: &RangeMap<Offset>) -> Result<(), Error> {
+        for (run, &floor) in self.reading.ranges().flat_map(|range| floor.within(range)) {
+            let gap = self.next.within(run).find(|(_, next)| **next < floor);
+            if let Some((range, &next)) = gap.filter(|_| !self.follows_floor)
+                && marks::rule("a checkpoint below the retention floor is an error")
+            {
+                marks::reached("reader's checkpoint had expired");
+                return Err(Error::Expired { range, missing: next..floor });
+            }
+            self.next.raise(run, floor);
+        }
+        Ok(())
+    }
+
+    /// Moves the hashes of `range` that `partition` takes up to its start.
+    fn enter(&mut self, range: HashRange, partition: PartitionId) {
+        let Some(known) = self.known.get(&partition) else { return };
+        let Some(range) = known.range.intersection(range) else { return };
+        self.at.raise(range, partition);
+        self.next.raise(range, known.start);
+    }
+
+    fn learn(&mut self, Located { partition, holders }: Located) {
+        let end = partition.ending.map(|ending| ending.offset);
+        let is_stale = end.is_none() && self.known(partition.id).is_some_and(Known::is_sealed);
+        let is_wanted = partition.id > UNPLACED && self.at.lowest(partition.range) <= partition.id;
+        if is_wanted && !is_stale && partition.id < NOT_READ {
+            let (range, start, children) = (partition.range, partition.start, partition.children);
+            self.known.insert(partition.id, Known { range, start, end, children, holders });
+        }
+    }
+
+    fn forget_finished(&mut self) {
+        self.known.retain(|id, known| self.at.lowest(known.range) <= *id);
+    }
+}

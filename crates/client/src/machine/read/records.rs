@@ -1,0 +1,68 @@
+//! What a reader hands out.
+
+use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord};
+
+/// Some records of one partition, in offset order. They are views of the page that they came in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Records {
+    partition: PartitionId,
+    page: Page,
+    len: usize,
+}
+
+impl Records {
+    /// The partition that they were saved in.
+    pub fn partition(&self) -> PartitionId {
+        self.partition
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether there are none, which is never so of those that a reader hands out.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The records.
+    pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
+        self.page.iter().map_while(Result::ok)
+    }
+
+    /// Checks that `page` decodes, and holds only records of `range`.
+    pub(super) fn check(partition: PartitionId, range: HashRange, page: Page) -> Result<Self, Malformed> {
+        let len = page.iter().try_fold(0, |len, saved| {
+            if range.contains(saved?.record.hash) { Ok(len + 1) } else { Err(Malformed) }
+        })?;
+        Ok(Self { partition, page, len })
+    }
+
+    /// The offsets that the page speaks for.
+    pub(super) fn span(&self) -> std::ops::Range<Offset> {
+        self.page.from..self.page.next
+    }
+
+    /// Takes in an empty page that follows this one and ends at `next`.
+    pub(super) fn extend_to(&mut self, next: Offset) {
+        self.page.next = next;
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.page.bytes.len()
+    }
+
+    /// Leaves out each record that is below its own hash's offset in `next`.
+    pub(super) fn unread(self, next: &RangeMap<Offset>) -> Self {
+        let (mut page, mut encoded, mut len) = (PageWriter::new(self.page.from, 0), Vec::new(), 0);
+        for saved in self.iter().filter(|saved| saved.offset >= *next.get(saved.record.hash)) {
+            encoded.clear();
+            saved.record.encode_into(&mut encoded);
+            page.push(saved.offset, saved.saved_at, &encoded);
+            len += 1;
+        }
+        Self { partition: self.partition, page: page.finish(self.page.next), len }
+    }
+}

@@ -1,0 +1,315 @@
+//! Reads any set of hashes through the lineage: a feed for each leg that is ready, and a few ahead.
+//!
+//! Nothing that arrives moves the position. Only [`Walk::poll`] does, as it hands records out, so the
+//! position is always an exact checkpoint. A page costs the same however many feeds there are: the
+//! feeds are swept only when one of them needs something, and chosen anew only when the lineage moves.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Offset, PartitionId, RangeMap, Stream, marks};
+
+use super::feed::{Feed, Supplies};
+use super::holders::Holders;
+use super::lookups::Lookups;
+use super::position::{Leg, Position};
+use super::{Records, Waiting};
+use crate::Error;
+use crate::machine::Home;
+
+/// How many sealed partitions are read at once. Open ones all are, or their keys would wait for ever.
+const MAX_HISTORY_FEEDS: usize = 16;
+/// How many legs are fetched before their turn.
+const MAX_AHEAD_FEEDS: usize = 8;
+const MIN_WINDOW_BYTES: usize = 256;
+const MAX_WINDOW_BYTES: usize = 1 << 20;
+const AT_ONCE: Instant = Instant(0);
+
+#[derive(Debug)]
+pub(crate) struct Walk {
+    stream_name: String,
+    position: Position,
+    feeds: BTreeMap<Leg, Feed>,
+    /// Ready feeds that have news. They take turns, so that a busy one starves no other.
+    queue: VecDeque<Leg>,
+    holders: Holders,
+    lookups: Lookups,
+    unlisted: Option<PartitionId>,
+    buffer_bytes: usize,
+    buffered_bytes: usize,
+    must_replan: bool,
+    sweep_at: Instant,
+}
+
+impl Walk {
+    /// A walk that reads no hash yet.
+    pub fn new(stream: &Stream, eager: bool, buffer_bytes: usize) -> Self {
+        Self {
+            stream_name: stream.name.clone(),
+            position: Position::new(stream.id, eager),
+            feeds: BTreeMap::new(),
+            queue: VecDeque::new(),
+            holders: Holders::default(),
+            lookups: Lookups::default(),
+            unlisted: None,
+            buffer_bytes,
+            buffered_bytes: 0,
+            must_replan: false,
+            sweep_at: Instant::NEVER,
+        }
+    }
+
+    /// Until it delivers a record, retention moves it on rather than failing it.
+    pub fn follow_floor(&mut self) {
+        self.position.follows_floor = true;
+    }
+
+    /// Starts reading `range` from `next`.
+    pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>, home: &mut Home) {
+        self.position.adopt(range, next);
+        self.start_afresh(range, home);
+    }
+
+    /// Stops reading `range`. Its offsets stay in [`next`](Self::next).
+    pub fn abandon(&mut self, range: HashRange, home: &mut Home) {
+        self.position.abandon(range);
+        self.start_afresh(range, home);
+    }
+
+    /// For each hash, the offset below which everything has been handed out.
+    pub fn next(&self) -> &RangeMap<Offset> {
+        self.position.next()
+    }
+
+    pub fn checkpoint(&self, range: HashRange) -> Checkpoint {
+        self.position.checkpoint(range)
+    }
+
+    pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
+        self.position.has_reached(end)
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    /// Whether a call of [`poll`](Self::poll) that gave nothing has left work for a turn.
+    pub fn wants_turn(&self) -> bool {
+        self.must_replan || self.sweep_at == AT_ONCE
+    }
+
+    pub fn waiting_for(&self, home: &Home) -> Option<Waiting> {
+        let failing = self.feeds.iter().find(|(_, feed)| feed.ready && feed.failing_since().is_some());
+        let Some((&Leg { partition, range }, _)) = failing else {
+            return self.position.unplaced().next().map(|_| Waiting::Cluster(home.trouble().into()));
+        };
+        let holders = self.position.known(partition)?.holders.iter().map(|holder| holder.address.clone());
+        Some(Waiting::Partition { partition, range, holders: holders.collect() })
+    }
+
+    /// The next records that may be delivered.
+    pub fn poll(&mut self) -> Option<Records> {
+        loop {
+            if self.queue.is_empty() && self.must_replan {
+                self.replan();
+            }
+            let (was_full, window) = (self.is_full(), self.window_bytes());
+            let leg = self.queue.pop_front()?;
+            let Some(feed) = self.feeds.get_mut(&leg) else { continue };
+            let Some(page) = feed.take_page() else {
+                self.feeds.remove(&leg);
+                self.position.finish(leg);
+                self.must_replan = true;
+                continue;
+            };
+            self.buffered_bytes -= page.bytes();
+            feed.queued = false;
+            enqueue(&mut self.queue, leg, feed);
+            if was_full || feed.credit_due(window).is_some() {
+                self.sweep_at = AT_ONCE;
+            }
+            let records = self.position.deliver(leg, page);
+            if !records.is_empty() {
+                return Some(records);
+            }
+        }
+    }
+
+    /// Takes in a frame that the home connection had no use for.
+    pub fn on_frame(&mut self, now: Instant, conn: ConnId, frame: NodeFrame, net: &mut dyn Network) {
+        self.holders.heard(conn);
+        let is_sound = match frame {
+            NodeFrame::Push(id, push) => self.on_push(now, id, push).is_ok(),
+            NodeFrame::Pong => true,
+            _ => false,
+        };
+        if !is_sound {
+            net.close(conn);
+            self.on_closed(now, conn);
+        }
+    }
+
+    pub fn on_closed(&mut self, now: Instant, conn: ConnId) {
+        self.holders.lose(now, conn);
+        (self.must_replan, self.sweep_at) = (true, AT_ONCE);
+    }
+
+    /// Does what is due, and says when something next is. The home is to be tended afterwards.
+    pub fn turn(&mut self, now: Instant, home: &mut Home, net: &mut dyn Network) -> Result<Instant, Error> {
+        while let Some((answer, places)) = self.lookups.take_answer(home) {
+            match answer {
+                Ok(Response::Lineage(page)) => self.position.on_lineage(page, places)?,
+                Err(Refusal::UnknownStream(_)) => return Err(Error::StreamDeleted(self.stream_name.clone())),
+                Err(refusal) => return Err(refusal.into()),
+                Ok(_) => return Err(Error::Protocol),
+            }
+            self.must_replan = true;
+        }
+        if self.must_replan {
+            self.replan();
+        }
+        if self.sweep_at <= now {
+            self.sweep_at = self.sweep(now, home, net);
+        }
+        let (wake, silent) = self.holders.tend(now, net);
+        if silent.is_empty() {
+            return Ok(wake.min(self.sweep_at));
+        }
+        silent.into_iter().for_each(|conn| self.on_closed(now, conn));
+        self.turn(now, home, net)
+    }
+
+    fn on_push(&mut self, now: Instant, id: SubscriptionId, push: Push) -> Result<(), Malformed> {
+        let is_full = self.is_full();
+        let Some(leg) = self.holders.leg_of(id) else { return Ok(()) };
+        let (Some(feed), Some(known)) = (self.feeds.get_mut(&leg), self.position.known(leg.partition)) else {
+            return Ok(());
+        };
+        match push {
+            // Each subscription may overdraw by a record, and there may be thousands of both.
+            Push::Page(_) if is_full => {
+                marks::reached("reader dropped a page for lack of room");
+                feed.pause(&mut self.holders);
+            }
+            Push::Page(page) => {
+                let before = feed.buffered_bytes();
+                feed.on_page(now, page, known, &mut self.holders)?;
+                self.buffered_bytes += feed.buffered_bytes() - before;
+            }
+            Push::Leader(leader) => {
+                feed.on_leader(leader);
+                self.sweep_at = AT_ONCE;
+            }
+            Push::Finished(succession) => {
+                self.holders.forget(id);
+                feed.on_finished();
+                self.position.on_succession(leg.partition, succession);
+                self.must_replan = true;
+            }
+            Push::Elsewhere => {
+                self.holders.forget(id);
+                self.must_replan = true;
+            }
+        }
+        enqueue(&mut self.queue, leg, feed);
+        Ok(())
+    }
+
+    /// Chooses the legs to have feeds for.
+    fn replan(&mut self) {
+        (self.must_replan, self.sweep_at) = (false, AT_ONCE);
+        self.position.skip_spent();
+        let ready = self.position.ready();
+        self.drop_feeds(|leg, position| ready.binary_search(&leg).is_err() && !position.is_ahead(leg));
+        self.queue.clear();
+        for (leg, feed) in &mut self.feeds {
+            (feed.ready, feed.queued) = (ready.binary_search(leg).is_ok(), false);
+            enqueue(&mut self.queue, *leg, feed);
+        }
+
+        // One that is stuck takes no place, so that it holds up only its own hashes.
+        let is_sealed = |leg: &Leg| self.position.known(leg.partition).is_some_and(|known| known.is_sealed());
+        let working = self.feeds.iter().filter(|(_, feed)| feed.ready && feed.failing_since().is_none());
+        let history_places =
+            MAX_HISTORY_FEEDS.saturating_sub(working.filter(|(leg, _)| is_sealed(leg)).count());
+        let ahead_places =
+            MAX_AHEAD_FEEDS.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
+
+        let is_new = |leg: &Leg| !self.feeds.contains_key(leg);
+        let (history, tails): (Vec<_>, Vec<_>) = ready.into_iter().filter(is_new).partition(is_sealed);
+        let mut ahead = self.position.ahead(MAX_AHEAD_FEEDS);
+        ahead.legs.retain(is_new);
+        self.unlisted = ahead.unlisted;
+        history.into_iter().take(history_places).chain(tails).for_each(|leg| self.add_feed(leg).ready = true);
+        ahead.legs.into_iter().take(ahead_places).for_each(|leg| self.add_feed(leg).ready = false);
+    }
+
+    fn sweep(&mut self, now: Instant, home: &mut Home, net: &mut dyn Network) -> Instant {
+        let (window, has_room, mut wake) = (self.window_bytes(), !self.is_full(), Instant::NEVER);
+        for (leg, feed) in &mut self.feeds {
+            let Some(known) = self.position.known(leg.partition) else { continue };
+            let (holders, random) = (&mut self.holders, home.random());
+            wake = wake.min(feed.tend(known, &mut Supplies { now, holders, random, net, window, has_room }));
+            if feed.ready && feed.needs_lookup && self.lookups.place(leg.range, &self.position, home) {
+                feed.needs_lookup = false;
+                // The home's own map may be what is out of date.
+                home.complain(now, feed.failing_since().unwrap_or(now), net);
+            }
+        }
+        for range in self.position.unplaced() {
+            self.lookups.place(range, &self.position, home);
+        }
+        self.unlisted
+            .map_or(wake, |first| wake.min(self.lookups.look_ahead(now, first, &self.position, home)))
+    }
+
+    fn start_afresh(&mut self, range: HashRange, home: &mut Home) {
+        self.lookups.cancel_all(home);
+        self.drop_feeds(|leg, _| leg.range.overlaps(range));
+        self.replan();
+    }
+
+    fn add_feed(&mut self, leg: Leg) -> &mut Feed {
+        self.feeds.entry(leg).or_insert(Feed::new(leg, self.position.first_needed(leg)))
+    }
+
+    fn drop_feeds(&mut self, unwanted: impl Fn(Leg, &Position) -> bool) {
+        for (_, mut feed) in self.feeds.extract_if(.., |leg, _| unwanted(*leg, &self.position)) {
+            feed.pause(&mut self.holders);
+            self.buffered_bytes -= feed.buffered_bytes();
+        }
+    }
+
+    /// Credit is dealt out of half the buffer. The other half is for overdrafts.
+    fn window_bytes(&self) -> usize {
+        (self.buffer_bytes / 2 / self.feeds.len().max(1)).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
+    /// A buffer that holds nothing deliverable is never full, since nothing would ever empty it.
+    fn is_full(&self) -> bool {
+        self.buffered_bytes >= self.buffer_bytes && !self.queue.is_empty()
+    }
+}
+
+fn enqueue(queue: &mut VecDeque<Leg>, leg: Leg, feed: &mut Feed) {
+    if feed.ready && feed.has_news() && !feed.queued {
+        feed.queued = true;
+        queue.push_back(leg);
+    }
+}
+
+/// Hands a frame to whichever of `home` and `walk` it is for.
+pub(crate) fn dispatch(
+    now: Now,
+    conn: ConnId,
+    body: &[u8],
+    (home, walk): (&mut Home, Option<&mut Walk>),
+    net: &mut dyn Network,
+) {
+    let frame = codec::decode(body).unwrap_or_else(|_| NodeFrame::Goodbye("bytes that make no sense".into()));
+    if let (Some(frame), Some(walk)) = (home.receive(now.instant, conn, frame, net), walk) {
+        walk.on_frame(now.instant, conn, frame, net);
+    }
+}

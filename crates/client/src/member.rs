@@ -1,0 +1,107 @@
+//! Sharing a stream with the other members of a consumer group.
+
+use std::time::Duration;
+
+use tidelog_protocol::{Checkpoint, Stream};
+
+use crate::machine::{GroupEvent, GroupOptions, Member, Waiting};
+use crate::{Client, Driver, Error};
+
+/// One member of a consumer group. It reads the hashes that the group deals to it.
+///
+/// Members that join, and that [`leave`](Self::leave), repeat nothing. One that is just dropped counts as
+/// dead: its hashes wait a few seconds, and go on from its last commit.
+///
+/// ```no_run
+/// # async fn example() -> Result<(), tidelog_client::Error> {
+/// use tidelog_client::{Client, GroupEvent, GroupOptions};
+///
+/// let options = GroupOptions { until_end: true, ..Default::default() };
+/// let mut member = Client::new("127.0.0.1:7000")?.join("readings", "billing", options).await?;
+/// // Asking for the next event says that the last has been dealt with.
+/// while let Some(event) = member.next().await? {
+///     if let GroupEvent::Records(records) = event {
+///         records.iter().for_each(|saved| println!("{:?}", saved.record.value));
+///     }
+/// }
+/// member.leave().await
+/// # }
+/// ```
+#[derive(Debug)]
+pub struct GroupMember {
+    driver: Driver<Member>,
+    stream: Stream,
+    call_timeout: Duration,
+}
+
+impl Client {
+    /// Joins `group`, and makes it if need be. The member has connections of its own.
+    pub async fn join(&self, stream: &str, group: &str, options: GroupOptions) -> Result<GroupMember, Error> {
+        let driver = Driver::spawn(Member::new(self.home(), stream, group, options));
+        let stream = driver.poll(|member, _| member.joined().map_ok(Stream::clone), |_, _| false).await?;
+        Ok(GroupMember { driver, stream, call_timeout: self.options().call_timeout })
+    }
+}
+
+impl GroupMember {
+    /// The next event, or `None` at the end of a read [`until_end`](GroupOptions::until_end).
+    ///
+    /// Calling this says that the last event has been dealt with. Cancelling it loses nothing.
+    ///
+    /// # Errors
+    /// Chiefly [`Error::Expired`] and [`Error::StreamDeleted`]. Any error is final.
+    pub async fn next(&mut self) -> Result<Option<GroupEvent>, Error> {
+        self.driver
+            .poll(|member, now| member.poll(now.instant), |member, now| member.wants_turn(now.instant))
+            .await
+    }
+
+    /// Right after [`GroupEvent::Gained`]: starts those hashes from `place`, wherever it speaks for them,
+    /// instead of from the group's commit. This is for sinks that store their place with their output.
+    pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
+        self.driver.with(|member, _| member.start_from(place))
+    }
+
+    /// For each range that it reads, a checkpoint of exactly the records that have been handed out.
+    pub fn checkpoints(&self) -> Vec<Checkpoint> {
+        self.driver.peek(Member::checkpoints)
+    }
+
+    /// Commits every record that has been handed out, and waits until that is safe.
+    ///
+    /// # Errors
+    /// [`Error::Expelled`] if it has been replaced. The member can go on.
+    pub async fn commit(&mut self) -> Result<(), Error> {
+        self.driver.with(|member, _| member.commit());
+        self.committed().await
+    }
+
+    /// Commits every record that has been handed out, and gives its hashes to the other members.
+    pub async fn leave(self) -> Result<(), Error> {
+        self.driver.with(|member, _| member.leave());
+        self.committed().await
+    }
+
+    /// Whether it reads just the share that is meant for it, as far as it has heard.
+    pub fn is_settled(&self) -> bool {
+        self.driver.peek(Member::is_settled)
+    }
+
+    /// What is holding it up, if anything but a lack of new records is.
+    pub fn waiting_for(&self) -> Option<Waiting> {
+        self.driver.with(|member, now| member.waiting_for(now.instant))
+    }
+
+    /// The stream, as it was when the member joined.
+    pub fn stream(&self) -> &Stream {
+        &self.stream
+    }
+
+    async fn committed(&self) -> Result<(), Error> {
+        let (waited, committed) =
+            (self.call_timeout, self.driver.poll(|member, _| member.committed(), |_, _| false));
+        let timed_out =
+            |_| Err(Error::TimedOut { waited, trouble: self.driver.peek(|member| member.trouble().into()) });
+        tokio::time::timeout(waited, committed).await.unwrap_or_else(timed_out)
+    }
+}

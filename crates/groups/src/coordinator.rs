@@ -1,0 +1,209 @@
+//! Turns requests into log entries, and silence into expiry.
+//!
+//! Every request goes through the log, even a heartbeat that changes nothing. So a deposed leader can
+//! renew nobody's lease, and a new one needs no more than to start every member's timer afresh: any
+//! lease that is running was asked for before that.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidelog_protocol::wire::{
+    Call, GroupChange, GroupKey, GroupRequest, GroupResponse, LEASE, MAX_NAME_BYTES, Refusal, Shards, Tenure,
+};
+use tidelog_protocol::{FastMap, Instant, MemberId, StreamId, marks};
+
+use crate::ledger::{Command, Effect, Ledger, Step};
+
+/// The lease, and some slack for clocks that run at different rates.
+const EXPIRE_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(1));
+/// However many members there are, the log gets at most one entry in this time.
+const BETWEEN_ENTRIES: Duration = Duration::from_millis(20);
+const BETWEEN_CHECKS: Duration = Duration::from_millis(250);
+/// When there are no members, only deleted streams are looked for.
+const BETWEEN_IDLE_CHECKS: Duration = Duration::from_secs(5);
+/// A check that is this late shows that it was the coordinator that was away, and not the members.
+const LONG_ABSENCE: Duration = Duration::from_secs(1);
+/// Bounds on requests, counted in the hash ranges that they name.
+const MAX_ENTRY_WEIGHT: usize = 1 << 15;
+const MAX_WAITING_WEIGHT: usize = 1 << 18;
+
+/// What the coordinator needs done.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Order {
+    /// Propose this. It must be the next command that is applied, unless leadership is lost.
+    Propose(Command),
+    /// Answer a call.
+    Reply(Call, Result<GroupResponse, Refusal>),
+}
+
+/// Serves one shard, on its leader. It is made anew at each election, once all earlier entries are
+/// applied, and dropped when leadership is lost.
+#[derive(Debug)]
+pub struct Coordinator {
+    shards: Shards,
+    waiting: VecDeque<(Option<Call>, Step)>,
+    waiting_weight: usize,
+    /// The calls that go with the steps of the command that has been proposed and not applied.
+    proposed: Option<Vec<Option<Call>>>,
+    propose_from: Instant,
+    last_heard: BTreeMap<GroupKey, FastMap<MemberId, Instant>>,
+    check_at: Instant,
+}
+
+impl Coordinator {
+    /// Takes charge of `ledger`, which is one of `shards`.
+    pub fn new(now: Instant, ledger: &Ledger, shards: Shards) -> Self {
+        let mut last_heard = BTreeMap::<_, FastMap<_, _>>::new();
+        for (key, member) in ledger.members() {
+            last_heard.entry(key.clone()).or_default().insert(member, now);
+        }
+        let waiting = VecDeque::new();
+        Self {
+            shards,
+            waiting,
+            waiting_weight: 0,
+            proposed: None,
+            propose_from: now,
+            last_heard,
+            check_at: now,
+        }
+    }
+
+    /// Takes a request. It is answered once it has been through the log.
+    pub fn on_request(&mut self, now: Instant, call: Call, request: GroupRequest, orders: &mut Vec<Order>) {
+        if let Err(refusal) = self.vet(&request) {
+            return orders.push(Order::Reply(call, Err(refusal)));
+        }
+        if let GroupRequest::Change(key, GroupChange::Heartbeat(beat)) = &request {
+            if self.last_heard.is_empty() {
+                self.check_at = self.check_at.min(now + BETWEEN_CHECKS);
+            }
+            self.last_heard.entry(key.clone()).or_default().insert(beat.member, now);
+        }
+        self.enqueue(Some(call), Step::Request(request));
+    }
+
+    /// The command that it proposed has just been applied to `ledger`.
+    pub fn on_applied(
+        &mut self,
+        ledger: &Ledger,
+        command: &Command,
+        mut effect: Effect,
+        orders: &mut Vec<Order>,
+    ) {
+        let calls = self.proposed.take().unwrap_or_default();
+        for (number, (call, step)) in calls.into_iter().zip(&command.0).enumerate() {
+            let (Some(call), Step::Request(request)) = (call, step) else { continue };
+            if let GroupRequest::Change(key, GroupChange::Heartbeat(beat)) = request
+                && beat.leaving
+            {
+                self.last_heard.get_mut(key).map(|members| members.remove(&beat.member));
+            }
+            let answer = effect.0.remove(&number).map_or_else(|| ledger.answer(request, self.shards), Err);
+            orders.push(Order::Reply(call, answer));
+        }
+    }
+
+    /// Does what is due, and says when something next is. `is_deleted` must say so only of a stream that
+    /// certainly is, and not of one that the node has yet to hear of.
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        ledger: &Ledger,
+        is_deleted: impl Fn(StreamId) -> bool,
+        orders: &mut Vec<Order>,
+    ) -> Instant {
+        if self.check_at <= now {
+            self.expire_quiet_members(now);
+            if self.proposed.is_none() {
+                let streams: BTreeSet<_> = ledger.groups().map(|(key, _)| key.stream).collect();
+                streams
+                    .into_iter()
+                    .filter(|id| is_deleted(*id))
+                    .for_each(|id| self.enqueue(None, Step::Forget(id)));
+            }
+            self.check_at =
+                now + if self.last_heard.is_empty() { BETWEEN_IDLE_CHECKS } else { BETWEEN_CHECKS };
+        }
+        if self.proposed.is_some() || self.waiting.is_empty() {
+            return self.check_at;
+        }
+        if self.propose_from > now {
+            return self.check_at.min(self.propose_from);
+        }
+        self.propose_from = now + BETWEEN_ENTRIES;
+        orders.push(Order::Propose(self.next_command()));
+        self.check_at
+    }
+
+    fn vet(&self, request: &GroupRequest) -> Result<(), Refusal> {
+        let invalid = |why: String| Err(Refusal::Invalid(why));
+        if let GroupRequest::Describe(key) | GroupRequest::Change(key, _) = request
+            && (key.name.is_empty() || key.name.len() > MAX_NAME_BYTES || key.name.contains(char::is_control))
+        {
+            return invalid(format!("a group's name is 1 to {MAX_NAME_BYTES} bytes of printable text"));
+        }
+        if let GroupRequest::Change(_, GroupChange::Heartbeat(beat)) = request
+            && matches!(&beat.tenure, Tenure::Joining(label) if label.len() > MAX_NAME_BYTES)
+        {
+            return invalid(format!("a member's label is at most {MAX_NAME_BYTES} bytes"));
+        }
+        if weight(request) > MAX_ENTRY_WEIGHT {
+            return invalid(format!("a request may name at most {MAX_ENTRY_WEIGHT} hash ranges"));
+        }
+        if self.waiting_weight >= MAX_WAITING_WEIGHT {
+            return Err(Refusal::Unavailable("the groups' coordinator is busy".into()));
+        }
+        Ok(())
+    }
+
+    fn expire_quiet_members(&mut self, now: Instant) {
+        if now - self.check_at >= LONG_ABSENCE {
+            marks::reached("coordinator forgave the silence of its own absence");
+            self.last_heard.values_mut().flat_map(FastMap::values_mut).for_each(|heard| *heard = now);
+        }
+        let mut expired = Vec::new();
+        self.last_heard.retain(|key, members| {
+            let quiet = members.extract_if(|_, heard| now - *heard >= EXPIRE_AFTER);
+            expired.extend(quiet.map(|(member, _)| (key.clone(), member)));
+            !members.is_empty()
+        });
+        for (key, member) in expired {
+            marks::reached("coordinator expired a member");
+            tracing::info!(group = key.name, %member, "a member has gone quiet, so its keys are handed on");
+            self.enqueue(None, Step::Expire(key, member));
+        }
+    }
+
+    fn enqueue(&mut self, call: Option<Call>, step: Step) {
+        self.waiting_weight += step_weight(&step);
+        self.waiting.push_back((call, step));
+    }
+
+    fn next_command(&mut self) -> Command {
+        let (mut calls, mut steps, mut weight) = (Vec::new(), Vec::new(), 0);
+        while weight < MAX_ENTRY_WEIGHT
+            && let Some((call, step)) = self.waiting.pop_front()
+        {
+            weight += step_weight(&step);
+            calls.push(call);
+            steps.push(step);
+        }
+        self.waiting_weight -= weight;
+        self.proposed = Some(calls);
+        Command(steps)
+    }
+}
+
+fn step_weight(step: &Step) -> usize {
+    if let Step::Request(request) = step { weight(request) } else { 1 }
+}
+
+fn weight(request: &GroupRequest) -> usize {
+    let GroupRequest::Change(_, change) = request else { return 1 };
+    match change {
+        GroupChange::Heartbeat(beat) => 1 + beat.progress.len() + beat.holding.iter().count(),
+        GroupChange::Create(start) | GroupChange::Reset(_, start) => start.iter().count(),
+        GroupChange::Delete(_) => 1,
+    }
+}

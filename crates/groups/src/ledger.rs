@@ -1,0 +1,167 @@
+//! The replicated state of one shard of the consumer groups.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{
+    GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce, Refusal, Shards, Tenure,
+};
+use tidelog_protocol::{MemberId, StreamId};
+
+use crate::group::Group;
+
+const MAX_GROUPS: usize = 10_000;
+const MAX_MEMBERS: usize = 20_000;
+/// How many clean leaves, and how many resets and deletions, are remembered for the sake of retries.
+const REMEMBERED: usize = 4096;
+
+/// One log entry: all that was waiting when it was proposed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Command(pub(crate) Vec<Step>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// A question changes nothing, but its entry's commit shows that the answer is not stale.
+    Request(GroupRequest),
+    /// The member has been quiet for longer than its lease.
+    Expire(GroupKey, MemberId),
+    /// The stream has been deleted.
+    Forget(StreamId),
+}
+
+/// Which steps of a [`Command`] were refused, and why.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Effect(pub(crate) BTreeMap<usize, Refusal>);
+
+/// Consumer groups, their members and their commits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    index: u64,
+    groups: BTreeMap<GroupKey, Group>,
+    left_cleanly: VecDeque<MemberId>,
+    done: VecDeque<Nonce>,
+}
+
+impl Ledger {
+    /// Applies the command of the entry at `index`. It is total and deterministic.
+    pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
+        self.index = index;
+        let steps = command.0.iter().enumerate();
+        Effect(steps.filter_map(|(number, step)| Some((number, self.step(step).err()?))).collect())
+    }
+
+    /// Each group and how many members it has.
+    pub fn groups(&self) -> impl Iterator<Item = (&GroupKey, usize)> {
+        self.groups.iter().map(|(key, group)| (key, group.members().len()))
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = (&GroupKey, MemberId)> {
+        self.groups.iter().flat_map(|(key, group)| group.members().map(move |member| (key, member)))
+    }
+
+    /// The answer to a request that has just been applied, and was not refused.
+    pub(crate) fn answer(&self, request: &GroupRequest, shards: Shards) -> Result<GroupResponse, Refusal> {
+        Ok(match request {
+            GroupRequest::List(_) => GroupResponse::Groups(
+                self.groups().map(|(key, count)| (key.clone(), count as u32)).collect(),
+                shards,
+            ),
+            GroupRequest::Describe(key) => {
+                GroupResponse::Description(self.groups.get(key).ok_or_else(|| no_such(key))?.describe())
+            }
+            GroupRequest::Change(key, GroupChange::Heartbeat(beat)) => self.answer_heartbeat(key, beat),
+            GroupRequest::Change(..) => GroupResponse::Done,
+        })
+    }
+
+    fn answer_heartbeat(&self, key: &GroupKey, beat: &Heartbeat) -> GroupResponse {
+        let group = self.groups.get(key);
+        let seated = group.filter(|group| group.has(beat));
+        match seated.and_then(|group| group.assignment(beat.member, self.index)) {
+            Some(assignment) => GroupResponse::Assigned(assignment),
+            None if group.is_none() && matches!(beat.tenure, Tenure::Joining(_)) && !beat.leaving => {
+                GroupResponse::Missing
+            }
+            None => GroupResponse::Dismissed { cleanly: self.left_cleanly.contains(&beat.member) },
+        }
+    }
+
+    fn step(&mut self, step: &Step) -> Result<(), Refusal> {
+        match step {
+            Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
+            Step::Request(GroupRequest::List(_) | GroupRequest::Describe(_)) => {}
+            Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
+            Step::Forget(stream) => self.groups.retain(|key, _| key.stream != *stream),
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, key: &GroupKey, change: &GroupChange) -> Result<(), Refusal> {
+        match change {
+            GroupChange::Heartbeat(beat) => self.heartbeat(key, beat)?,
+            GroupChange::Create(_) if self.groups.contains_key(key) => {}
+            GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
+            GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce) if self.done.contains(nonce) => {}
+            GroupChange::Reset(nonce, start) => {
+                self.insist_on_no_members(key)?;
+                self.put(key, Group::new(start.clone()))?;
+                remember(&mut self.done, *nonce);
+            }
+            GroupChange::Delete(nonce) => {
+                self.insist_on_no_members(key)?;
+                self.groups.remove(key).ok_or_else(|| no_such(key))?;
+                remember(&mut self.done, *nonce);
+            }
+        }
+        Ok(())
+    }
+
+    fn heartbeat(&mut self, key: &GroupKey, beat: &Heartbeat) -> Result<(), Refusal> {
+        let Some(group) = self.groups.get_mut(key) else { return Ok(()) };
+        if let Tenure::Joining(label) = &beat.tenure
+            && !group.has(beat)
+            && !self.left_cleanly.contains(&beat.member)
+        {
+            if group.members().len() >= MAX_MEMBERS {
+                return Err(Refusal::Invalid(format!("a group may have at most {MAX_MEMBERS} members")));
+            }
+            group.admit(self.index, beat.member, label);
+        }
+        group.on_heartbeat(beat);
+        if beat.leaving && group.has(beat) && group.dismiss(beat.member) {
+            remember(&mut self.left_cleanly, beat.member);
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, key: &GroupKey, group: Group) -> Result<(), Refusal> {
+        if self.groups.len() >= MAX_GROUPS && !self.groups.contains_key(key) {
+            return Err(Refusal::Invalid(
+                "there are too many groups: delete those that are not in use".into(),
+            ));
+        }
+        self.groups.insert(key.clone(), group);
+        Ok(())
+    }
+
+    fn insist_on_no_members(&self, key: &GroupKey) -> Result<(), Refusal> {
+        match self.groups.get(key).map_or(0, |group| group.members().len()) {
+            0 => Ok(()),
+            count => Err(Refusal::Invalid(format!(
+                "group `{}` has {count} member(s): stop them, and allow a few seconds for any that were killed",
+                key.name
+            ))),
+        }
+    }
+}
+
+fn no_such(key: &GroupKey) -> Refusal {
+    Refusal::NotFound(format!("there is no group `{}`: `tidelog group list` shows those there are", key.name))
+}
+
+fn remember<T>(recent: &mut VecDeque<T>, item: T) {
+    if recent.len() == REMEMBERED {
+        recent.pop_front();
+    }
+    recent.push_back(item);
+}
