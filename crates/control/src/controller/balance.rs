@@ -2,8 +2,10 @@
 //!
 //! Every move narrows a gap that is wider than the thing moved, so moves come to an end.
 
+use std::collections::BTreeMap;
+
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{LogId, NodeId, Partition, PartitionId};
+use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
 
 use super::census::Fitness;
 use super::placement::Placer;
@@ -11,30 +13,48 @@ use super::survey::Survey;
 use crate::Plan;
 
 /// A node with less than this much of the mean load is given more.
-const UNDERLOADED: f64 = 0.75;
+const UNDERLOADED: f64 = 0.7;
+/// It is filled well past that line, or noise would carry it back over.
+const FILLED: f64 = 0.9;
 /// A replica moves only across a gap of this many times its own weight.
 const WORTHWHILE_GAP: f64 = 1.5;
 /// The most moves in one tick. Each pauses a partition's writes for a moment.
 const MOVES_PER_TICK: usize = 8;
 
-/// Rolls that each move one replica from a busy node to an underloaded one.
-pub(super) fn replicas(survey: &Survey, placer: &mut Placer) -> Vec<(Plan, String)> {
-    let fit: Vec<_> = placer.hosts().iter().filter(|host| host.fitness == Fitness::Fit).collect();
-    let mean = fit.iter().map(|host| host.load).sum::<f64>() / fit.len().max(1) as f64;
-    let mut light: Vec<_> = fit.into_iter().filter(|host| host.load < UNDERLOADED * mean).collect();
-    light.retain(|host| survey.is_steady(host.id));
-    light.sort_by(|a, b| a.load.total_cmp(&b.load));
-    let light: Vec<_> = light.iter().map(|host| host.id).take(4 * MOVES_PER_TICK).collect();
-    if light.is_empty() {
-        return Vec::new();
+#[derive(Debug, Default)]
+pub(super) struct Balancer {
+    /// The underloaded nodes, and since when. Load that dips for a moment is not worth a roll.
+    light_since: BTreeMap<NodeId, Instant>,
+    mean: f64,
+}
+
+impl Balancer {
+    /// Notes which nodes are underloaded.
+    pub fn observe(&mut self, now: Instant, placer: &Placer) {
+        let fit = || placer.hosts().iter().filter(|host| host.fitness == Fitness::Fit);
+        self.mean = fit().map(|host| host.load).sum::<f64>() / fit().count().max(1) as f64;
+        let line = |id| if self.light_since.contains_key(&id) { FILLED } else { UNDERLOADED };
+        let light = fit().filter(|host| host.load < line(host.id) * self.mean).map(|host| host.id);
+        self.light_since = light.map(|id| (id, self.light_since.get(&id).copied().unwrap_or(now))).collect();
     }
 
-    let is_sound = |it: &Partition| it.replicas.iter().all(|node| survey.fitness(*node) == Fitness::Fit);
-    let open = survey.map.all_open().map(|entry| &entry.partition);
-    open.filter(|partition| survey.is_free(partition) && is_sound(partition))
-        .filter_map(|partition| move_replica(survey, placer, partition, &light, mean))
-        .take(MOVES_PER_TICK.min(survey.room()))
-        .collect()
+    /// Rolls that each move one replica from a busy node to an underloaded one.
+    pub fn replicas(&self, survey: &Survey, placer: &mut Placer) -> Vec<(Plan, String)> {
+        let lasting = self.light_since.iter().filter(|(_, since)| survey.now - **since >= survey.policy.rest);
+        let mut light: Vec<_> = lasting.filter_map(|(id, _)| placer.host(*id)).collect();
+        light.sort_by(|a, b| a.load.total_cmp(&b.load));
+        let light: Vec<_> = light.iter().map(|host| host.id).take(4 * MOVES_PER_TICK).collect();
+        if light.is_empty() {
+            return Vec::new();
+        }
+
+        let is_sound = |it: &Partition| it.replicas.iter().all(|node| survey.fitness(*node) == Fitness::Fit);
+        let open = survey.map.all_open().map(|entry| &entry.partition);
+        open.filter(|partition| survey.is_free(partition) && is_sound(partition))
+            .filter_map(|partition| move_replica(survey, placer, partition, &light, self.mean))
+            .take(MOVES_PER_TICK.min(survey.room()))
+            .collect()
+    }
 }
 
 fn move_replica(
@@ -52,9 +72,7 @@ fn move_replica(
     let heavy = partition.replicas.iter().copied().filter(|from| load(*from) > mean);
     let (from, to) = heavy
         .flat_map(|from| light.iter().map(move |to| (from, *to)))
-        .filter(|&(from, to)| {
-            load(to) < UNDERLOADED * mean && load(from) - load(to) > WORTHWHILE_GAP * weight
-        })
+        .filter(|&(from, to)| load(to) < FILLED * mean && load(from) - load(to) > WORTHWHILE_GAP * weight)
         .filter(|(_, to)| !partition.replicas.contains(to))
         .filter(|&(from, to)| survey.spread(&swapped(from, to)) >= survey.spread(&partition.replicas))
         .max_by(|a, b| (load(a.0) - load(a.1)).total_cmp(&(load(b.0) - load(b.1))))?;

@@ -37,6 +37,7 @@ use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, 
 use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
 use agenda::Agenda;
 use autoscale::Autoscaler;
+use balance::Balancer;
 use census::Census;
 use copies::Copier;
 use loads::Loads;
@@ -75,6 +76,7 @@ pub struct Controller {
     agenda: Agenda,
     requests: Requests,
     autoscaler: Autoscaler,
+    balancer: Balancer,
     copier: Copier,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
@@ -90,6 +92,7 @@ impl Controller {
             loads: Loads::default(),
             requests: Requests::default(),
             autoscaler: Autoscaler::default(),
+            balancer: Balancer::default(),
             copier: Copier::default(),
             placer: None,
             last_tick: now.instant,
@@ -178,6 +181,7 @@ impl Controller {
         let Self { policy, census, loads, agenda, random, .. } = self;
         let survey = Survey::new(now, map, policy, census, loads, agenda);
         let placer = self.placer.insert(Placer::new(&survey, random));
+        self.balancer.observe(now.instant, placer);
         let mut wishes = rolls::wishes(&survey, placer);
         wishes.extend(self.autoscaler.wishes(&survey));
 
@@ -185,7 +189,7 @@ impl Controller {
         let mut transfers = Vec::new();
         // Evening out can wait for a quiet moment, and reshards do much of it in passing.
         if plans.is_empty() {
-            plans = balance::replicas(&survey, placer);
+            plans = self.balancer.replicas(&survey, placer);
         }
         if plans.is_empty() {
             transfers = balance::leaders(&survey, placer);

@@ -51,6 +51,7 @@ impl Requests {
 
     fn wait(&mut self, nonce: Nonce, call: Call) {
         let calls = self.waiting.entry(nonce).or_default();
+        calls.retain(|earlier| *earlier != call);
         calls.truncate(CALLS_PER_NONCE - 1);
         calls.insert(0, call);
     }
@@ -69,7 +70,9 @@ impl Controller {
         if self.requests.held.len() >= MAX_HELD || self.requests.waiting.len() >= MAX_WAITING {
             return orders.push(reply(call, Err(Refusal::Unavailable("the controller is busy".into()))));
         }
-        self.serve(now, map, Held { asked_at: now.instant, call, request }, orders);
+        if self.requests.held.iter().all(|held| held.call != call) {
+            self.serve(now, map, Held { asked_at: now.instant, call, request }, orders);
+        }
     }
 
     /// Serves the held requests that can be, and says when to look again.
@@ -123,8 +126,10 @@ fn is_ready_for(&Survey { now, map, census, .. }: &Survey, change: &AdminChange)
     match change {
         // Just after `init`, nodes are still joining.
         AdminChange::CreateStream { settings, .. } => {
+            let has_listened = census.age(now) >= map.report_interval() * 3 / 2;
             let has_enough = edits::hosts(map) >= settings.replicas.into();
-            has_enough && census.is_complete(now, map) || census.age(now) >= census.patience(map)
+            has_listened && has_enough && census.is_complete(now, map)
+                || census.age(now) >= census.patience(map)
         }
         AdminChange::Reshard(..) => census.is_warm(now, map),
         _ => true,

@@ -77,8 +77,8 @@ impl Trend {
 
     /// The standard deviation of `units`, averaged over `window_s`, if records arrive at random.
     pub fn noise(&self, units: f64, window_s: f64) -> f64 {
-        // An exponential average rests on twice its window, and the reports behind it add a second.
-        (units / (self.records_per_unit() * (2.0 * window_s + 1.0))).sqrt()
+        // An exponential average rests on twice its window, and the reports behind it add half a second.
+        (units / (self.records_per_unit() * (2.0 * window_s + 0.5))).sqrt()
     }
 
     /// How many partitions to have instead of `count`, when `load` units could be spread over them.

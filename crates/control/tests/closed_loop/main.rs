@@ -1,0 +1,11 @@
+//! The real controller and map, in a closed loop with a model of the nodes and their traffic.
+//!
+//! The model has no Raft and no records, so a day of 1,000 nodes takes seconds. Run with `--nocapture`
+//! to see the figures.
+
+mod autoscaling;
+mod cluster;
+mod repair;
+mod requests;
+mod retention;
+mod traffic;

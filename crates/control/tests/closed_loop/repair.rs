@@ -1,0 +1,181 @@
+//! Nodes die, restart, lose their disks, fill up, slow down, join and leave.
+
+use tidelog_protocol::wire::{AdminChange, NodeStatus, Refusal};
+use tidelog_protocol::{NodeId, StreamSettings};
+
+use crate::cluster::{Cluster, STREAM, Tally};
+
+/// A cluster under load, with 24 open partitions and `depth` generations of sealed ones.
+fn busy(nodes: usize, depth: usize) -> Cluster {
+    let mut cluster = Cluster::with_stream(nodes, 24, StreamSettings::default(), 1);
+    cluster.traffic.records_per_s = 4800.0;
+    cluster.run(1);
+    while cluster.tally.rolls < 24 * depth {
+        cluster.make_history(1);
+    }
+    cluster.run(10);
+    assert!(cluster.is_healthy());
+    cluster.tally = Tally::default();
+    cluster
+}
+
+fn open_on(cluster: &Cluster, n: usize) -> usize {
+    cluster.open().iter().filter(|open| open.replicas.contains(&cluster.nodes[n].member.id)).count()
+}
+
+fn status_of(cluster: &mut Cluster, n: usize) -> NodeStatus {
+    cluster.status().nodes.into_iter().find(|node| node.member == cluster.nodes[n].member).unwrap()
+}
+
+fn has_seat(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.map.voters().contains(&node) || cluster.map.ledgers().iter().flatten().any(|it| *it == node)
+}
+
+#[test]
+fn partitions_span_the_zones_and_load_and_leaders_are_even() {
+    let mut cluster = busy(9, 3);
+    for open in cluster.open() {
+        let mut zones: Vec<_> = open.replicas.iter().map(|id| &cluster.map.node(*id).unwrap().zone).collect();
+        zones.sort();
+        assert_eq!(zones, ["zone0", "zone1", "zone2"]);
+    }
+    let nodes = cluster.status().nodes;
+    assert!(
+        nodes.iter().all(|it| (7..=9).contains(&it.open_replicas) && (1..=4).contains(&it.leads)),
+        "{nodes:?}"
+    );
+    cluster.run(300);
+    assert_eq!(cluster.tally, Tally::default());
+}
+
+#[test]
+fn a_short_restart_moves_no_data_and_the_node_gets_its_leaders_back() {
+    let mut cluster = busy(4, 3);
+    cluster.nodes[1].up = false;
+    assert!(!cluster.is_healthy(), "a node that has only just died must not pass for healthy");
+    cluster.run(8);
+    cluster.restart(1);
+    cluster.run(20);
+    assert_eq!(Tally { transfers: 0, ..cluster.tally }, Tally::default());
+    assert!(cluster.is_healthy() && status_of(&mut cluster, 1).leads >= 4);
+}
+
+#[test]
+fn a_dead_node_loses_its_open_partitions_and_seats_and_later_its_files() {
+    let mut cluster = busy(5, 10);
+    cluster.nodes[1].up = false;
+    cluster.run_until(15, |cluster| open_on(cluster, 1) == 0 && !has_seat(cluster, NodeId(2)));
+    assert_eq!(cluster.tally.copies, 0);
+    cluster.run_until(25, Cluster::is_healthy);
+    assert_eq!(cluster.fewest_copies(), Some(3));
+}
+
+#[test]
+fn no_roll_is_tried_without_a_better_node_or_without_a_majority() {
+    let mut cluster = busy(3, 2);
+    cluster.nodes[1].up = false;
+    cluster.run(120);
+    cluster.nodes[2].up = false;
+    cluster.run(5);
+    cluster.add_node();
+    cluster.run(120);
+    assert_eq!((cluster.tally.rolls, cluster.tally.rollbacks, cluster.map.intents().len()), (0, 0, 0));
+    cluster.restart(2);
+    cluster.run_until(30, Cluster::is_healthy);
+}
+
+#[test]
+fn a_wiped_node_is_refilled_at_once_and_its_old_self_forgotten() {
+    let mut cluster = busy(3, 200);
+    let stale = cluster.report(1);
+    cluster.wipe(1);
+    let seconds = cluster.run_until(30, Cluster::is_healthy);
+    println!("healthy after {seconds} s: {:?}", cluster.tally);
+    assert_eq!(cluster.fewest_copies(), Some(3));
+    cluster.run(2);
+    assert!(cluster.map.node(NodeId(2)).is_none());
+
+    cluster.nodes[3].up = false;
+    cluster.run(5);
+    cluster.deliver(stale);
+    cluster.run(1);
+    assert!(cluster.map.node(NodeId(2)).is_none() && !cluster.map.node(NodeId(4)).unwrap().superseded);
+}
+
+#[test]
+fn a_superseded_node_that_is_restored_from_a_backup_is_taken_back() {
+    let mut cluster = busy(3, 2);
+    cluster.wipe(1);
+    cluster.run(20);
+    cluster.nodes[3].up = false;
+    cluster.restart(1);
+    cluster.run(1);
+    cluster.run_until(30, Cluster::is_healthy);
+    assert_eq!(open_on(&cluster, 1), 24);
+}
+
+#[test]
+fn a_draining_node_keeps_each_file_until_the_new_holder_has_it() {
+    let mut cluster = busy(4, 5);
+    let address = cluster.nodes[1].member.address.clone();
+    cluster.copying_stalls = true;
+    cluster.change(AdminChange::Drain(address)).unwrap();
+    for _ in 0..3 {
+        cluster.run(10);
+        cluster.fail_over();
+        assert!(cluster.fewest_copies() == Some(3) && !status_of(&mut cluster, 1).drained);
+    }
+    cluster.copying_stalls = false;
+    cluster.run_until(10, |cluster| status_of(cluster, 1).drained);
+    cluster.nodes[1].up = false;
+    assert!(cluster.is_healthy() && cluster.fewest_copies() == Some(3) && !has_seat(&cluster, NodeId(2)));
+
+    let another = cluster.nodes[2].member.address.clone();
+    assert!(matches!(cluster.change(AdminChange::Drain(another)), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn new_nodes_take_load_within_seconds_and_then_all_is_still() {
+    let mut cluster = busy(3, 1);
+    (0..3).for_each(|_| cluster.add_node());
+    cluster.run_until(8, |cluster| (3..6).all(|n| open_on(cluster, n) >= 9));
+    cluster.run(30);
+    cluster.tally = Tally::default();
+    cluster.run(300);
+    assert_eq!(cluster.tally, Tally::default());
+}
+
+#[test]
+fn a_full_node_is_emptied_of_open_partitions_until_it_has_room() {
+    let mut cluster = busy(6, 1);
+    cluster.nodes[1].disk_full = true;
+    cluster.run_until(3, |cluster| open_on(cluster, 1) == 0);
+    cluster.nodes[1].disk_full = false;
+    cluster.run_until(10, |cluster| open_on(cluster, 1) >= 6);
+}
+
+#[test]
+fn a_slow_node_is_shunned_and_the_peers_that_it_blames_are_not() {
+    let mut cluster = busy(6, 1);
+    let before = open_on(&cluster, 1);
+    cluster.nodes[1].slow = true;
+    cluster.run_until(5, |cluster| open_on(cluster, 1) == 0);
+    assert_eq!(cluster.tally.rolls, before);
+    cluster.nodes[1].slow = false;
+    cluster.run(50);
+    assert_eq!(open_on(&cluster, 1), 0);
+    cluster.run_until(30, |cluster| open_on(cluster, 1) > 0);
+}
+
+#[test]
+fn a_cluster_of_one_grows_into_three_voters_and_three_replicas() {
+    let mut cluster = Cluster::with_stream(1, 2, StreamSettings { replicas: 1, ..Default::default() }, 1);
+    cluster.add_node();
+    cluster.run(20);
+    assert_eq!(cluster.map.voters().len(), 1);
+    cluster.add_node();
+    cluster.run(20);
+    cluster.change(AdminChange::ConfigureStream(STREAM.into(), StreamSettings::default())).unwrap();
+    cluster.run_until(10, Cluster::is_healthy);
+    assert!(cluster.map.voters().len() == 3 && cluster.open().iter().all(|open| open.replicas.len() == 3));
+}

@@ -1,0 +1,98 @@
+//! What administrators ask for is done once, or refused with a reason.
+
+use tidelog_protocol::wire::{
+    AdminChange, AdminRequest, AdminResponse, Nonce, Refusal, Reshard, ReshardOutcome,
+};
+use tidelog_protocol::{HashFunction, KeyHash, PartitionId, StreamSettings};
+
+use crate::cluster::{Cluster, STREAM};
+
+fn reshard(nonce: u64, reshard: Reshard) -> AdminRequest {
+    AdminRequest::Change(Nonce(nonce), AdminChange::Reshard(STREAM.into(), reshard))
+}
+
+fn split(id: u64) -> Reshard {
+    Reshard::Split(PartitionId(id), None)
+}
+
+fn done(children: &[u64]) -> Result<AdminResponse, Refusal> {
+    Ok(AdminResponse::Resharded(ReshardOutcome::Done(children.iter().copied().map(PartitionId).collect())))
+}
+
+#[track_caller]
+fn assert_refused(answer: Result<AdminResponse, Refusal>, reason: &str) {
+    let refusal = answer.unwrap_err().to_string();
+    assert!(refusal.contains(reason), "{refusal}");
+}
+
+#[test]
+fn a_stream_that_is_asked_for_straight_after_init_is_spread_over_every_node() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::found(9, seed);
+        assert_eq!(cluster.create(9, StreamSettings::default()), Ok(AdminResponse::Done));
+        assert!(cluster.nodes.iter().all(|node| cluster.map.placed_on(node.member.id).count() == 3));
+    }
+}
+
+#[test]
+fn nonsense_is_refused_with_advice() {
+    let mut cluster = Cluster::found(1, 1);
+    let single = StreamSettings { replicas: 1, ..Default::default() };
+    assert_refused(cluster.create(4, StreamSettings::default()), "pass --replicas 1");
+    assert_refused(cluster.create(0, single.clone()), "1 to 16384 partitions");
+    let (name, hash) = ("a b".into(), HashFunction::Xxh3);
+    let misnamed = AdminChange::CreateStream { name, partitions: 1, hash, settings: single.clone() };
+    assert_refused(cluster.change(misnamed), "letters, digits");
+    cluster.create(4, single.clone()).unwrap();
+    assert_refused(cluster.create(4, single), "already exists");
+
+    assert_refused(cluster.ask(reshard(1, Reshard::Merge(PartitionId(1), PartitionId(3)))), "not neighbours");
+    assert_refused(cluster.ask(reshard(2, Reshard::Merge(PartitionId(1), PartitionId(1)))), "not neighbours");
+    assert_refused(cluster.ask(reshard(3, Reshard::Split(PartitionId(1), Some(KeyHash(0))))), "no hashes");
+    assert_refused(cluster.ask(reshard(4, split(99))), "no partition 99");
+    assert_eq!(cluster.ask(reshard(5, split(1))), done(&[5, 6]));
+    assert_refused(cluster.ask(reshard(6, split(1))), "sealed, and its keys went on to 5 and 6");
+}
+
+#[test]
+fn a_request_that_is_repeated_gets_its_first_answer_even_from_the_next_controller() {
+    let mut cluster = Cluster::with_stream(3, 2, StreamSettings::default(), 1);
+    let merge = reshard(2, Reshard::Merge(PartitionId(2), PartitionId(1)));
+    cluster.send(reshard(1, Reshard::Roll(PartitionId(1))));
+    let rival = cluster.send(merge.clone());
+    assert_refused(cluster.receive(rival), "already being resharded");
+    cluster.fail_over();
+    assert_eq!(cluster.ask(reshard(1, Reshard::Roll(PartitionId(1)))), done(&[3]));
+    assert_refused(cluster.ask(merge), "already being resharded");
+    assert_eq!(cluster.tally.rolls, 1);
+}
+
+#[test]
+fn a_reshard_whose_children_die_is_rolled_back_and_the_parent_can_go_again() {
+    let mut cluster = Cluster::with_stream(9, 1, StreamSettings::default(), 1);
+    let call = cluster.send(reshard(1, split(1)));
+    cluster.step();
+    let parent = cluster.open().remove(0);
+    cluster.nodes.iter_mut().for_each(|node| node.up = parent.replicas.contains(&node.member.id));
+    assert_eq!(cluster.receive(call), Ok(AdminResponse::Resharded(ReshardOutcome::RolledBack)));
+    assert_eq!(cluster.ask(reshard(2, split(1))), done(&[4, 5]));
+}
+
+#[test]
+fn deleting_a_stream_ends_its_intents() {
+    let mut cluster = Cluster::with_stream(3, 1, StreamSettings::default(), 1);
+    let call = cluster.send(reshard(1, split(1)));
+    cluster.change(AdminChange::DeleteStream(STREAM.into())).unwrap();
+    assert_refused(cluster.receive(call), "no stream `vans`");
+    assert!(cluster.nodes.iter().all(|node| cluster.map.placed_on(node.member.id).count() == 0));
+}
+
+#[test]
+fn a_description_names_the_leaders_of_children_that_have_only_just_opened() {
+    let mut cluster = Cluster::with_stream(3, 1, StreamSettings::default(), 1);
+    cluster.ask(reshard(1, split(1))).unwrap();
+    let answer = cluster.ask(AdminRequest::Describe { stream: STREAM.into(), lineage: true });
+    let Ok(AdminResponse::Description(description)) = answer else { panic!("{answer:?}") };
+    let led: Vec<_> = description.partitions.iter().map(|status| status.leader.is_some()).collect();
+    assert_eq!((description.epoch, led), (2, vec![false, true, true]));
+}

@@ -1,0 +1,164 @@
+//! Whatever is applied to the map, stale or senseless, its invariants hold and its indexes agree.
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidelog_control::{Change, Edit, Map, NewStream, Plan, Registration, Standing};
+use tidelog_protocol::wire::{Founding, Nonce, Reshard};
+use tidelog_protocol::*;
+
+const NODES: u64 = 5;
+
+fn member(id: u64) -> Member {
+    // Some share an address, and so supersede each other.
+    Member { id: NodeId(id), address: format!("node{}:1", id % 3).as_str().into() }
+}
+
+fn claim(id: u64, boot: u64, map_index: u64) -> Change {
+    Change::Register(Registration { member: member(id), zone: String::new(), boot: BootId(boot), map_index })
+}
+
+fn founded() -> Map {
+    let mut map = Map::default();
+    map.apply(1, &Change::Found(Founding { cluster: ClusterId(1), voters: (1..=3).map(member).collect() }));
+    map
+}
+
+/// A change that mostly fits `map`, and often does not.
+fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
+    let node = NodeId(1 + b.index(NODES as usize) as u64);
+    let group = vec![NodeId(1), NodeId(2 + c.index(NODES as usize - 1) as u64)];
+    let any = PartitionId(1 + a.index(ids(map).count() + 1) as u64);
+    let stream = map.streams().next().map_or(StreamId(1), |stream| stream.id);
+    let open: Vec<_> = map.open_partitions(stream).map(|it| it.id).chain([any, any]).collect();
+    let left = a.index(open.len() - 1);
+    let plan = |reshard, children| {
+        Change::Reshard(Plan { stream, reshard, replicas: vec![group.clone(); children] })
+    };
+    let asked = |edit| Change::Asked(Nonce(c.index(1000) as u64), Ok(edit));
+    let intent = map.intents().nth(a.index(map.intents().len() + 1));
+    let publish = |decision| Change::Publish {
+        intent: intent.map_or(IntentId(1), |it| it.id),
+        decision,
+        at: Timestamp(0),
+    };
+    let ending = |id| {
+        let Standing::Open(parent) = map.standing(id) else { panic!("parent {id} is not open") };
+        let (position, digest, bytes, last_saved_at) = Default::default();
+        Ending { offset: parent.start + b.index(3) as u64, position, digest, bytes, last_saved_at }
+    };
+    match kind {
+        0 => asked(Edit::DeleteStream(stream)),
+        1..5 => {
+            let (name, hash, settings, at) = Default::default();
+            asked(Edit::CreateStream(NewStream {
+                name,
+                hash,
+                settings,
+                at,
+                replicas: vec![group.clone(); 3],
+            }))
+        }
+        5..10 => claim(node.0, 1 + a.index(3) as u64, c.index(map.index() as usize + 1) as u64),
+        10..12 => Change::Forget(node),
+        12..20 => plan(Reshard::Split(open[left], None), 2),
+        20..28 => plan(Reshard::Merge(open[left], open[left + 1]), 1),
+        28..31 => plan(Reshard::Roll(open[left]), 1),
+        31..34 => publish(Decision::Aborted),
+        34..37 => Change::Rehome { add: vec![(any, node)], drop: Vec::new() },
+        37..41 => Change::Rehome { add: Vec::new(), drop: vec![(any, node)] },
+        41 => Change::Expire { stream, through: any },
+        _ => publish(Decision::Sealed(intent.into_iter().flat_map(Intent::parents).map(ending).collect())),
+    }
+}
+
+fn ids(map: &Map) -> impl Iterator<Item = PartitionId> {
+    (1..).map(PartitionId).take_while(|id| map.standing(*id) != Standing::Unborn)
+}
+
+fn stage(standing: Standing) -> u8 {
+    match standing {
+        Standing::Unborn => 0,
+        Standing::Reserved(..) => 1,
+        Standing::Open(_) => 2,
+        Standing::Sealed(_) => 3,
+        Standing::Gone => 4,
+    }
+}
+
+fn check_partition(before: &Map, map: &Map, touched: &[PartitionId], id: PartitionId) {
+    assert!(stage(before.standing(id)) <= stage(map.standing(id)));
+    assert!(before.standing(id) == map.standing(id) || touched.contains(&id));
+    let replicas = match map.standing(id) {
+        Standing::Reserved(_, child) => &child.replicas[..],
+        Standing::Open(it) | Standing::Sealed(it) => &it.replicas[..],
+        Standing::Unborn | Standing::Gone => &[],
+    };
+    assert!(replicas.len() != 1, "a file was dropped before it was copied");
+    assert!((1..=NODES).map(NodeId).all(|node| map.should_hold(node, id) == replicas.contains(&node)));
+    if let (Standing::Sealed(old), Standing::Gone) = (before.standing(id), map.standing(id)) {
+        assert!(old.parents.iter().all(|parent| map.standing(*parent) == Standing::Gone));
+        let page = map.lineage(&Checkpoint::origin(old.stream, HashRange::ALL), PartitionId(0), 0);
+        let end = old.ending.unwrap().offset;
+        assert!(end == old.start || page.is_none_or(|page| page.floor.lowest(old.range) >= end));
+    }
+}
+
+fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset) {
+    let tiled =
+        map.open_partitions(stream).map(|it| it.range).reduce(|left, right| left.join(right).unwrap());
+    assert_eq!(tiled, Some(HashRange::ALL));
+
+    // A producer that knew the routes before is brought up to date by the difference.
+    let (known, mut routes) = (before.routes(stream, 0).unwrap_or_default(), RangeMap::default());
+    let news = map.routes(stream, known.epoch).unwrap();
+    known.partitions.iter().chain(&news.partitions).for_each(|(range, id)| routes.raise(*range, *id));
+    assert!(routes.iter().eq(map.open_partitions(stream).map(|it| (it.range, &it.id))));
+
+    let range = HashRange::ALL.slices(5).nth(1).unwrap();
+    let from = Checkpoint { stream, range, next: RangeMap::filled(offset) };
+    let unread = ids(map).filter(|id| match map.standing(*id) {
+        Standing::Open(it) | Standing::Sealed(it) => {
+            it.range.overlaps(range) && it.ending.is_none_or(|ending| ending.offset > offset)
+        }
+        _ => false,
+    });
+    let mut paged = vec![PartitionId(0)];
+    loop {
+        let page = map.lineage(&from, paged[paged.len() - 1], 2).unwrap();
+        paged.extend(page.partitions.iter().map(|it| it.partition.id));
+        if !page.more {
+            break;
+        }
+    }
+    assert_eq!(paged[1..], unread.collect::<Vec<_>>());
+}
+
+proptest! {
+    #[test]
+    fn invariants_hold(steps in prop::collection::vec((0..64_u8, any::<[Index; 3]>()), 0..200)) {
+        let mut map = founded();
+        for (kind, choices) in steps {
+            let before = map.clone();
+            let applied = map.apply(map.index() + 1, &change(&before, kind, choices));
+            ids(&map).for_each(|id| check_partition(&before, &map, &applied.touched, id));
+            map.streams().for_each(|stream| check_stream(&before, &map, stream.id, choices[0].index(6) as u64));
+        }
+        prop_assert_eq!(codec::decode(&codec::encode(&map)), Ok(map));
+    }
+}
+
+#[test]
+fn a_replaced_boot_or_incarnation_returns_only_with_proof_that_it_still_runs() {
+    let mut map = founded();
+    let mut apply = |change| {
+        map.apply(map.index() + 1, &change);
+        let current = map.nodes().find(|node| node.member.address == member(1).address && !node.superseded);
+        current.map(|node| (node.member.id.0, node.boot.0)).unwrap()
+    };
+    assert_eq!(apply(claim(1, 10, 1)), (1, 10));
+    assert_eq!(apply(claim(1, 11, 0)), (1, 11));
+    assert_eq!(apply(claim(1, 10, 2)), (1, 11));
+    assert_eq!(apply(claim(4, 40, 0)), (4, 40));
+    assert_eq!(apply(claim(1, 12, 4)), (4, 40));
+    assert_eq!(apply(claim(1, 12, 5)), (1, 12));
+}
