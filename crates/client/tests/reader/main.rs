@@ -1,0 +1,8 @@
+//! Readers and group members against a model of a cluster, in simulated time.
+
+mod cluster;
+mod groups;
+mod lineage;
+mod scenarios;
+mod storms;
+mod world;

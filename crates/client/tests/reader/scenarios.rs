@@ -1,0 +1,212 @@
+//! One thing that a reader must do at a time. Times are simulated.
+
+use tidelog_client::{Error, ReaderOptions, Start, Waiting};
+use tidelog_protocol::{Checkpoint, HashRange, NodeId, PartitionId, StreamId};
+
+use crate::cluster::Ailment;
+use crate::lineage::{Lineage, STREAM};
+use crate::world::{Reading, TICK_MS, World};
+
+const ALL: HashRange = HashRange::ALL;
+
+fn until_end() -> ReaderOptions {
+    ReaderOptions { until_end: true, ..Default::default() }
+}
+
+fn from(checkpoint: Checkpoint) -> ReaderOptions {
+    ReaderOptions { start: Start::Checkpoint(checkpoint), ..until_end() }
+}
+
+/// Two parents with records, merged into a child with records. The right parent is only on node 5.
+fn merged() -> World<Reading> {
+    let mut lineage = Lineage::new(1, 2, 16);
+    lineage.write(100);
+    lineage.reshard(0, 2, 1);
+    lineage.write(100);
+    for (id, part) in &mut lineage.parts {
+        part.partition.replicas = vec![NodeId(if id.0 == 2 { 5 } else { 1 })];
+    }
+    World::new(1, lineage)
+}
+
+/// Splits every partition up to `peak` and merges back to one, so many times.
+fn daily_cycles(cycles: usize, peak: usize, records_per_level: usize) -> Lineage {
+    let mut lineage = Lineage::new(1, 1, 512);
+    for _ in 0..cycles {
+        while lineage.open.len() < peak {
+            lineage.write(records_per_level);
+            (0..lineage.open.len()).rev().for_each(|index| lineage.reshard(index, 1, 2));
+        }
+        while lineage.open.len() > 1 {
+            lineage.write(records_per_level);
+            (0..lineage.open.len() / 2).for_each(|index| lineage.reshard(index, 2, 1));
+        }
+    }
+    lineage
+}
+
+#[test]
+fn a_reshard_at_the_tail_costs_one_round_trip_and_no_lookup() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(100);
+    let lookups = world.cluster.lookups;
+    for (parents, children) in [(1, 2), (2, 1), (1, 1)] {
+        world.cluster.lineage.write(50);
+        world.cluster.lineage.reshard(0, parents, children);
+        world.cluster.lineage.write(50);
+        // One tick for the news to come, and two for the round trip.
+        world.run_until(3 * TICK_MS, |world| world.has_read_all(reader, ALL));
+    }
+    assert_eq!(world.cluster.lookups, lookups);
+}
+
+#[test]
+fn a_merged_child_waits_for_both_parents_and_the_reader_says_so() {
+    let mut world = merged();
+    world.cluster.ailing.insert(NodeId(5), Ailment::Dead);
+    let (left, right) = ALL.split_at(ALL.middle()).unwrap();
+    let (wide, narrow) = (world.read(until_end()), world.read(ReaderOptions { range: left, ..until_end() }));
+    world.run_ms(3000);
+    assert!(world.has_read_all(narrow, left), "a reader that does not overlap the lost parent goes on");
+    let in_left_parent = world.cluster.lineage.parts[&PartitionId(1)].records.len();
+    assert_eq!(world.app(wide).output.count, in_left_parent);
+    let waiting =
+        Waiting::Partition { partition: PartitionId(2), range: right, holders: vec!["node:5".into()] };
+    assert_eq!(world.app(wide).reader.waiting_for(), Some(waiting));
+
+    world.cluster.ailing.clear();
+    world.run_until(1000, |world| world.has_read_all(wide, ALL));
+    assert_eq!(world.app(wide).reader.waiting_for(), None);
+}
+
+#[test]
+fn an_eager_reader_lets_the_finished_parents_keys_go_on() {
+    let mut world = merged();
+    world.cluster.ailing.insert(NodeId(5), Ailment::Dead);
+    let reader = world.read(ReaderOptions { eager: true, ..until_end() });
+    world.run_until(1000, |world| world.has_read_all(reader, ALL.slices(2).next().unwrap()));
+    world.cluster.ailing.clear();
+    assert_eq!(world.ending(reader), Ok(()));
+    assert!(world.has_read_all(reader, ALL));
+    assert_eq!(world.app(reader).reader.checkpoint().unwrap().next.iter().count(), 1);
+}
+
+#[test]
+fn a_holder_that_is_slow_paused_or_dead_costs_under_a_second_however_deep_the_lineage() {
+    let read_with = |ailment: Option<Ailment>| {
+        let mut world = World::new(1, daily_cycles(20, 4, 50));
+        let reader = world.read(until_end());
+        world.run_until(1000, |world| world.cluster.serving().next().is_some());
+        let holder = world.cluster.serving().next().unwrap();
+        world.cluster.ailing.extend(ailment.map(|ailment| (holder, ailment)));
+        world.run_until(10_000, |world| world.has_read_all(reader, ALL))
+    };
+    let healthy_ms = read_with(None);
+    for ailment in [Ailment::DiskStuck, Ailment::Paused, Ailment::Dead] {
+        assert!(read_with(Some(ailment)) < healthy_ms + 1000, "{ailment:?}");
+    }
+}
+
+#[test]
+fn a_tail_leaves_a_paused_leader_and_finds_the_next() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(1000);
+    let replicas = &mut world.cluster.lineage.parts.get_mut(&PartitionId(1)).unwrap().partition.replicas;
+    world.cluster.ailing.insert(replicas[0], Ailment::Paused);
+    replicas.reverse();
+    let new_leader = replicas[0];
+    world.cluster.lineage.write(10);
+    world.run_until(1000, |world| world.has_read_all(reader, ALL));
+    world.run_until(1000, |world| world.cluster.serving().any(|node| node == new_leader));
+}
+
+#[test]
+fn deep_lineage_is_fetched_ahead_and_leaves_a_small_checkpoint() {
+    let lineage = daily_cycles(32, 256, 1000);
+    let (depth, partitions) = (32 * 16, lineage.parts.len());
+    let mut world = World::new(1, lineage);
+    let range = ALL.slices(500).nth(123).unwrap();
+    let narrow = world.read(ReaderOptions { range, ..until_end() });
+    let took_ms = world.run_until(60_000, |world| world.app(narrow).ended.is_some());
+    assert!(world.has_read_all(narrow, range));
+    assert!(took_ms < depth * TICK_MS / 4, "{took_ms} ms is about a round trip for each partition");
+    assert!(world.cluster.lookups < 10);
+
+    let wide = world.read(until_end());
+    world.run_until(60_000, |world| {
+        let checkpoint = world.app(wide).reader.checkpoint();
+        assert!(checkpoint.is_none_or(|checkpoint| checkpoint.next.iter().count() <= 256));
+        world.app(wide).ended.is_some()
+    });
+    assert!(world.has_read_all(wide, ALL));
+    assert!(world.cluster.lookups < partitions as u64 / 50, "{} lookups", world.cluster.lookups);
+    assert!(world.app(wide).reader.checkpoint().unwrap().to_string().len() < 50);
+}
+
+#[test]
+fn a_stuck_application_holds_no_more_than_its_buffer_however_many_partitions_it_reads() {
+    let mut world = World::new(1, Lineage::new(1, 1024, 4096));
+    world.cluster.value_bytes = 4000;
+    let reader = world.read(ReaderOptions { buffer_bytes: 256 << 10, ..Default::default() });
+    world.app(reader).appetite = 0;
+    world.cluster.lineage.write(3000);
+    world.run_ms(2000);
+    assert!(world.app(reader).reader.buffered_bytes() < (256 << 10) + 5000);
+
+    let sent_bytes = world.cluster.sent_bytes;
+    world.run_ms(2000);
+    assert_eq!(world.cluster.sent_bytes, sent_bytes, "it fetches nothing that it has no room for");
+    world.app(reader).appetite = usize::MAX;
+    world.run_until(10_000, |world| world.has_read_all(reader, ALL));
+}
+
+#[test]
+fn connections_that_history_needed_are_closed() {
+    let mut world = World::new(1, daily_cycles(5, 8, 50));
+    world.read(ReaderOptions::default());
+    world.run_ms(5000);
+    assert_eq!(world.net.open.len(), 2, "the home, and the leader of the one open partition");
+}
+
+#[test]
+fn the_end_is_found_through_seals_that_the_map_has_not_heard_of() {
+    let mut world = World::new(1, daily_cycles(2, 4, 50));
+    world.cluster.staleness = 1000;
+    let reader = world.read(ReaderOptions { start: Start::Latest, ..Default::default() });
+    world.run_until(1000, |world| world.app(reader).reader.opened().is_ready());
+    world.cluster.lineage.history.values_mut().for_each(Vec::clear);
+    world.cluster.lineage.write(20);
+    world.run_until(1000, |world| world.has_read_all(reader, ALL));
+}
+
+#[test]
+fn an_expired_checkpoint_names_the_gap_and_the_start_is_the_floor() {
+    let mut world = merged();
+    world.cluster.lineage.expire_oldest();
+    let deleted = &world.cluster.lineage.parts[&PartitionId(1)];
+    let (range, end) = (deleted.partition.range, deleted.next_offset());
+    let (resumed, fresh) = (world.read(from(Checkpoint::origin(STREAM, ALL))), world.read(until_end()));
+    assert_eq!(world.ending(resumed), Err(Error::Expired { range, missing: 0..end }));
+    assert_eq!(world.ending(fresh), Ok(()));
+    assert_eq!(world.app(fresh).output.count, 200 - end as usize);
+}
+
+#[test]
+fn a_checkpoint_of_another_stream_or_range_is_an_error() {
+    let (mut world, half) = (merged(), ALL.slices(2).next().unwrap());
+    let reader = world.read(from(Checkpoint::origin(StreamId(99), ALL)));
+    assert_eq!(world.ending(reader), Err(Error::OtherStream("readings".into())));
+    let reader = world.read(from(Checkpoint::origin(STREAM, half)));
+    assert_eq!(world.ending(reader), Err(Error::OtherRange { checkpoint: half, asked: ALL }));
+}
+
+#[test]
+fn a_stream_that_is_deleted_under_a_reader_is_an_error() {
+    let mut world = merged();
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(500);
+    world.cluster.stream_deleted = true;
+    assert_eq!(world.ending(reader), Err(Error::StreamDeleted("readings".into())));
+}

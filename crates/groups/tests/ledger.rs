@@ -1,0 +1,153 @@
+//! A ledger and its coordinator, one request at a time. Whole groups are tested with the client.
+
+use std::time::Duration;
+
+use tidelog_groups::{Coordinator, Ledger, Order};
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{
+    Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce,
+    Refusal, Shards, Tenure,
+};
+use tidelog_protocol::{
+    BootId, HashRange, Instant, MemberId, NodeId, Offset, RangeMap, StreamId, codec, marks,
+};
+
+const CALL: Call =
+    Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1) }, id: CallId(1) };
+
+struct Shard {
+    ledger: Ledger,
+    coordinator: Coordinator,
+    index: u64,
+    now: Instant,
+}
+
+impl Shard {
+    fn with_group() -> Self {
+        let (ledger, now) = (Ledger::default(), Instant(0));
+        let mut shard =
+            Self { coordinator: Coordinator::new(now, &ledger, Shards(1)), ledger, index: 0, now };
+        shard.change(GroupChange::Create(RangeMap::filled(10))).unwrap();
+        shard
+    }
+
+    /// Lets a tenth of a second pass. Each entry is applied to a ledger that has been through a snapshot.
+    fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<GroupResponse, Refusal>> {
+        self.now = self.now + Duration::from_millis(100);
+        self.coordinator.turn(self.now, &self.ledger, |_| false, &mut orders);
+        if let Some(Order::Propose(command)) = orders.last().cloned() {
+            self.ledger = codec::decode(&codec::encode(&self.ledger)).unwrap();
+            self.index += 1;
+            let effect = self.ledger.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
+            self.coordinator.on_applied(&self.ledger, &command, effect, &mut orders);
+        }
+        orders
+            .into_iter()
+            .find_map(|order| if let Order::Reply(_, answer) = order { Some(answer) } else { None })
+    }
+
+    fn ask(&mut self, request: GroupRequest) -> Result<GroupResponse, Refusal> {
+        let mut orders = Vec::new();
+        self.coordinator.on_request(self.now, CALL, request, &mut orders);
+        self.turn(orders).expect("every request is answered")
+    }
+
+    fn change(&mut self, change: GroupChange) -> Result<GroupResponse, Refusal> {
+        self.ask(GroupRequest::Change(key("billing"), change))
+    }
+
+    fn beat(&mut self, beat: Heartbeat) -> GroupResponse {
+        self.change(GroupChange::Heartbeat(beat)).unwrap()
+    }
+
+    fn join(&mut self, member: u64) -> Assignment {
+        let GroupResponse::Assigned(assignment) = self.beat(joining(member)) else {
+            panic!("it was not let in")
+        };
+        assignment
+    }
+
+    fn committed(&mut self) -> RangeMap<Offset> {
+        let answer = self.ask(GroupRequest::Describe(key("billing")));
+        let Ok(GroupResponse::Description(group)) = answer else { panic!("{answer:?}") };
+        group.committed
+    }
+}
+
+fn key(name: &str) -> GroupKey {
+    GroupKey { stream: StreamId(1), name: name.into() }
+}
+
+fn joining(member: u64) -> Heartbeat {
+    let (tenure, (progress, holding, leaving)) = (Tenure::Joining(String::new()), Default::default());
+    Heartbeat { member: MemberId(member), tenure, seq: 1, progress, holding, leaving }
+}
+
+/// The second heartbeat of a member that holds everything and has got to `next`.
+fn committing(member: u64, assignment: &Assignment, next: Offset) -> Heartbeat {
+    let (tenure, progress) = (Tenure::Since(assignment.since), vec![(HashRange::ALL, next)]);
+    Heartbeat { tenure, seq: 2, progress, holding: RangeMap::filled(true), ..joining(member) }
+}
+
+#[test]
+fn a_replaced_members_commits_are_refused() {
+    let commit_after_expiry = || {
+        let mut shard = Shard::with_group();
+        let first = shard.join(1);
+        (0..70).for_each(|_| _ = shard.turn(Vec::new()));
+        // A late copy of its first heartbeat lets the same id in again, which must not revive it.
+        assert!(shard.join(1).fence > first.fence);
+        assert_eq!(shard.beat(committing(1, &first, 50)), GroupResponse::Dismissed { cleanly: false });
+        shard.committed()
+    };
+    assert_eq!(commit_after_expiry(), RangeMap::filled(10));
+    let (without_the_rule, _) =
+        marks::watch(Some("a replaced member's commits are refused"), commit_after_expiry);
+    assert_eq!(without_the_rule, RangeMap::filled(50));
+}
+
+#[test]
+fn only_the_owner_commits() {
+    let mut shard = Shard::with_group();
+    let (_, second) = (shard.join(1), shard.join(2));
+    assert_eq!(second.ranges, []);
+    shard.beat(committing(2, &second, 50));
+    assert_eq!(shard.committed(), RangeMap::filled(10));
+}
+
+#[test]
+fn a_leave_that_is_asked_twice_is_clean_twice() {
+    let mut shard = Shard::with_group();
+    let leave = Heartbeat { leaving: true, ..committing(1, &shard.join(1), 50) };
+    for beat in [leave.clone(), leave, joining(1)] {
+        assert_eq!(shard.beat(beat), GroupResponse::Dismissed { cleanly: true });
+    }
+    assert_eq!(shard.join(2).ranges, [(HashRange::ALL, 50)]);
+}
+
+#[test]
+fn only_a_group_without_members_is_reset_or_deleted_and_a_late_retry_changes_nothing() {
+    let mut shard = Shard::with_group();
+    let reset = GroupChange::Reset(Nonce(1), RangeMap::filled(3));
+    assert_eq!(shard.change(reset.clone()), Ok(GroupResponse::Done));
+    let assignment = shard.join(1);
+    assert_eq!(assignment.ranges, [(HashRange::ALL, 3)]);
+    for change in [GroupChange::Reset(Nonce(2), RangeMap::filled(0)), GroupChange::Delete(Nonce(3))] {
+        assert!(matches!(shard.change(change), Err(Refusal::Invalid(_))));
+    }
+
+    shard.beat(Heartbeat { leaving: true, ..committing(1, &assignment, 50) });
+    assert_eq!(shard.change(reset), Ok(GroupResponse::Done));
+    assert_eq!(shard.committed(), RangeMap::filled(50));
+    (0..2).for_each(|_| assert_eq!(shard.change(GroupChange::Delete(Nonce(4))), Ok(GroupResponse::Done)));
+    assert!(matches!(shard.change(GroupChange::Delete(Nonce(5))), Err(Refusal::NotFound(_))));
+    assert_eq!(shard.beat(joining(2)), GroupResponse::Missing);
+}
+
+#[test]
+fn a_bad_name_is_refused() {
+    for name in ["", "two\nlines", &"x".repeat(256)] {
+        let create = GroupRequest::Change(key(name), GroupChange::Create(RangeMap::default()));
+        assert!(matches!(Shard::with_group().ask(create), Err(Refusal::Invalid(_))));
+    }
+}
