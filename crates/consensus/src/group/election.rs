@@ -1,0 +1,97 @@
+//! Elections, driven by the reachability of nodes and not by each group's own heartbeats.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+
+use super::Group;
+use crate::{Peers, Surroundings};
+
+/// Every follower loses its leader at the same moment, so they stand in the order of the voter list,
+/// this far apart. That is long enough for the first to win, on most disks.
+const STAGGER: Duration = Duration::from_millis(40);
+/// How long an election may take before it is tried again, at least and at most.
+const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
+
+impl Group {
+    /// Gives up on a leader that is out of reach, and stands when it is this replica's turn.
+    pub(super) fn mind_elections(&mut self, around: &mut Surroundings<'_>) {
+        let (now, peers) = (around.now.instant, &*around.peers);
+        let reachable = |node| node == self.me || peers.is_reachable(node);
+        let has_majority = self.members.has_majority(reachable);
+        match self.leader() {
+            Some(leader) if leader == self.me && !has_majority => {
+                marks::reached("leader lost its majority");
+                self.forget_leader();
+            }
+            Some(leader) if !reachable(leader) => self.forget_leader(),
+            _ => {}
+        }
+        if self.leader().is_some() || !has_majority || !self.may_stand(peers) {
+            self.stand_at = Instant::NEVER;
+            return;
+        }
+        if self.stand_at == Instant::NEVER {
+            let ahead = self.members.voters.iter().take_while(|voter| **voter != self.me);
+            let ahead = ahead.filter(|voter| peers.is_reachable(**voter)).count();
+            // A replica that has just voted for another gives that one its time.
+            let courtesy = if self.has_just_voted() { RETRY.start } else { Duration::ZERO };
+            let reluctance = if around.reluctant { RETRY.end } else { Duration::ZERO };
+            self.stand_at = now + STAGGER * ahead as u32 + courtesy + reluctance;
+        }
+        if now >= self.stand_at {
+            self.stand_at = now + around.random.random_range(RETRY);
+            let _ = self.raw.campaign();
+        }
+    }
+
+    fn has_just_voted(&self) -> bool {
+        let raft = &self.raw.raft;
+        ![raft::INVALID_ID, self.me.0].contains(&raft.vote) && self.last().term < raft.term
+    }
+
+    pub(super) fn forget_leader(&mut self) {
+        let term = self.raw.raft.term;
+        self.raw.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    /// A replica that is looking for a leader, or for its bearings, is not the leader.
+    pub(super) fn note_not_leading(&mut self, node: NodeId) {
+        if self.leader() == Some(node) {
+            self.forget_leader();
+        }
+    }
+
+    pub(super) fn may_stand(&self, peers: &dyn Peers) -> bool {
+        let log = &self.raw.raft.raft_log;
+        // Its own membership must be current, and the library wins a one-voter election on the spot.
+        let settled = self.applied.index == log.committed && log.persisted == log.last_index();
+        self.members.voters.contains(&self.me) && settled && self.may_back(self.last(), peers)
+    }
+
+    /// Whether a request for a vote, or for a trial vote, should reach Raft.
+    pub(super) fn may_vote(
+        &mut self,
+        candidate: NodeId,
+        trial: bool,
+        last: LogPosition,
+        peers: &dyn Peers,
+    ) -> bool {
+        if trial {
+            self.note_not_leading(candidate);
+            if self.is_leader() {
+                self.raw.ping();
+                return false;
+            }
+            // One cut-off replica must not depose a leader that the others can reach.
+            if self.leader().is_some_and(|leader| peers.is_reachable(leader)) {
+                return false;
+            }
+        } else {
+            // An election is under way, so think afresh about when to start another.
+            self.stand_at = Instant::NEVER;
+        }
+        self.may_back(last, peers)
+    }
+}

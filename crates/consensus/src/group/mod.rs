@@ -1,0 +1,202 @@
+//! One replica of one Raft group.
+
+mod election;
+mod leading;
+mod progress;
+mod recovery;
+mod snapshots;
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use raft::{RawNode, StateRole};
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, codec, marks};
+use tidelog_storage::Log;
+
+pub use self::leading::Round;
+use self::leading::Tenure;
+pub use self::progress::Committed;
+use self::progress::Unsynced;
+use crate::inquiry::Inquiry;
+use crate::log::{Image, RaftLog, memberships_after};
+use crate::message::{Body, Raft};
+use crate::{Membership, Message, Peers, Surroundings, Trust};
+
+/// With [`MAX_APPENDS_IN_FLIGHT`], this bounds what a slow follower can have queued for it.
+const MAX_APPEND_BYTES: u64 = 256 << 10;
+const MAX_APPENDS_IN_FLIGHT: usize = 16;
+
+/// The library's own log is far too chatty for hundreds of groups.
+static SILENT: LazyLock<slog::Logger> = LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
+
+/// One replica of one Raft group.
+///
+/// Give it what arrives with [`receive`](Self::receive), and then call [`advance`](Self::advance). Call that
+/// too when the store has synced, when a member's reachability changes, and at [`wake_at`](Self::wake_at).
+pub struct Group {
+    id: LogId,
+    me: NodeId,
+    raw: RawNode<RaftLog>,
+    log: Log,
+    /// As of `applied`.
+    members: Membership,
+    applied: LogPosition,
+    /// A state that the owner has yet to be given.
+    restored: Option<Bytes>,
+    unsynced: VecDeque<Unsynced>,
+    /// Present from a start until the replica has caught up.
+    inquiry: Option<Inquiry>,
+    /// Present while it leads.
+    tenure: Option<Tenure>,
+    /// When to stand for election, if there is still no leader.
+    stand_at: Instant,
+    /// When to go on replaying the log, after a start.
+    replay_at: Instant,
+    bytes_since_snapshot: u64,
+    snapshot_bytes: u64,
+    dismissed: bool,
+}
+
+impl Group {
+    /// Takes up the log `id`. Its members are those in its snapshot, or else `voters`.
+    pub fn open(id: LogId, voters: &[NodeId], trust: Trust, around: &mut Surroundings<'_>) -> Self {
+        let (me, log) = (around.store.node(), around.store.log(id));
+        let snapshot =
+            log.snapshot().and_then(|saved| Some((saved.position, codec::decode(&saved.state).ok()?)));
+        let (applied, members, restored) = match snapshot {
+            Some((position, Image { members, state })) => (position, members, Some(state)),
+            None => (LogPosition::default(), Membership::of(voters), None),
+        };
+        let vouched = memberships_after(&log, log.committed()).into_iter().map(|(.., committed)| committed);
+        let commit = vouched.fold(log.committed(), u64::max);
+        let config = raft::Config {
+            id: me.0,
+            // The library cannot survive a failed read, so the committed part is replayed around it.
+            applied: commit,
+            pre_vote: true,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+            // Followers learn of a commit from the next append, which halves the messages under load.
+            skip_bcast_commit: true,
+            ..Default::default()
+        };
+        let raw = RawNode::new(&config, RaftLog::new(log.clone(), &members, commit), &SILENT);
+        let mut group = Self {
+            id,
+            me,
+            raw: raw.expect("the configuration is constant and valid"),
+            log,
+            members,
+            applied,
+            snapshot_bytes: restored.as_ref().map_or(0, |state| state.len() as u64),
+            restored,
+            unsynced: VecDeque::new(),
+            inquiry: None,
+            tenure: None,
+            stand_at: Instant::NEVER,
+            replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
+            bytes_since_snapshot: 0,
+            dismissed: false,
+        };
+        group.start_with(trust, around.now.instant);
+        group
+    }
+
+    /// Takes a message from the replica on `from`.
+    pub fn receive(&mut self, from: NodeId, Message(body): Message, around: &mut Surroundings<'_>) {
+        let seeks_group = matches!(body, Body::Inquire | Body::Raft(_, Raft::AskVote { .. }));
+        if seeks_group && !self.members.contains(from) && self.applied.index > 0 {
+            self.send(from, Body::Dismissed { index: self.applied.index }, around.peers);
+        }
+        match body {
+            Body::Inquire => self.on_inquire(from, around.peers),
+            Body::Standing(standing) => self.on_standing(from, *standing),
+            Body::Dismissed { index } => self.dismissed = index >= self.log.last_index(),
+            Body::Raft(term, message) => self.on_raft(from, term, message, around),
+        }
+    }
+
+    fn on_raft(&mut self, from: NodeId, term: u64, mut message: Raft, around: &mut Surroundings<'_>) {
+        if !self.may_listen(from, around.peers) || term == 0 {
+            return;
+        }
+        match &mut message {
+            Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around.peers) => return,
+            Raft::TakeOver if around.reluctant || !self.may_stand(around.peers) => return,
+            // The leader remembers more of our log than we do. It will hear of our new boot, but the
+            // library would panic now, and entries that we do have may not be the ones it means.
+            Raft::Heartbeat { commit, .. } if *commit > self.raw.raft.raft_log.last_index() => {
+                marks::reached("heartbeat beyond the log");
+                *commit = 0;
+            }
+            _ => {}
+        }
+        // The only error is for an answer from a stranger, which is rightly ignored.
+        let _ = self.raw.step(message.into_library(from, self.me, term));
+    }
+
+    fn send(&self, to: NodeId, body: Body, peers: &mut dyn Peers) {
+        peers.send(to, self.id, Message(body));
+    }
+
+    /// When [`advance`](Self::advance) next has work, if nothing else happens.
+    pub fn wake_at(&self) -> Instant {
+        let inquiry = self.inquiry.as_ref().map_or(Instant::NEVER, |inquiry| inquiry.next_ask);
+        let tenure = self.tenure.as_ref().map_or(Instant::NEVER, Tenure::wake_at);
+        inquiry.min(tenure).min(self.stand_at).min(self.replay_at)
+    }
+
+    /// Whether it should be advanced when the store next syncs.
+    pub fn awaits_disk(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// Which group it is.
+    pub fn id(&self) -> LogId {
+        self.id
+    }
+
+    /// Who it believes leads.
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.raw.raft.leader_id)).filter(|leader| leader.0 != raft::INVALID_ID)
+    }
+
+    /// The term in which it leads, once it has applied every earlier term's entries. Any of those may
+    /// change what is allowed, so until then the owner must not decide anything.
+    pub fn leading_term(&self) -> Option<u64> {
+        let term = self.raw.raft.term;
+        let informed = self.applied.term == term || !marks::rule("leader-applies-earlier-terms-first");
+        (self.is_leader() && informed).then_some(term)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    /// Its members, as of the last entry applied.
+    pub fn members(&self) -> &Membership {
+        &self.members
+    }
+
+    /// The nodes whose reachability matters to it.
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+        let asked = self.inquiry.iter().flat_map(Inquiry::members);
+        self.members.iter().chain(asked).chain(self.leader()).filter(|node| *node != self.me)
+    }
+
+    /// The last entry that the owner was given.
+    pub fn applied(&self) -> LogPosition {
+        self.applied
+    }
+
+    /// Whether the group has gone on without this replica, so that its log is of no use to anyone.
+    pub fn is_dismissed(&self) -> bool {
+        self.dismissed && !self.is_leader()
+    }
+
+    fn last(&self) -> LogPosition {
+        let log = &self.raw.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+}

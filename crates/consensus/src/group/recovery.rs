@@ -1,0 +1,128 @@
+//! A group's side of the [`Inquiry`]: asking, answering, and holding back until it is over.
+
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
+
+use super::Group;
+use crate::inquiry::{Inquiry, Standing};
+use crate::log::memberships_after;
+use crate::message::Body;
+use crate::{Membership, Peers, Surroundings, Trust};
+
+impl Group {
+    pub(super) fn start_with(&mut self, trust: Trust, now: Instant) {
+        let doubted = trust == Trust::Doubted || self.log.is_demoted();
+        if doubted || (trust == Trust::Restarted && marks::rule("inquire-after-start")) {
+            self.inquiry = Some(Inquiry::begin(self.me, doubted, self.newest_members(), now));
+        }
+    }
+
+    /// The disk has turned out to be old or damaged. Stops leading and voting until every member has been
+    /// heard and the log has caught up. A restart does not undo this.
+    pub fn demote(&mut self, now: Instant) {
+        marks::reached("replica demoted");
+        self.log.set_demoted(true);
+        self.forget_leader();
+        self.start_with(Trust::Doubted, now);
+    }
+
+    /// Whether it has yet to catch up after a start.
+    pub fn is_recovering(&self) -> bool {
+        self.inquiry.is_some() || self.replay_at != Instant::NEVER
+    }
+
+    /// Whether it is recovering from a disk that was old or damaged.
+    pub fn is_demoted(&self) -> bool {
+        self.log.is_demoted()
+    }
+
+    /// `node` has started again, so it may have forgotten anything, and it leads nothing.
+    pub fn on_peer_restarted(&mut self, node: NodeId) {
+        self.note_not_leading(node);
+        let next_index = self.last().index + 1;
+        if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0)
+            && marks::rule("forget-acknowledgements-of-old-boot")
+        {
+            // The library never lowers a match index by itself.
+            *progress = raft::Progress::new(next_index, super::MAX_APPENDS_IN_FLIGHT);
+        }
+    }
+
+    pub(super) fn on_inquire(&mut self, from: NodeId, peers: &mut dyn Peers) {
+        self.note_not_leading(from);
+        let standing =
+            Standing { term: self.raw.raft.term, last: self.last(), members: self.newest_members() };
+        self.send(from, Body::Standing(Box::new(standing)), peers);
+    }
+
+    pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.on_answer(from, standing);
+        }
+    }
+
+    fn newest_members(&self) -> (LogPosition, Membership) {
+        if matches!(self.id, LogId::Partition(_)) {
+            return (LogPosition::default(), self.members.clone());
+        }
+        match memberships_after(&self.log, self.applied.index).pop() {
+            Some((position, members, _)) => (position, members),
+            None => (self.applied, self.members.clone()),
+        }
+    }
+
+    pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
+        let Some(mut inquiry) = self.inquiry.take() else { return };
+        if let Some(term) = inquiry.conclude(around.now.instant) {
+            self.count_as_voted_in(term);
+        }
+        // Judged by the stored log, so that what it caught up with reaches the disk before the pardon.
+        let stored = self.log.last_index();
+        if inquiry.is_satisfied_by(LogPosition { term: self.log.term(stored).unwrap_or(0), index: stored }) {
+            if self.log.is_demoted() {
+                marks::reached("demoted replica caught up");
+                tracing::info!(log = ?self.id, "replica has caught up, and votes again");
+                self.log.set_demoted(false);
+            }
+            return;
+        }
+        // A leader that asked would be taken for having resigned.
+        if self.is_leader() {
+            return;
+        }
+        for member in inquiry.ask(around.now.instant) {
+            self.send(member, Body::Inquire, around.peers);
+        }
+        self.inquiry = Some(inquiry);
+    }
+
+    fn count_as_voted_in(&mut self, term: u64) {
+        let raft = &mut self.raw.raft;
+        if term > raft.term {
+            raft.become_follower(term, raft::INVALID_ID);
+        }
+        if raft.vote == raft::INVALID_ID && raft.term > 0 && marks::rule("highest-term-counts-as-voted") {
+            raft.vote = self.me.0;
+        }
+    }
+
+    /// Until it knows the term, even an acknowledgement could break a promise that it has forgotten.
+    pub(super) fn may_listen(&self, from: NodeId, peers: &mut dyn Peers) -> bool {
+        match &self.inquiry {
+            Some(inquiry) if !inquiry.concluded => {
+                // A newcomer learns who the members are from the first one that calls.
+                if !inquiry.has_asked(from) {
+                    self.send(from, Body::Inquire, peers);
+                }
+                false
+            }
+            _ => self.replay_at == Instant::NEVER,
+        }
+    }
+
+    /// Whether it may help a candidate, itself included, whose log ends at `last`.
+    pub(super) fn may_back(&self, last: LogPosition, peers: &dyn Peers) -> bool {
+        let allows =
+            |inquiry: &Inquiry| inquiry.concluded && last >= inquiry.floor(|node| peers.is_reachable(node));
+        self.inquiry.as_ref().is_none_or(allows)
+    }
+}

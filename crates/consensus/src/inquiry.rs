@@ -1,0 +1,120 @@
+//! What a replica finds out before it trusts its own disk.
+//!
+//! A disk that has gone back in time has forgotten votes and acknowledgements. So after every start a
+//! replica asks the other members for their term and the end of their log. It then counts the highest
+//! term as one that it has voted in, and neither stands nor votes with a log behind the best answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+
+use crate::Membership;
+
+/// How long an unsuspected replica waits for every member before a majority will do. It is also the
+/// time that peers have to come forward with a sign of rollback.
+const PATIENCE: Duration = Duration::from_millis(1000);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// How far a replica's disk can be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// The group was planned during this boot, so there is nothing to have forgotten.
+    Fresh,
+    /// There is no sign of trouble. If some member stays silent, a majority's word is enough.
+    Restarted,
+    /// Only the word of every member is enough.
+    Doubted,
+}
+
+/// A member's answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub term: u64,
+    pub last: LogPosition,
+    /// The newest membership in its log, committed or not, and where it is.
+    pub members: (LogPosition, Membership),
+}
+
+pub(crate) struct Inquiry {
+    me: NodeId,
+    doubted: bool,
+    began: Instant,
+    pub next_ask: Instant,
+    /// The newest membership heard of. An old disk may not even know whom to ask.
+    members: (LogPosition, Membership),
+    answers: BTreeMap<NodeId, Standing>,
+    /// Enough members have answered for the replica to follow a leader.
+    pub concluded: bool,
+}
+
+impl Inquiry {
+    pub fn begin(me: NodeId, doubted: bool, members: (LogPosition, Membership), now: Instant) -> Self {
+        Self { me, doubted, began: now, next_ask: now, members, answers: BTreeMap::new(), concluded: false }
+    }
+
+    /// Whom to ask now. Everyone is asked again and again, since a member's uncommitted tail may vanish.
+    pub fn ask(&mut self, now: Instant) -> Vec<NodeId> {
+        if now < self.next_ask {
+            return Vec::new();
+        }
+        self.next_ask = now + ASK_EVERY;
+        self.members().filter(|member| *member != self.me).collect()
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.members.1.iter()
+    }
+
+    pub fn has_asked(&self, node: NodeId) -> bool {
+        self.members.1.contains(node) || self.answers.contains_key(&node)
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, standing: Standing) {
+        if standing.members.0 > self.members.0 {
+            self.members = standing.members.clone();
+            self.next_ask = self.began;
+        }
+        self.answers.insert(from, standing);
+    }
+
+    /// The highest term in use, as soon as enough members have answered.
+    pub fn conclude(&mut self, now: Instant) -> Option<u64> {
+        let members = &self.members.1;
+        let heard = |node| node == self.me || self.answers.contains_key(&node);
+        if self.concluded || !members.has_majority(heard) {
+            return None;
+        }
+        // One that has no vote has no promises to forget.
+        if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
+            let must_hear_all = self.doubted && marks::rule("doubted-replica-hears-every-member");
+            if must_hear_all || now - self.began < PATIENCE {
+                return None;
+            }
+            marks::reached("inquiry settled for a majority");
+        }
+        self.concluded = true;
+        Some(self.answers.values().map(|answer| answer.term).max().unwrap_or(0))
+    }
+
+    /// The least log that this replica may stand with or vote for.
+    ///
+    /// Without a sign of rollback, a member that has since been lost no longer counts. Its tail may never
+    /// have been committed, and waiting for it would let one dead node stop the group.
+    pub fn floor(&self, is_reachable: impl Fn(NodeId) -> bool) -> LogPosition {
+        let counts =
+            |node: NodeId| (self.doubted || is_reachable(node)) && marks::rule("no-vote-behind-best-answer");
+        self.answers
+            .iter()
+            .filter(|(node, _)| counts(**node))
+            .map(|(_, answer)| answer.last)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Whether a log that ends at `last` has all that this replica could have forgotten.
+    pub fn is_satisfied_by(&self, last: LogPosition) -> bool {
+        self.concluded && last >= self.floor(|_| true)
+    }
+}

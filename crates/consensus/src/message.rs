@@ -1,0 +1,141 @@
+//! What the replicas of a group say to each other.
+//!
+//! These are our own types, so that the protobuf parser inside `raft` never sees foreign bytes, and so
+//! that messages which only a local caller should make cannot even be spelled.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType as Kind};
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{LogPosition, NodeId};
+
+use crate::inquiry::Standing;
+use crate::log::Image;
+
+/// A message between two replicas of one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+impl Message {
+    /// Whether it carries records. A node that is short of room drops these, and still hears of seals.
+    pub fn carries_records(&self) -> bool {
+        let Body::Raft(_, Raft::Append { entries, .. }) = &self.0 else { return false };
+        entries.iter().any(|entry| !entry.block.is_empty())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The sender's term, and what it says.
+    Raft(u64, Raft),
+    /// "I have just started. Where do you stand?"
+    Inquire,
+    Standing(Box<Standing>),
+    /// The group has committed up to `index`, and the receiver is not part of it there.
+    Dismissed {
+        index: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Raft {
+    Append { after: LogPosition, commit: u64, entries: Vec<WireEntry> },
+    Appended { index: u64, commit: u64 },
+    Rejected { index: u64, commit: u64, hint: LogPosition },
+    Heartbeat { commit: u64, round: Bytes },
+    HeartbeatAck { commit: u64, round: Bytes },
+    Snapshot(LogPosition, Box<Image>),
+    AskVote { trial: bool, last: LogPosition },
+    Vote { trial: bool, granted: bool },
+    TakeOver,
+}
+
+/// An entry, whose index follows from its place in the message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WireEntry {
+    term: u64,
+    command: Bytes,
+    block: Bytes,
+}
+
+impl Raft {
+    /// `None` for what never leaves a node.
+    pub(crate) fn from_library(mut message: eraftpb::Message) -> Option<Self> {
+        let (index, commit) = (message.index, message.commit);
+        let position = LogPosition { term: message.log_term, index };
+        Some(match message.msg_type {
+            Kind::MsgAppend => {
+                let entry = |e: eraftpb::Entry| WireEntry { term: e.term, command: e.context, block: e.data };
+                Self::Append {
+                    after: position,
+                    commit,
+                    entries: message.entries.into_iter().map(entry).collect(),
+                }
+            }
+            Kind::MsgAppendResponse if message.reject => {
+                Self::Rejected { index, commit, hint: LogPosition { index: message.reject_hint, ..position } }
+            }
+            Kind::MsgAppendResponse => Self::Appended { index, commit },
+            Kind::MsgHeartbeat => Self::Heartbeat { commit, round: message.context },
+            Kind::MsgHeartbeatResponse => Self::HeartbeatAck { commit, round: message.context },
+            Kind::MsgSnapshot => {
+                let (position, image) = Image::from_library(&message.take_snapshot())?;
+                Self::Snapshot(position, Box::new(image))
+            }
+            Kind::MsgRequestPreVote => Self::AskVote { trial: true, last: position },
+            Kind::MsgRequestVote => Self::AskVote { trial: false, last: position },
+            Kind::MsgRequestPreVoteResponse => Self::Vote { trial: true, granted: !message.reject },
+            Kind::MsgRequestVoteResponse => Self::Vote { trial: false, granted: !message.reject },
+            Kind::MsgTimeoutNow => Self::TakeOver,
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn into_library(self, from: NodeId, to: NodeId, term: u64) -> eraftpb::Message {
+        let mut m = eraftpb::Message { from: from.0, to: to.0, term, ..Default::default() };
+        m.msg_type = match self {
+            Self::Append { after, commit, entries } => {
+                (m.log_term, m.index, m.commit) = (after.term, after.index, commit);
+                let entry = |(WireEntry { term, command, block }, index)| eraftpb::Entry {
+                    term,
+                    index,
+                    context: command,
+                    data: block,
+                    ..Default::default()
+                };
+                m.entries = entries.into_iter().zip(after.index + 1..).map(entry).collect();
+                Kind::MsgAppend
+            }
+            Self::Appended { index, commit } => {
+                (m.index, m.commit) = (index, commit);
+                Kind::MsgAppendResponse
+            }
+            Self::Rejected { index, commit, hint } => {
+                (m.index, m.commit, m.reject) = (index, commit, true);
+                (m.log_term, m.reject_hint) = (hint.term, hint.index);
+                Kind::MsgAppendResponse
+            }
+            Self::Heartbeat { commit, round } => {
+                (m.commit, m.context) = (commit, round);
+                Kind::MsgHeartbeat
+            }
+            Self::HeartbeatAck { commit, round } => {
+                (m.commit, m.context) = (commit, round);
+                Kind::MsgHeartbeatResponse
+            }
+            Self::Snapshot(position, image) => {
+                m.set_snapshot(image.to_library(position));
+                Kind::MsgSnapshot
+            }
+            Self::AskVote { trial, last } => {
+                (m.log_term, m.index) = (last.term, last.index);
+                if trial { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }
+            }
+            Self::Vote { trial, granted } => {
+                m.reject = !granted;
+                if trial { Kind::MsgRequestPreVoteResponse } else { Kind::MsgRequestVoteResponse }
+            }
+            Self::TakeOver => Kind::MsgTimeoutNow,
+        };
+        m
+    }
+}
