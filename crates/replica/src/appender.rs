@@ -1,0 +1,147 @@
+//! The leader's write path: many producers' batches in, one log entry out, receipts once it commits.
+//!
+//! Each session's numbers are appended once and in order. That is decided here, against the committed
+//! state plus this leader's own entries, and it holds because a log commits as a prefix: if an entry
+//! commits, so has everything that it was judged against.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidelog_consensus::{Group, Surroundings};
+use tidelog_protocol::wire::{Batch, Caller, NodeFrame, Receipt, Skip, Verdict};
+use tidelog_protocol::{BlockWriter, FastMap, Offset, ProducerId, Records, codec, marks};
+
+use crate::state::{Command, State};
+use crate::{Effect, Load, Spec};
+
+/// Lives for one term of leadership.
+#[derive(Default)]
+pub(crate) struct Appender {
+    /// The next number of each session that has entries in flight.
+    ahead: FastMap<ProducerId, u64>,
+    /// One past the last record in flight.
+    next_offset: Offset,
+    in_flight: VecDeque<InFlight>,
+    pub load: Load,
+}
+
+/// The receipts that wait for an entry.
+struct InFlight {
+    index: u64,
+    receipts: Vec<(Caller, Receipt)>,
+}
+
+/// An entry in the making.
+pub(crate) struct Draft {
+    block: BlockWriter,
+    sessions: Vec<(ProducerId, u64)>,
+    receipts: Vec<(Caller, Receipt)>,
+}
+
+impl Appender {
+    /// Begins an entry with room for `bytes` of records.
+    pub fn draft(&mut self, state: &State, bytes: usize) -> Draft {
+        self.next_offset = self.next_offset.max(state.next_offset);
+        Draft { block: BlockWriter::new(self.next_offset, bytes), sessions: Vec::new(), receipts: Vec::new() }
+    }
+
+    /// Adds whatever is new in `batch` to the draft. A refusal is returned, as it need not wait.
+    pub fn add(
+        &mut self,
+        draft: &mut Draft,
+        (caller, batch): (Caller, &Batch),
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> Result<(), Verdict> {
+        let producer = batch.session.producer;
+        let known = self.ahead.get(&producer).or_else(|| state.producers.get(&producer));
+        let expected_seq = known.copied().unwrap_or(0);
+        if batch.first_seq > expected_seq && marks::rule("leader-refuses-a-gap") {
+            marks::reached("batch left a gap");
+            return Err(Verdict::Gap { expected_seq });
+        }
+        check(batch, spec).map_err(|why| Verdict::Invalid(why.into()))?;
+
+        let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
+        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(&batch.records).flatten()) {
+            if seq < expected_seq && marks::rule("leader-skips-repeated-numbers") {
+                marks::reached("repeated record skipped");
+                continue;
+            }
+            next_seq = next_seq.max(seq + 1);
+            if record.filler {
+                marks::reached("filler took a number");
+                skipped.push((seq, Skip::Filler));
+            } else {
+                draft.block.push(encoded);
+                self.load.add(record.hash, encoded.len(), around.random);
+            }
+        }
+        if next_seq > expected_seq {
+            self.ahead.insert(producer, next_seq);
+            draft.sessions.push((producer, next_seq));
+        }
+        let leader = around.store.node();
+        let verdict = Verdict::Committed { first_seq: expected_seq, next_seq, first_offset, skipped, leader };
+        draft.receipts.push((caller, Receipt { session: batch.session, verdict }));
+        Ok(())
+    }
+
+    /// Puts the draft in the log. If it holds only repeats, its receipts wait for the originals.
+    pub fn propose(&mut self, draft: Draft, group: &mut Group, around: &Surroundings<'_>) {
+        let Draft { block, sessions, receipts } = draft;
+        let has_records = block.next_offset() > self.next_offset;
+        self.next_offset = block.next_offset();
+        let index = if has_records || !sessions.is_empty() {
+            let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
+            group.propose(&codec::encode(&Command::Append(sessions)), block)
+        } else if marks::rule("repeat-waits-for-the-original") {
+            self.in_flight.back().map_or(0, |last| last.index)
+        } else {
+            0
+        };
+        self.in_flight.push_back(InFlight { index, receipts });
+    }
+
+    /// Sends the receipts of the entries up to `applied`.
+    pub fn acknowledge(&mut self, applied: u64, effects: &mut Vec<Effect>) {
+        while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
+            for (caller, receipt) in entry.receipts {
+                if let Verdict::Committed { next_seq, .. } = receipt.verdict
+                    && self.ahead.get(&receipt.session.producer) == Some(&next_seq)
+                {
+                    self.ahead.remove(&receipt.session.producer);
+                }
+                effects.push(Effect::Answer(caller, NodeFrame::Receipt(receipt)));
+            }
+        }
+    }
+
+    /// The term is over. What was in flight may or may not commit, and its producers must ask.
+    pub fn abandon(self, effects: &mut Vec<Effect>) {
+        for (caller, Receipt { session, .. }) in self.in_flight.into_iter().flat_map(|entry| entry.receipts) {
+            marks::reached("write left in doubt by a deposed leader");
+            effects.push(Effect::Answer(
+                caller,
+                NodeFrame::Receipt(Receipt { session, verdict: Verdict::Unavailable }),
+            ));
+        }
+    }
+}
+
+/// Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
+fn check(batch: &Batch, spec: &Spec) -> Result<(), &'static str> {
+    for record in Records(&batch.records) {
+        let (record, _) = record.map_err(|_| "a record is malformed or too large")?;
+        if record.filler {
+            continue;
+        }
+        if !record.explicit_hash && record.hash != spec.hash.hash(record.key) {
+            return Err("a record's hash is not the hash of its key");
+        }
+        if !spec.range.contains(record.hash) {
+            return Err("a record's hash is outside the partition's range");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! What a replica is asked to do, and what it asks of its node.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Batch, CallId, Caller, NodeFrame, Receipt, Refusal, Verdict};
+use tidelog_protocol::{Decision, IntentId, NodeId, PartitionId};
+
+use crate::Signal;
+
+/// A client's business with a partition's leader, which nodes pass along until it gets there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Errand {
+    /// Where the answer goes.
+    pub caller: Caller,
+    /// How many nodes have passed it on.
+    pub hops: u8,
+    /// What is wanted.
+    pub task: Task,
+}
+
+/// What a client wants of a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Append these records.
+    Write(Batch),
+    /// Say where the partition ends.
+    End(CallId, PartitionId),
+}
+
+impl Errand {
+    /// The partition that it is for.
+    pub fn partition(&self) -> PartitionId {
+        match &self.task {
+            Task::Write(batch) => batch.session.partition,
+            Task::End(_, partition) => *partition,
+        }
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + if let Task::Write(batch) = &self.task { batch.records.len() } else { 0 }
+    }
+
+    /// The answer that says that no leader was found.
+    pub fn unavailable(&self) -> NodeFrame {
+        self.turned_away(Verdict::Unavailable, "has no leader just now")
+    }
+
+    /// The answer that says that a queue is full.
+    pub fn busy(&self) -> NodeFrame {
+        self.turned_away(Verdict::Busy, "is overloaded")
+    }
+
+    fn turned_away(&self, verdict: Verdict, why: &str) -> NodeFrame {
+        match &self.task {
+            Task::Write(batch) => NodeFrame::Receipt(Receipt { session: batch.session, verdict }),
+            Task::End(id, partition) => {
+                NodeFrame::Reply(*id, Err(Refusal::Unavailable(format!("partition {partition} {why}"))))
+            }
+        }
+    }
+}
+
+/// What a replica asks of its node.
+#[derive(Debug)]
+pub enum Effect {
+    /// Send this to a client.
+    Answer(Caller, NodeFrame),
+    /// Pass this on to the leader.
+    Forward(NodeId, Errand),
+    /// The partition is sealed. Tell the client so, and where to go instead.
+    Redirect(Errand),
+    /// This block has been committed, and readers may have it.
+    Committed(Bytes),
+    /// Send this to every replica of a partition: to those named, or else to those in the map.
+    Signal(PartitionId, Option<Vec<NodeId>>, Signal),
+    /// Tell the controller how an intent ended.
+    Outcome(IntentId, Decision),
+}

@@ -1,0 +1,192 @@
+//! Pushing committed records to readers.
+//!
+//! A reader that has caught up is served from the blocks just committed, which are walked once however
+//! many readers share the partition. One that is behind is served from storage, a page at a time and in
+//! turn with the others. Both are under the reader's credit, so a stuck reader costs nothing.
+
+mod feed;
+mod subscriber;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
+use tidelog_protocol::{FastMap, Instant, NodeId, Offset, Page, PartitionId};
+use tidelog_storage::Store;
+
+use self::feed::Feed;
+use self::subscriber::{Key, Subscriber};
+
+/// Reads in flight. History gets fewer, so that it never stands between a live reader and the disk.
+const MAX_READS: usize = 16;
+const MAX_HISTORY_READS: usize = 4;
+const MAX_SUBSCRIPTIONS: usize = 200_000;
+
+/// What this node has of a partition.
+#[derive(Clone, Debug)]
+pub enum Supply {
+    /// Nothing yet: it is about to open, or this replica is about to hear that it has.
+    Coming,
+    /// Nothing, or nothing that it should serve.
+    Absent,
+    /// These records, and more to come. A follower names its leader.
+    Open(Range<Offset>, Option<NodeId>),
+    /// These records, but it has no leader to bring it more.
+    Stranded(Range<Offset>),
+    /// Every record, from this offset.
+    Sealed(Offset, Succession),
+}
+
+/// Every subscription on a node.
+pub struct Feeds {
+    push_interval: Duration,
+    feeds: FastMap<PartitionId, Feed>,
+    partition_of: BTreeMap<Key, PartitionId>,
+    /// When each feed that has work must be looked at.
+    due: BTreeSet<(Instant, PartitionId)>,
+    reads: Reads,
+}
+
+/// Subscribers that are behind, waiting for their turn at the disk.
+#[derive(Default)]
+struct Reads {
+    live: VecDeque<Key>,
+    history: VecDeque<Key>,
+    in_flight: FastMap<u64, Key>,
+}
+
+impl Feeds {
+    /// No subscriptions yet. Each partition's tail will be pushed at most once in `push_interval`.
+    pub fn new(push_interval: Duration) -> Self {
+        let (feeds, partition_of, due, reads) = Default::default();
+        Self { push_interval, feeds, partition_of, due, reads }
+    }
+
+    /// Begins a subscription.
+    pub fn subscribe(&mut self, now: Instant, conn: ConnId, request: &Subscription, net: &mut dyn Network) {
+        self.unsubscribe(conn, request.id);
+        if self.partition_of.len() >= MAX_SUBSCRIPTIONS {
+            return net.send(conn, &NodeFrame::Push(request.id, Push::Elsewhere));
+        }
+        self.partition_of.insert((conn, request.id), request.partition);
+        self.feeds
+            .entry(request.partition)
+            .or_insert_with(Feed::new)
+            .add(Subscriber::new(now, conn, request));
+        self.look_at(request.partition, now);
+    }
+
+    /// Lets a subscription send more.
+    pub fn credit(&mut self, now: Instant, conn: ConnId, id: SubscriptionId, bytes: u32) {
+        if let Some((partition, subscriber)) = self.find((conn, id))
+            && subscriber.grant(bytes)
+        {
+            self.look_at(partition, now);
+        }
+    }
+
+    /// Ends a subscription.
+    pub fn unsubscribe(&mut self, conn: ConnId, id: SubscriptionId) {
+        let Some(partition) = self.partition_of.remove(&(conn, id)) else { return };
+        if self.feeds.get_mut(&partition).is_some_and(|feed| feed.remove((conn, id))) {
+            self.feeds.remove(&partition);
+        }
+    }
+
+    /// Ends all of a connection's subscriptions.
+    pub fn on_closed(&mut self, conn: ConnId) {
+        let all = (conn, SubscriptionId(0))..=(conn, SubscriptionId(u64::MAX));
+        let ids: Vec<_> = self.partition_of.range(all).map(|((_, id), _)| *id).collect();
+        ids.into_iter().for_each(|id| self.unsubscribe(conn, id));
+    }
+
+    /// A block has been committed.
+    pub fn on_committed(&mut self, now: Instant, partition: PartitionId, block: Bytes) {
+        if let Some(feed) = self.feeds.get_mut(&partition) {
+            let at = feed.on_committed(now, block, self.push_interval);
+            self.look_at(partition, at);
+        }
+    }
+
+    /// Something other than the number of records has changed in a partition's [`Supply`].
+    pub fn on_supply_changed(&mut self, now: Instant, partition: PartitionId) {
+        self.look_at(partition, now);
+    }
+
+    /// Takes the answer to a read, which is `None` if it failed. Tickets that are not its own are ignored.
+    pub fn on_read(&mut self, now: Instant, ticket: u64, page: Option<Page>, net: &mut dyn Network) {
+        let Some(key) = self.reads.in_flight.remove(&ticket) else { return };
+        let Some((partition, subscriber)) = self.find(key) else { return };
+        match page {
+            Some(page) => subscriber.on_read(now, page, net),
+            None => {
+                subscriber.push(Push::Elsewhere, net);
+                self.unsubscribe(key.0, key.1);
+            }
+        }
+        self.look_at(partition, now);
+    }
+
+    /// Pushes what is due, starts reads, and says when it next has work.
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        supply: impl Fn(PartitionId, &Store) -> Supply,
+        (store, next_ticket): (&mut Store, &mut u64),
+        net: &mut dyn Network,
+    ) -> Instant {
+        while let Some(&(at, partition)) = self.due.first().filter(|(at, _)| *at <= now) {
+            self.due.pop_first();
+            let Some(feed) = self.feeds.get_mut(&partition).filter(|feed| feed.due_at == at) else {
+                continue;
+            };
+            feed.due_at = Instant::NEVER;
+            let supply = supply(partition, store);
+            let queue = if matches!(supply, Supply::Sealed(..)) {
+                &mut self.reads.history
+            } else {
+                &mut self.reads.live
+            };
+            let (again_at, ended) = feed.serve(now, &supply, queue, net);
+            self.look_at(partition, again_at);
+            ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
+        }
+        while let Some(key) = self.reads.next() {
+            let Some((partition, subscriber)) = self.find(key) else { continue };
+            let (range, from, max_bytes) = subscriber.wanted();
+            *next_ticket += 1;
+            self.reads.in_flight.insert(*next_ticket, key);
+            store.read(*next_ticket, partition, range, from, max_bytes);
+        }
+        self.due.first().map_or(Instant::NEVER, |(at, _)| *at)
+    }
+
+    /// How many subscriptions there are.
+    pub fn subscriptions(&self) -> usize {
+        self.partition_of.len()
+    }
+
+    fn find(&mut self, key: Key) -> Option<(PartitionId, &mut Subscriber)> {
+        let partition = *self.partition_of.get(&key)?;
+        Some((partition, self.feeds.get_mut(&partition)?.find(key)?))
+    }
+
+    fn look_at(&mut self, partition: PartitionId, at: Instant) {
+        if let Some(feed) = self.feeds.get_mut(&partition).filter(|feed| at < feed.due_at) {
+            self.due.remove(&(feed.due_at, partition));
+            self.due.insert((at, partition));
+            feed.due_at = at;
+        }
+    }
+}
+
+impl Reads {
+    fn next(&mut self) -> Option<Key> {
+        let in_flight = self.in_flight.len();
+        let live = if in_flight < MAX_READS { self.live.pop_front() } else { None };
+        live.or_else(|| if in_flight < MAX_HISTORY_READS { self.history.pop_front() } else { None })
+    }
+}

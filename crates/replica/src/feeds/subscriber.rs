@@ -1,0 +1,111 @@
+//! One reader's place in one partition, and its credit.
+
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId};
+use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Page, PageWriter};
+
+/// How soon a reader hears that the partition has moved on without a record for it.
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// Credit is the reader's word. This is the limit on what a reader that does not read can make us hold.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
+
+pub(super) type Key = (ConnId, SubscriptionId);
+
+pub(super) struct Subscriber {
+    pub key: Key,
+    pub range: HashRange,
+    /// Every record of its range below this has been sent.
+    pub next: Offset,
+    /// Where the last page ended. It trails `next` while there has been nothing to send.
+    told: Offset,
+    /// When the last page was sent, if one has been.
+    told_at: Option<Instant>,
+    pub subscribed_at: Instant,
+    credit: i64,
+    /// It is queued for a read, or one is in flight.
+    pub reading: bool,
+    leader_hinted: Option<NodeId>,
+}
+
+impl Subscriber {
+    pub fn new(now: Instant, conn: ConnId, request: &Subscription) -> Self {
+        Self {
+            key: (conn, request.id),
+            range: request.range,
+            next: request.from,
+            told: request.from,
+            told_at: None,
+            subscribed_at: now,
+            credit: request.credit.into(),
+            reading: false,
+            leader_hinted: None,
+        }
+    }
+
+    /// Returns whether it had run out.
+    pub fn grant(&mut self, bytes: u32) -> bool {
+        let had_run_out = self.credit <= 0;
+        self.credit = self.credit.saturating_add(bytes.into());
+        had_run_out
+    }
+
+    /// How large its next page may be.
+    pub fn allowance(&self) -> usize {
+        self.credit.clamp(0, MAX_PAGE_BYTES as i64) as usize
+    }
+
+    pub fn is_clogged(&self, net: &dyn Network) -> bool {
+        net.backlog(self.key.0) > MAX_BACKLOG_BYTES
+    }
+
+    /// What to read for it.
+    pub fn wanted(&self) -> (HashRange, Offset, usize) {
+        (self.range, self.next, self.allowance())
+    }
+
+    pub fn on_read(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
+        if std::mem::take(&mut self.reading) && page.from == self.next {
+            self.send(now, page, net);
+        }
+    }
+
+    pub fn begin_page(&self) -> PageWriter {
+        PageWriter::new(self.told, 1024)
+    }
+
+    pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
+        (self.next, self.told, self.told_at) = (page.next, page.next, Some(now));
+        self.credit -= page.bytes.len() as i64;
+        self.push(Push::Page(page), net);
+    }
+
+    /// When it should be told how far it has got, if it does not know.
+    pub fn progress_due_at(&self) -> Instant {
+        match self.told_at {
+            _ if self.told == self.next => Instant::NEVER,
+            Some(told_at) => told_at + PROGRESS_EVERY,
+            None => self.subscribed_at,
+        }
+    }
+
+    pub fn tell_progress(&mut self, now: Instant, net: &mut dyn Network) {
+        if self.told < self.next {
+            self.send(now, PageWriter::new(self.told, 0).finish(self.next), net);
+        }
+    }
+
+    pub fn hint_leader(&mut self, leader: Option<NodeId>, net: &mut dyn Network) {
+        if std::mem::replace(&mut self.leader_hinted, leader) != leader
+            && let Some(leader) = leader
+        {
+            self.push(Push::Leader(leader), net);
+        }
+    }
+
+    pub fn push(&self, push: Push, net: &mut dyn Network) {
+        net.send(self.key.0, &NodeFrame::Push(self.key.1, push));
+    }
+}

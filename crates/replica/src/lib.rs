@@ -1,0 +1,22 @@
+//! One partition on one node: appending, deduplicating, sealing and serving records.
+//!
+//! A [`Replica`] is a Raft group and the state that its log builds. It is given [`Errand`]s from clients
+//! and [`Signal`]s from other partitions, and asks for everything else through [`Effect`]s. [`Feeds`] push
+//! committed records to readers, and outlive the replica, whose end is to become a sealed file.
+//!
+//! Nothing here reads a clock, touches a socket or looks at the cluster map.
+
+mod appender;
+mod errand;
+mod feeds;
+mod load;
+mod replica;
+mod reshard;
+mod state;
+
+pub use errand::{Effect, Errand, Task};
+pub use feeds::{Feeds, Supply};
+pub use load::Load;
+pub use replica::{Outlook, Replica, Spec, Tuning};
+pub use reshard::Signal;
+pub use state::Phase;

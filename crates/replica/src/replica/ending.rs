@@ -1,0 +1,44 @@
+//! A replica's last duties: settling records in doubt, naming its children, and becoming a file.
+
+use bytes::Bytes;
+use tidelog_protocol::{Ending, Partition, ProducerId, marks};
+use tidelog_storage::Store;
+
+use super::Replica;
+use crate::Phase;
+
+impl Replica {
+    /// Takes the map's word that the partition has ended. Returns whether this log reaches that far.
+    pub fn learn_ending(&mut self, ending: Ending) -> bool {
+        if self.published.is_none() && self.group.learn_committed(ending.position) {
+            self.published = Some(ending);
+        }
+        self.published.is_some()
+    }
+
+    /// Whether it has applied everything that the partition will ever hold.
+    pub fn is_final(&self) -> bool {
+        matches!(self.state.phase, Phase::Sealed(..))
+            || self.published.is_some_and(|ending| self.group.applied().index >= ending.position.index)
+    }
+
+    /// How many of a session's numbers are in the partition. Only a final replica may say.
+    pub fn final_count(&self, producer: ProducerId) -> Option<u64> {
+        let may_say = self.is_final() || !marks::rule("only-a-sealed-replica-settles");
+        may_say.then(|| self.state.producers.get(&producer).copied().unwrap_or(0))
+    }
+
+    /// The children, as this replica's own log tells of them, which is before the map does.
+    pub fn children(&self) -> Option<Vec<Partition>> {
+        let Phase::Sealed(intent, endings) = &self.state.phase else { return None };
+        Some(intent.offspring(endings.iter().map(|ending| ending.offset).max()?).collect())
+    }
+
+    /// Starts turning the log into the partition's sealed file, if it is complete and matches what was
+    /// published. The replica must not be advanced afterwards.
+    pub fn dissolve(&self, partition: &Partition, store: &mut Store) -> bool {
+        let matches = partition.ending.is_some_and(|ending| ending.digest == self.state.digest);
+        let producers = || self.state.producers.iter().map(|(id, count)| (*id, *count)).collect();
+        self.is_final() && matches && store.seal(partition, producers(), Bytes::new())
+    }
+}

@@ -1,0 +1,229 @@
+//! A partition's Raft group, the state that it builds, and the errands that wait for it.
+
+mod ending;
+mod serving;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
+use tidelog_protocol::{
+    Digest, Ending, HashFunction, HashRange, Instant, Intent, IntentId, LogId, NodeId, Offset, PartitionId,
+    StreamId, codec,
+};
+
+use crate::appender::Appender;
+use crate::reshard::{Resharding, Turn};
+use crate::state::{Command, Phase, State};
+use crate::{Effect, Errand, Load, Signal};
+
+const UNREADABLE: &str = "a committed entry was written by a newer version";
+
+/// What never changes about a partition.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// Its name.
+    pub id: PartitionId,
+    /// Its stream.
+    pub stream: StreamId,
+    /// The hashes that it takes.
+    pub range: HashRange,
+    /// How its stream places keys.
+    pub hash: HashFunction,
+    /// Its Raft group.
+    pub replicas: Vec<NodeId>,
+    /// A stream's first partitions are open from the start. All others wait for their parents.
+    pub has_parents: bool,
+}
+
+/// Settings that trade one cost against another.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The least that is applied between two snapshots, and so about what a restart must replay.
+    pub snapshot_after_bytes: u64,
+    /// The least time between two pushes to a partition's readers.
+    pub push_interval: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { snapshot_after_bytes: 4 << 20, push_interval: Duration::from_millis(5) }
+    }
+}
+
+/// What the node's map says about the reshards of a partition.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outlook<'a> {
+    /// The pending intent that it is a parent in.
+    pub intent: Option<&'a Intent>,
+    /// The intent that froze it is over, and yet the partition is open: that intent was aborted.
+    pub freeze_is_void: bool,
+    /// The map shows the partition as sealed, so nothing is left to drive.
+    pub is_published: bool,
+}
+
+/// What a leader keeps for one term.
+struct Lead {
+    term: u64,
+    appender: Appender,
+    resharding: Resharding,
+    /// Questions about the end, which wait for a majority to confirm this leader.
+    confirming: VecDeque<(Round, Errand)>,
+}
+
+/// One replica of a partition that has not yet become a sealed file.
+pub struct Replica {
+    /// The Raft group underneath.
+    pub group: Group,
+    spec: Spec,
+    tuning: Tuning,
+    state: State,
+    lead: Option<Lead>,
+    /// Errands, and when each runs out of patience.
+    waiting: VecDeque<(Instant, Errand)>,
+    waiting_bytes: usize,
+    /// The ending that the map has published, once this log is known to reach it.
+    published: Option<Ending>,
+}
+
+impl Replica {
+    /// Takes up the partition's log, or begins it.
+    pub fn open(spec: Spec, trust: Trust, tuning: Tuning, around: &mut Surroundings<'_>) -> Self {
+        let group = Group::open(LogId::Partition(spec.id), &spec.replicas, trust, around);
+        let state = State::new(if spec.has_parents { Phase::Reserved } else { Phase::Open });
+        Self {
+            group,
+            spec,
+            tuning,
+            state,
+            lead: None,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            published: None,
+        }
+    }
+
+    /// Takes a signal from another partition. Only a leader listens; senders repeat themselves.
+    pub fn on_signal(
+        &mut self,
+        now: Instant,
+        signal: Signal,
+        outlook: Outlook<'_>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let Self { spec, state, group, lead: Some(lead), .. } = self else { return };
+        if group.leading_term() == Some(lead.term) {
+            lead.resharding.on_signal(signal, &mut Turn { now, id: spec.id, state, outlook, group, effects });
+        }
+    }
+
+    /// Does all that can be done now.
+    pub fn advance(
+        &mut self,
+        outlook: Outlook<'_>,
+        around: &mut Surroundings<'_>,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.commit(around, effects);
+        if let Self { spec, state, group, lead: Some(lead), .. } = self {
+            let now = around.now.instant;
+            lead.resharding.advance(&mut Turn { now, id: spec.id, state, outlook, group, effects });
+        }
+        self.serve_waiting(around, effects);
+        if self.lead.is_some() {
+            self.commit(around, effects);
+        }
+        if self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes) {
+            self.group.save_snapshot(codec::encode(&self.state));
+        }
+    }
+
+    /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
+    fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+        let (state, mut phase_may_have_changed) = (&mut self.state, false);
+        self.group.advance(around, |committed| match committed {
+            Committed::Snapshot(bytes) => *state = codec::decode(bytes).expect(UNREADABLE),
+            Committed::Entry { position, command, block } => {
+                let command = codec::decode(command).expect(UNREADABLE);
+                phase_may_have_changed |= !matches!(command, Command::Append(_));
+                state.apply(position, command, block);
+                effects.extend((!block.is_empty()).then(|| Effect::Committed(block.clone())));
+            }
+        });
+        if phase_may_have_changed {
+            self.group.announce_commit();
+            self.commit(around, effects);
+        }
+        self.follow_leadership(effects);
+        if let Some(lead) = &mut self.lead {
+            lead.appender.acknowledge(self.group.applied().index, effects);
+        }
+        self.answer_confirmed(around.now.instant, effects);
+    }
+
+    fn follow_leadership(&mut self, effects: &mut Vec<Effect>) {
+        let term = self.group.leading_term();
+        if let Some(ended) = self.lead.take_if(|lead| Some(lead.term) != term) {
+            ended.appender.abandon(effects);
+            effects
+                .extend(ended.confirming.iter().map(|(_, it)| Effect::Answer(it.caller, it.unavailable())));
+        }
+        if let (None, Some(term)) = (&self.lead, term) {
+            tracing::debug!(partition = %self.spec.id, term, "leading");
+            let (appender, resharding, confirming) = Default::default();
+            self.lead = Some(Lead { term, appender, resharding, confirming });
+        }
+    }
+
+    /// When [`advance`](Self::advance) next has work, if nothing else happens.
+    pub fn wake_at(&self) -> Instant {
+        let errands = self.waiting.front().map_or(Instant::NEVER, |(deadline, _)| *deadline);
+        let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
+        self.group.wake_at().min(errands).min(resharding)
+    }
+
+    /// What never changes about it.
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    /// Where it is in its life, as far as this replica has applied.
+    pub fn phase(&self) -> &Phase {
+        &self.state.phase
+    }
+
+    /// The intent that has frozen it.
+    pub fn frozen_by(&self) -> Option<IntentId> {
+        if let Phase::Frozen(intent, _) = &self.state.phase { Some(intent.id) } else { None }
+    }
+
+    /// The offsets of the records applied.
+    pub fn offsets(&self) -> std::ops::Range<Offset> {
+        self.state.start..self.state.next_offset
+    }
+
+    /// The digest of the records applied.
+    pub fn digest(&self) -> Digest {
+        self.state.digest
+    }
+
+    /// The size of the records applied.
+    pub fn bytes(&self) -> u64 {
+        self.state.bytes
+    }
+
+    /// How many sessions it remembers.
+    pub fn producers(&self) -> usize {
+        self.state.producers.len()
+    }
+
+    /// The memory that waiting errands hold.
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    /// If it leads, its term and what it has taken since the last call.
+    pub fn take_load(&mut self) -> Option<(u64, Load)> {
+        self.lead.as_mut().map(|lead| (lead.term, std::mem::take(&mut lead.appender.load)))
+    }
+}

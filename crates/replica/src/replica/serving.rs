@@ -1,0 +1,135 @@
+//! Errands: waiting through an election or a reshard, and then going into the log, on to the leader, or back.
+
+use std::time::Duration;
+
+use tidelog_consensus::{Group, Round, Surroundings};
+use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
+use tidelog_protocol::{Instant, marks};
+
+use super::Replica;
+use crate::{Effect, Errand, Phase, Task};
+
+/// How long an errand waits for an election or a reshard before it is turned away.
+const HOLD_TIME: Duration = Duration::from_millis(1000);
+/// How much may wait for one partition before producers are told to slow down.
+const MAX_WAITING_BYTES: usize = 8 << 20;
+/// An entry takes no more batches once it is this large.
+const FULL_ENTRY_BYTES: usize = 256 << 10;
+/// Batches gather while this many entries are in flight, so entries grow with the load.
+const SMALL_ENTRIES_IN_FLIGHT: u64 = 2;
+/// Full entries gain nothing by waiting, so more of them may be in flight.
+const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
+
+impl Replica {
+    /// Queues an errand for the next [`advance`](Self::advance), or gives it back if too much is waiting.
+    pub fn submit(&mut self, now: Instant, errand: Errand) -> Option<Errand> {
+        if self.waiting_bytes >= MAX_WAITING_BYTES {
+            marks::reached("partition's queue is full");
+            return Some(errand);
+        }
+        self.waiting_bytes += errand.bytes();
+        self.waiting.push_back((now + HOLD_TIME, errand));
+        None
+    }
+
+    pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let is_settled = |(round, _): &mut (Round, Errand), group: &Group| {
+            group.is_confirmed(*round) || !marks::rule("end-needs-a-confirmed-leader")
+        };
+        while let Some(lead) = &mut self.lead
+            && let Some((_, errand)) = lead.confirming.pop_front_if(|asked| is_settled(asked, &self.group))
+        {
+            match errand.task {
+                Task::End(id, _) if self.may_tell_end() => {
+                    let end = Response::End(End::Open(self.state.next_offset));
+                    effects.push(Effect::Answer(errand.caller, NodeFrame::Reply(id, Ok(end))));
+                }
+                _ if self.is_final() => effects.push(Effect::Redirect(errand)),
+                _ => effects.extend(self.submit(now, errand).map(|it| Effect::Answer(it.caller, it.busy()))),
+            }
+        }
+    }
+
+    /// A frozen parent cannot know whether the merged child is already taking writes.
+    fn may_tell_end(&self) -> bool {
+        match self.state.phase {
+            Phase::Open => true,
+            Phase::Frozen(..) => !marks::rule("frozen-parent-tells-no-end"),
+            Phase::Reserved | Phase::Sealed(..) => false,
+        }
+    }
+
+    fn takes_writes(&self) -> bool {
+        let undisturbed = self.lead.as_ref().is_some_and(|lead| !lead.resharding.holds_writes(&self.group));
+        undisturbed && self.state.phase == Phase::Open && self.group.can_propose()
+    }
+
+    pub(super) fn serve_waiting(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+        let (me, now) = (around.store.node(), around.now.instant);
+        if self.is_final() {
+            effects.extend(self.take_waiting().map(Effect::Redirect));
+        } else if let Some(leader) = self.group.leader().filter(|leader| *leader != me) {
+            effects.extend(self.take_waiting().map(|errand| Effect::Forward(leader, errand)));
+        } else {
+            self.begin_confirming();
+            while self.takes_writes() && self.has_room_for_an_entry() {
+                self.propose_entry(around, effects);
+            }
+        }
+        while let Some((_, errand)) = self.waiting.pop_front_if(|(deadline, _)| *deadline <= now) {
+            marks::reached("errand waited too long");
+            self.waiting_bytes -= errand.bytes();
+            let answer = if self.takes_writes() { errand.busy() } else { errand.unavailable() };
+            effects.push(Effect::Answer(errand.caller, answer));
+        }
+    }
+
+    fn begin_confirming(&mut self) {
+        while self.may_tell_end()
+            && let Some(lead) = &mut self.lead
+            && let Some((_, errand)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::End(..)))
+        {
+            self.waiting_bytes -= errand.bytes();
+            lead.confirming.push_back((self.group.confirm_leadership(), errand));
+        }
+    }
+
+    fn has_room_for_an_entry(&self) -> bool {
+        let full = self.waiting_bytes >= FULL_ENTRY_BYTES;
+        let limit = if full { FULL_ENTRIES_IN_FLIGHT } else { SMALL_ENTRIES_IN_FLIGHT };
+        !self.waiting.is_empty() && self.group.entries_in_flight() < limit
+    }
+
+    /// Turns the errands at the front of the queue into one entry.
+    fn propose_entry(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+        let Some(lead) = &mut self.lead else { return };
+        let (mut count, mut bytes) = (0, 0);
+        for (_, errand) in &self.waiting {
+            if bytes >= FULL_ENTRY_BYTES {
+                break;
+            }
+            (count, bytes) = (count + 1, bytes + errand.bytes());
+        }
+        self.waiting_bytes -= bytes;
+        let mut draft = lead.appender.draft(&self.state, bytes - count * size_of::<Errand>());
+        for (_, errand) in self.waiting.drain(..count) {
+            let Task::Write(batch) = &errand.task else {
+                lead.confirming.push_back((self.group.confirm_leadership(), errand));
+                continue;
+            };
+            let added =
+                lead.appender.add(&mut draft, (errand.caller, batch), (&self.spec, &self.state), around);
+            if let Err(verdict) = added {
+                let receipt = Receipt { session: batch.session, verdict };
+                effects.push(Effect::Answer(errand.caller, NodeFrame::Receipt(receipt)));
+            }
+        }
+        lead.appender.propose(draft, &mut self.group, around);
+    }
+
+    /// Gives up every errand that is waiting.
+    pub fn take_waiting(&mut self) -> impl Iterator<Item = Errand> {
+        self.waiting_bytes = 0;
+        self.waiting.drain(..).map(|(_, errand)| errand)
+    }
+}

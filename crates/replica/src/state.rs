@@ -1,0 +1,175 @@
+//! What a partition's log builds. Every replica reaches the same state.
+//!
+//! Commands about reshards are judged here, when they are *applied*. Judging them when they are proposed
+//! would let a `Seal` and an `Abort` of the same intent both stand.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::marks;
+use tidelog_protocol::{
+    Block, Decision, Digest, Ending, FastMap, Intent, IntentId, LogPosition, Offset, ProducerId, Timestamp,
+};
+
+/// An entry of a partition's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// The entry's block holds records, which bring these sessions up to these next numbers.
+    Append(Vec<(ProducerId, u64)>),
+    /// A child starts taking writes, at this offset.
+    Open(Offset),
+    /// The partner in a merge stops taking writes, until it hears the decision.
+    Freeze(Intent),
+    /// The commit point of a reshard, in the decider's log. In a merge, it carries the partner's ending.
+    Seal(Intent, Option<Ending>),
+    /// The partner has heard that the decider sealed, with these endings.
+    Concur(IntentId, Vec<Ending>),
+    /// In the decider's log, the other way to decide. In the partner's, the thaw that follows from it.
+    Abort(IntentId),
+}
+
+/// Where a partition is in its life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Its replicas exist, and it may never open.
+    Reserved,
+    /// It takes writes.
+    Open,
+    /// It has promised a merge that it ends here, and takes no writes until the merge is decided.
+    Frozen(Intent, Ending),
+    /// It has ended. These are the endings of all the intent's parents.
+    Sealed(Intent, Vec<Ending>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub phase: Phase,
+    /// No intent up to this one can seal or freeze the partition any more.
+    intent_floor: IntentId,
+    pub start: Offset,
+    pub next_offset: Offset,
+    pub digest: Digest,
+    pub bytes: u64,
+    last_saved_at: Timestamp,
+    /// Each session's next number. Nothing is ever removed: the partition rolls instead.
+    pub producers: FastMap<ProducerId, u64>,
+}
+
+impl State {
+    pub fn new(phase: Phase) -> Self {
+        let (intent_floor, start, next_offset, digest, bytes, last_saved_at, producers) = Default::default();
+        Self { phase, intent_floor, start, next_offset, digest, bytes, last_saved_at, producers }
+    }
+
+    pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
+        match command {
+            Command::Append(sessions) => self.append(sessions, block),
+            Command::Open(start) if self.phase == Phase::Reserved => {
+                (self.phase, self.start, self.next_offset) = (Phase::Open, start, start);
+            }
+            Command::Freeze(intent) if self.may_stop_for(intent.id) => {
+                self.phase = Phase::Frozen(intent, self.ending(position));
+            }
+            Command::Seal(intent, partner) if self.may_stop_for(intent.id) => {
+                let endings = std::iter::once(self.ending(position)).chain(partner).collect();
+                self.phase = Phase::Sealed(intent, endings);
+            }
+            Command::Concur(id, endings) => {
+                if let Phase::Frozen(intent, _) = &self.phase
+                    && intent.id == id
+                {
+                    self.phase = Phase::Sealed(intent.clone(), endings);
+                }
+            }
+            Command::Abort(id) => self.abort(id),
+            Command::Open(_) | Command::Freeze(_) | Command::Seal(..) => {
+                marks::reached("late command ignored")
+            }
+        }
+    }
+
+    fn append(&mut self, sessions: Vec<(ProducerId, u64)>, block: &[u8]) {
+        assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
+        self.producers.extend(sessions);
+        if let Ok(header) = Block::parse(block) {
+            assert_eq!(header.first_offset, self.next_offset, "offsets run without a gap");
+            self.next_offset = header.end_offset();
+            self.last_saved_at = header.saved_at;
+            self.digest = self.digest.then(block);
+            self.bytes += block.len() as u64;
+        }
+    }
+
+    fn abort(&mut self, id: IntentId) {
+        self.intent_floor = self.intent_floor.max(id);
+        if let Phase::Frozen(intent, _) = &self.phase
+            && (intent.id <= id || !marks::rule("older-thaw-leaves-newer-freeze"))
+        {
+            marks::reached("frozen parent thawed");
+            self.phase = Phase::Open;
+        }
+    }
+
+    /// Whether `intent` may still freeze or seal this partition.
+    pub fn may_stop_for(&self, intent: IntentId) -> bool {
+        let above_floor = intent > self.intent_floor || !marks::rule("intent-floor");
+        above_floor
+            && match &self.phase {
+                Phase::Open => true,
+                // A partition is in one intent at a time, so a newer one proves that the older was aborted.
+                Phase::Frozen(older, _) => older.id < intent,
+                Phase::Reserved | Phase::Sealed(..) => false,
+            }
+    }
+
+    /// What this log has made of an intent that it is the decider of.
+    pub fn decision(&self, intent: IntentId) -> Option<Decision> {
+        match &self.phase {
+            Phase::Sealed(sealer, endings) if sealer.id == intent => Some(Decision::Sealed(endings.clone())),
+            Phase::Sealed(..) => Some(Decision::Aborted),
+            _ => (intent <= self.intent_floor).then_some(Decision::Aborted),
+        }
+    }
+
+    fn ending(&self, position: LogPosition) -> Ending {
+        let Self { next_offset: offset, digest, bytes, last_saved_at, .. } = *self;
+        Ending { offset, position, digest, bytes, last_saved_at }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{PartitionId, StreamId};
+
+    use super::Command::*;
+    use super::*;
+
+    fn intent(id: u64) -> Intent {
+        let (stream, decider) = (StreamId(1), PartitionId(1));
+        Intent { id: IntentId(id), stream, decider, partner: None, children: Vec::new() }
+    }
+
+    fn after(commands: impl IntoIterator<Item = Command>) -> State {
+        let mut state = State::new(Phase::Open);
+        commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, &[]));
+        state
+    }
+
+    #[test]
+    fn the_first_of_seal_and_abort_is_the_decision() {
+        let sealed = after([Seal(intent(1), None), Abort(IntentId(1))]);
+        assert!(matches!(sealed.decision(IntentId(1)), Some(Decision::Sealed(_))));
+        let aborted = after([Abort(IntentId(1)), Seal(intent(1), None)]);
+        assert_eq!((aborted.decision(IntentId(1)), aborted.phase), (Some(Decision::Aborted), Phase::Open));
+    }
+
+    #[test]
+    fn a_late_seal_or_freeze_is_below_the_floor() {
+        assert_eq!(after([Abort(IntentId(1)), Abort(IntentId(2)), Seal(intent(1), None)]).phase, Phase::Open);
+        assert_eq!(after([Abort(IntentId(1)), Freeze(intent(1))]).phase, Phase::Open);
+    }
+
+    #[test]
+    fn an_older_thaw_or_freeze_leaves_a_newer_freeze_alone() {
+        let state = after([Freeze(intent(1)), Freeze(intent(2)), Abort(IntentId(1)), Freeze(intent(1))]);
+        assert!(matches!(state.phase, Phase::Frozen(by, _) if by.id == IntentId(2)));
+    }
+}
