@@ -232,6 +232,11 @@ impl Store {
         done.0(self)
     }
 
+    /// Whether [`next_event`](Self::next_event) has something.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty() || !self.shared.damage.borrow().is_empty()
+    }
+
     /// The next piece of news.
     pub fn next_event(&mut self) -> Option<Event> {
         let damaged =

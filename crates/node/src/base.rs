@@ -1,0 +1,58 @@
+//! The parts of a node that everything it hosts shares.
+
+use tidelog_consensus::Surroundings;
+use tidelog_protocol::{FastMap, LogId, NodeId, Now, Random};
+use tidelog_storage::Store;
+
+use crate::links::Links;
+use crate::suspicion::Suspicion;
+
+pub(crate) struct Base {
+    pub me: NodeId,
+    pub now: Now,
+    pub store: Store,
+    pub links: Links,
+    pub random: Random,
+    pub suspicion: Suspicion,
+    /// Who was last known to lead the groups that this node has no replica of.
+    pub leader_hints: FastMap<LogId, NodeId>,
+    /// The last ticket given to the store with a question.
+    pub last_ticket: u64,
+    pub stopping: bool,
+}
+
+impl Base {
+    pub fn around(&mut self) -> Surroundings<'_> {
+        let reluctant = self.is_reluctant();
+        Surroundings {
+            now: self.now,
+            store: &mut self.store,
+            peers: &mut self.links,
+            random: &mut self.random,
+            reluctant,
+        }
+    }
+
+    pub fn is_reluctant(&self) -> bool {
+        self.stopping || self.store.is_full()
+    }
+
+    /// The best guess at who leads `log`, other than this node. Any member would pass a message on.
+    pub fn likely_leader(&self, log: LogId, members: &[NodeId]) -> Option<NodeId> {
+        let hinted = self.leader_hints.get(&log);
+        hinted
+            .into_iter()
+            .chain(members)
+            .copied()
+            .find(|node| *node != self.me && self.links.is_reachable(*node))
+    }
+
+    /// `tried` found no leader for `log`, perhaps because it is cut off. The next member may do better.
+    pub fn try_another(&mut self, log: LogId, members: &[NodeId], tried: NodeId) {
+        let after = members.iter().position(|member| *member == tried).map_or(0, |place| place + 1);
+        let mut others = members[after..].iter().chain(&members[..after]);
+        if let Some(next) = others.find(|node| **node != self.me && self.links.is_reachable(**node)) {
+            self.leader_hints.insert(log, *next);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Clients' questions. Nearly all are answered from this node's own map.
+
+use rand::seq::IteratorRandom;
+use tidelog_control::Map;
+use tidelog_protocol::Member;
+use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
+use tidelog_replica::{Errand, Task};
+
+use crate::Node;
+use crate::message::Petition;
+
+const MAX_MEMBERS: usize = 16;
+const LINEAGE_PAGE: usize = 512;
+
+/// What one copy of the map makes of a question.
+pub(crate) enum Lookup {
+    Found(Response),
+    /// It lacks what was asked about, which proves nothing unless it is the latest map.
+    Missing(Refusal),
+}
+
+impl Node {
+    pub(crate) fn on_call(&mut self, call: Call, request: Request) {
+        let reply = match request {
+            Request::Identify => Ok(Response::Identify(Identity {
+                member: self.member(),
+                founding: self.base.links.founding.clone(),
+            })),
+            Request::Found(founding) => self.found(founding),
+            _ if self.base.links.founding.is_none() => Err(Refusal::NoCluster),
+            Request::Members => Ok(Response::Members(self.some_members())),
+            Request::End(partition) => {
+                return self.route(Errand {
+                    caller: call.caller,
+                    hops: 0,
+                    task: Task::End(call.id, partition),
+                });
+            }
+            Request::Group(_) => Err(Refusal::Unavailable("consumer groups are not served".into())),
+            Request::Admin(_) => return self.petition(0, Petition::Call(call, request)),
+            Request::Locate(_) | Request::Resolve(_) | Request::Lineage { .. } => {
+                match look_up(self.map.map(), &request) {
+                    Lookup::Found(response) => Ok(response),
+                    Lookup::Missing(_) => return self.petition(0, Petition::Call(call, request)),
+                }
+            }
+        };
+        self.answer(call.caller, NodeFrame::Reply(call.id, reply));
+    }
+
+    pub(crate) fn member(&self) -> Member {
+        Member { id: self.base.me, address: self.config.advertise.clone() }
+    }
+
+    fn some_members(&mut self) -> Vec<Member> {
+        let links = &self.base.links;
+        let usable = self
+            .map
+            .map()
+            .nodes()
+            .filter(|it| !it.superseded && !it.draining && links.is_reachable(it.member.id));
+        let mut chosen = usable.choose_multiple(&mut self.base.random, MAX_MEMBERS);
+        rand::seq::SliceRandom::shuffle(&mut chosen[..], &mut self.base.random);
+        chosen.into_iter().map(|node| node.member.clone()).collect()
+    }
+}
+
+pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
+    let or_missing = |found: Option<Response>, refusal| found.map_or(Lookup::Missing(refusal), Lookup::Found);
+    match request {
+        Request::Locate(node) => or_missing(
+            map.member(*node).cloned().map(Response::Locate),
+            Refusal::NotFound(format!("there is no node {node}")),
+        ),
+        Request::Resolve(name) => {
+            let stream = map.stream_named(name);
+            let resolved =
+                stream.and_then(|stream| Some(Response::Resolve(stream.clone(), map.routes(stream.id, 0)?)));
+            or_missing(resolved, Refusal::UnknownStream(name.clone()))
+        }
+        Request::Lineage { from, after } => {
+            let page = map.lineage(from, *after, LINEAGE_PAGE).map(Response::Lineage);
+            or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
+        }
+        _ => Lookup::Missing(Refusal::Invalid("the map has no answer to that".into())),
+    }
+}

@@ -1,0 +1,104 @@
+//! Clients' connections: what comes in on them, and what goes back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{Call, Caller, ClientFrame, Greeting, NodeFrame, Role};
+use tidelog_protocol::{FastSet, Instant, codec};
+use tidelog_replica::{Errand, Task};
+
+use crate::Node;
+use crate::message::PeerMessage;
+
+/// How long a new connection has to say what it is.
+const GREETING_TIME: Duration = Duration::from_secs(10);
+/// A client that lets this much pile up is not reading, and is cut off.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    pub greeted: FastSet<ConnId>,
+    /// Recent connections, and by when each must have introduced itself.
+    newcomers: VecDeque<(Instant, ConnId)>,
+    answers: Vec<(ConnId, NodeFrame)>,
+}
+
+impl Node {
+    /// A connection has been accepted.
+    pub fn on_accepted(&mut self, now: tidelog_protocol::Now, conn: ConnId) {
+        self.clients.newcomers.push_back((now.instant + GREETING_TIME, conn));
+    }
+
+    pub(crate) fn on_greeting(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        match Greeting::accept(body) {
+            Ok(Role::Client) => _ = self.clients.greeted.insert(conn),
+            Ok(Role::Node) => self.base.links.on_greeted(conn),
+            Err(why) => self.dismiss(conn, &why.to_string(), net),
+        }
+    }
+
+    pub(crate) fn on_client_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        let (now, caller) =
+            (self.base.now.instant, Caller { node: self.base.me, boot: self.base.store.boot(), conn });
+        match codec::decode(body) {
+            Ok(ClientFrame::Produce(batches)) => {
+                self.counters.batches += batches.len() as u64;
+                batches
+                    .into_iter()
+                    .for_each(|batch| self.route(Errand { caller, hops: 0, task: Task::Write(batch) }));
+            }
+            Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
+                self.dismiss(conn, "read your answers", net)
+            }
+            Ok(ClientFrame::Call(id, request)) => self.on_call(Call { caller, id }, request),
+            Ok(ClientFrame::Subscribe(subscription)) => self.feeds.subscribe(now, conn, &subscription, net),
+            Ok(ClientFrame::Credit(id, bytes)) => self.feeds.credit(now, conn, id, bytes),
+            Ok(ClientFrame::Unsubscribe(id)) => self.feeds.unsubscribe(conn, id),
+            Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong),
+            Err(_) => self.dismiss(conn, "that frame is not a request that this node knows", net),
+        }
+    }
+
+    /// Sends `frame` to a client, through the node that it is connected to.
+    pub(crate) fn answer(&mut self, caller: Caller, frame: NodeFrame) {
+        if caller.node != self.base.me {
+            self.base.links.post(caller.node, PeerMessage::Answer(caller, frame));
+        } else if caller.boot == self.base.store.boot() {
+            self.clients.answers.push((caller.conn, frame));
+        }
+    }
+
+    pub(crate) fn flush_answers(&mut self, net: &mut dyn Network) {
+        let mut answers = std::mem::take(&mut self.clients.answers);
+        for (conn, frame) in answers.drain(..) {
+            if net.backlog(conn) > MAX_BACKLOG_BYTES {
+                self.dismiss(conn, "read your answers", net);
+            } else {
+                net.send(conn, &frame);
+            }
+        }
+        self.clients.answers = answers;
+    }
+
+    pub(crate) fn drop_mute_newcomers(&mut self, net: &mut dyn Network) {
+        let now = self.base.now.instant;
+        while let Some((_, conn)) = self.clients.newcomers.pop_front_if(|(deadline, _)| *deadline <= now) {
+            if !self.clients.greeted.contains(&conn) && self.base.links.peer_on(conn).is_none() {
+                self.base.links.close(conn, net);
+            }
+        }
+    }
+
+    fn dismiss(&mut self, conn: ConnId, why: &str, net: &mut dyn Network) {
+        tracing::debug!(conn = conn.0, why, "closing a client's connection");
+        net.send(conn, &NodeFrame::Goodbye(why.into()));
+        net.close(conn);
+        self.forget_client(conn);
+    }
+
+    pub(crate) fn forget_client(&mut self, conn: ConnId) {
+        self.clients.greeted.remove(&conn);
+        self.feeds.on_closed(conn);
+    }
+}

@@ -1,0 +1,32 @@
+//! One node, as a state machine.
+//!
+//! A [`Node`] is handed frames, finished disk jobs and the time. It writes frames to a
+//! [`Network`](tidelog_protocol::net::Network) and hands back disk jobs. The server runs it on sockets and
+//! threads, and the simulator runs the very same code on neither.
+//!
+//! This crate is wiring. It gets each message to the replica, controller or reader that it is for, and
+//! makes the node match its copy of the cluster map. What to *do* is decided in the crates below it.
+
+mod base;
+mod calls;
+mod clients;
+mod config;
+mod founding;
+mod links;
+mod map_copy;
+mod message;
+mod metadata;
+mod node;
+mod partitions;
+mod peers;
+mod reporting;
+mod routing;
+mod seat;
+mod suspicion;
+mod vitals;
+
+pub use config::Config;
+pub use message::describe_peer_frame;
+pub use node::Node;
+pub use tidelog_replica::{Phase, Tuning};
+pub use vitals::{Counters, ReplicaView, Vitals};

@@ -1,0 +1,276 @@
+//! Connections to other nodes.
+//!
+//! A link is made when there is something to say, and dropped when neither side has cared for a while, so
+//! there is no all-to-all. Liveness is judged here, once for each pair of nodes, however many groups they
+//! share. A reset connection is believed at once, which is what makes failover after a crash quick.
+
+mod handshake;
+mod link;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidelog_consensus::Peers;
+use tidelog_control::Map;
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::Founding;
+use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, codec, frame, marks};
+use tidelog_storage::Mark;
+
+use self::link::Link;
+use crate::message::{Envelope, PeerMessage};
+
+/// Beyond this much waiting for one peer, clients' writes for it are refused.
+const RELAY_LIMIT_BYTES: usize = 8 << 20;
+/// Beyond this, records are not replicated to it either. Raft sends them again when it has caught up.
+const RECORDS_LIMIT_BYTES: usize = 24 << 20;
+/// Beyond this, nothing is queued at all.
+const HARD_LIMIT_BYTES: usize = 48 << 20;
+/// An outbox that grew past this in a burst gives its memory back.
+const KEPT_OUTBOX_BYTES: usize = 1 << 20;
+
+/// Something that the groups which share a peer must hear.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LinkEvent {
+    /// It has come into reach, or gone out of it.
+    Reachability(NodeId),
+    /// It is in a boot that has not been seen before.
+    Restarted(NodeId),
+}
+
+#[derive(Clone, Copy)]
+enum Conn {
+    /// The other side has yet to say hello. If this side dialled a known node, this is whom it expects.
+    Dialled(Option<NodeId>),
+    Accepted,
+    Established(NodeId),
+}
+
+pub(crate) struct Links {
+    me: Member,
+    now: Instant,
+    /// How this node's cluster was founded, once it has one.
+    pub founding: Option<Founding>,
+    links: BTreeMap<NodeId, Link>,
+    conns: FastMap<ConnId, Conn>,
+    /// The links that have something to do in the next flush.
+    busy: Vec<NodeId>,
+    seed_dial: Option<ConnId>,
+    /// Messages that this node has sent itself.
+    pub to_self: VecDeque<PeerMessage>,
+    pub events: VecDeque<LinkEvent>,
+    /// This node's mark as of its last Raft message. Later writes promised nothing, and advertising them
+    /// would have idle nodes saving each other's marks for ever.
+    mark: Mark,
+    spoke_raft: bool,
+    /// The latest mark of each peer, to be shown to it when it next connects.
+    pub witnessed: BTreeMap<NodeId, Mark>,
+}
+
+impl Links {
+    pub fn new(now: Instant, me: Member, mark: Mark, witnessed: BTreeMap<NodeId, Mark>) -> Self {
+        let (founding, links, conns, busy, seed_dial, to_self, events) = Default::default();
+        Self {
+            me,
+            now,
+            founding,
+            links,
+            conns,
+            busy,
+            seed_dial,
+            to_self,
+            events,
+            mark,
+            spoke_raft: false,
+            witnessed,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_none_or(|link| link.reachable)
+    }
+
+    /// The peers that are connected and answering.
+    pub fn connected(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().filter(|(_, link)| link.reachable && !link.conns.is_empty()).map(|(node, _)| *node)
+    }
+
+    pub fn owns(&self, conn: ConnId) -> bool {
+        self.conns.contains_key(&conn)
+    }
+
+    pub fn peer_on(&self, conn: ConnId) -> Option<NodeId> {
+        if let Conn::Established(node) = self.conns.get(&conn)? { Some(*node) } else { None }
+    }
+
+    /// Keeps an eye on `node` for the next few seconds.
+    pub fn watch(&mut self, node: NodeId) {
+        if node != self.me.id {
+            self.link(node);
+        }
+    }
+
+    pub fn has_room_to_relay(&self, node: NodeId) -> bool {
+        self.waiting_for(node) < RELAY_LIMIT_BYTES
+    }
+
+    fn waiting_for(&self, node: NodeId) -> usize {
+        self.links.get(&node).map_or(0, |link| link.outbox.len() + link.backlog)
+    }
+
+    /// The memory held by what waits to be sent.
+    pub fn waiting_bytes(&self) -> usize {
+        self.links.values().map(|link| link.outbox.len() + link.backlog).sum()
+    }
+
+    /// Queues `message` for the next flush. It is dropped if `to` cannot take it.
+    pub fn post(&mut self, to: NodeId, message: PeerMessage) {
+        if to == self.me.id {
+            return self.to_self.push_back(message);
+        }
+        let carries_records = matches!(&message, PeerMessage::Raft(_, raft) if raft.carries_records());
+        let limit = if carries_records { RECORDS_LIMIT_BYTES } else { HARD_LIMIT_BYTES };
+        let link = self.link(to);
+        if !link.reachable {
+            return;
+        }
+        if link.outbox.len() + link.backlog > limit {
+            return marks::reached("congested link dropped a message");
+        }
+        let was_empty = link.outbox.is_empty();
+        codec::encode_into(&message, &mut link.outbox);
+        self.busy.extend(was_empty.then_some(to));
+    }
+
+    fn link(&mut self, node: NodeId) -> &mut Link {
+        let link = self.links.entry(node).or_insert_with(|| {
+            self.busy.push(node);
+            Link::new(self.now)
+        });
+        link.want(self.now);
+        link
+    }
+
+    /// Takes note of an envelope from `from`. Returns whether what it holds is meant for this boot.
+    pub fn on_envelope(&mut self, from: NodeId, envelope: &Envelope) -> bool {
+        let Some(link) = self.links.get_mut(&from) else { return false };
+        if envelope.to != self.mark.boot || Some(envelope.mark.boot) != link.boot {
+            return false;
+        }
+        link.on_heard(self.now, envelope.hears_you);
+        if envelope.ping {
+            link.owes_envelope = true;
+            self.busy.push(from);
+        }
+        let held = self.witnessed.entry(from).or_insert(envelope.mark);
+        if held.boot != envelope.mark.boot || held.write < envelope.mark.write {
+            *held = envelope.mark;
+        }
+        if envelope.hears_you {
+            self.set_reachable(from, true);
+        }
+        true
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        let Some(Conn::Established(node) | Conn::Dialled(Some(node))) = self.conns.remove(&conn) else {
+            return;
+        };
+        let Some(link) = self.links.get_mut(&node) else { return };
+        link.on_closed(self.now, conn);
+        if link.conns.is_empty() && link.is_wanted(self.now) {
+            self.set_reachable(node, false);
+            self.busy.push(node);
+        }
+    }
+
+    pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
+        net.close(conn);
+        self.on_closed(conn);
+    }
+
+    fn set_reachable(&mut self, node: NodeId, reachable: bool) {
+        let Some(link) = self.links.get_mut(&node).filter(|link| link.reachable != reachable) else { return };
+        tracing::info!(peer = %node, address = ?link.address, reachable, "link changed");
+        link.reachable = reachable;
+        link.outbox.clear();
+        self.events.push_back(LinkEvent::Reachability(node));
+    }
+
+    /// This node has itself been asleep, so its peers' silence means nothing.
+    pub fn forgive_all(&mut self) {
+        self.links.values_mut().for_each(|link| link.forgive(self.now));
+    }
+
+    /// Judges silences, gives up on stalled connections, and drops links that nobody needs.
+    pub fn tick(&mut self, net: &mut dyn Network) {
+        let now = self.now;
+        let (mut silent, mut closing) = (Vec::new(), Vec::new());
+        for (node, link) in &mut self.links {
+            link.backlog = link.conns.first().map_or(0, |conn| net.backlog(*conn));
+            silent.extend(link.is_silent(now).then_some(*node));
+            closing.extend(link.take_overdue_dial(now));
+            if link.has_stalled(now) || link.is_idle(now) {
+                closing.extend(&link.conns);
+            }
+            self.busy.extend((link.needs_ping(now) || link.should_dial(now)).then_some(*node));
+        }
+        silent.into_iter().for_each(|node| self.set_reachable(node, false));
+        closing.into_iter().for_each(|conn| self.close(conn, net));
+        self.links.retain(|_, link| !link.is_idle(now) || link.dialling.is_some());
+    }
+
+    /// Sends each peer one frame with everything that is waiting for it.
+    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) {
+        if std::mem::take(&mut self.spoke_raft) {
+            self.mark = mark;
+        }
+        while let Some(node) = self.busy.pop() {
+            let Some(link) = self.links.get_mut(&node) else { continue };
+            let (Some(&conn), Some(to)) = (link.conns.first(), link.boot) else {
+                self.dial_if_due(node, map, net);
+                continue;
+            };
+            let ping = link.take_ping(self.now);
+            if !(ping | std::mem::take(&mut link.owes_envelope)) && link.outbox.is_empty() {
+                continue;
+            }
+            let envelope = Envelope {
+                mark: self.mark,
+                to,
+                hears_you: link.hears_it(self.now),
+                ping,
+                map_index: map.index(),
+            };
+            if let Some(out) = net.outbox(conn) {
+                frame::write_with(out, |body| {
+                    codec::encode_into(&envelope, body);
+                    body.extend_from_slice(&link.outbox);
+                });
+            }
+            link.outbox.clear();
+            link.outbox.shrink_to(KEPT_OUTBOX_BYTES);
+            link.backlog = net.backlog(conn);
+        }
+    }
+
+    fn address_of(&self, node: NodeId, map: &Map) -> Option<Address> {
+        let founder = || self.founding.as_ref()?.voters.iter().find(|voter| voter.id == node);
+        let mapped = map.member(node).or_else(founder).map(|member| member.address.clone());
+        mapped.or_else(|| self.links.get(&node)?.address.clone())
+    }
+}
+
+impl Peers for Links {
+    fn is_reachable(&self, node: NodeId) -> bool {
+        Links::is_reachable(self, node)
+    }
+
+    fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {
+        self.spoke_raft = true;
+        self.post(to, PeerMessage::Raft(log, message));
+    }
+}

@@ -1,0 +1,81 @@
+//! What nodes say to each other.
+//!
+//! The one that dials sends a greeting and a [`Hello`], and the other answers with its own. After that,
+//! each frame is an [`Envelope`] followed by all the [`PeerMessage`]s of one turn, whichever groups and
+//! clients they are for.
+
+use serde::{Deserialize, Serialize};
+use tidelog_control::Report;
+use tidelog_protocol::wire::{Call, Caller, Founding, NodeFrame, Request};
+use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, codec};
+use tidelog_replica::{Errand, Signal};
+use tidelog_storage::Mark;
+
+use crate::map_copy::MapUpdate;
+
+/// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
+pub(crate) const MAX_HOPS: u8 = 4;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub member: Member,
+    pub boot: BootId,
+    pub founding: Option<Founding>,
+    /// The latest mark that the sender holds of the node that it believes it is talking to.
+    pub witness: Option<(NodeId, Mark)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// The sender's boot, and how far its disk had got when it last promised anything.
+    pub mark: Mark,
+    /// What is meant for one boot must not reach another, which may have forgotten what it rests on.
+    pub to: BootId,
+    /// Whether the sender has heard from the receiver lately. This is what exposes a one-way cut.
+    pub hears_you: bool,
+    /// Whether the sender wants an envelope back, even an empty one.
+    pub ping: bool,
+    /// How far the sender's map has got, so that news spreads along every link.
+    pub map_index: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// Between the replicas of a group.
+    Raft(LogId, tidelog_consensus::Message),
+    /// On its way to a partition's leader.
+    Errand(Errand),
+    /// On its way back to a client of the receiver.
+    Answer(Caller, NodeFrame),
+    /// "I lead this: next time, come straight here."
+    Leads(LogId),
+    /// Between the partitions in a reshard.
+    Signal(PartitionId, Signal),
+    /// On its way to the leader of the metadata group, after so many hops.
+    Petition(u8, Box<Petition>),
+    /// From the controller: hand this leadership to that node.
+    HandOver(LogId, NodeId),
+    /// "Send me what follows this index of the map."
+    WantMap(u64),
+    /// Some of the map.
+    Map(MapUpdate),
+}
+
+/// Business for the leader of the metadata group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Petition {
+    Report(Report),
+    Outcome(IntentId, Decision),
+    /// A call that only the latest map can answer.
+    Call(Call, Request),
+}
+
+/// Spells out a frame that one node sent another, for traces.
+pub fn describe_peer_frame(mut body: &[u8]) -> String {
+    if let Ok(hello) = codec::decode::<Hello>(body) {
+        return format!("{hello:?}");
+    }
+    let Ok(envelope) = codec::take::<Envelope>(&mut body) else { return "(not a peer frame)".into() };
+    let messages: Vec<PeerMessage> = std::iter::from_fn(|| codec::take(&mut body).ok()).collect();
+    format!("{envelope:?} {messages:?}")
+}

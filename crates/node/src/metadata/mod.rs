@@ -1,0 +1,131 @@
+//! The metadata group, and the controller that runs wherever it is led.
+
+mod petitions;
+
+use std::collections::VecDeque;
+
+use rand::SeedableRng;
+use serde::{Deserialize, Serialize};
+use tidelog_consensus::{Round, StateMachine, Transition};
+use tidelog_control::{Applied, Change, Controller, Map, Order};
+use tidelog_protocol::wire::{Call, NodeFrame, Request};
+use tidelog_protocol::{Instant, LogId, Random};
+use tidelog_replica::Signal;
+
+use crate::Node;
+use crate::message::{PeerMessage, Petition};
+use crate::seat::Seat;
+
+/// The map, as the state of a Raft group.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Metadata(Map);
+
+impl StateMachine for Metadata {
+    type Command = Change;
+    /// The map's index before the change, and what the change did.
+    type Effect = (u64, Applied);
+
+    fn apply(&mut self, index: u64, change: &Change) -> Self::Effect {
+        (self.0.index(), self.0.apply(index, change))
+    }
+}
+
+pub(crate) struct MetadataHost {
+    pub seat: Seat<Metadata>,
+    office: Option<Office>,
+    /// Petitions that wait for there to be a leader, each with its deadline and its hops so far.
+    parked: VecDeque<(Instant, u8, Petition)>,
+    orders: Vec<Order>,
+}
+
+/// What the leader keeps for one term.
+struct Office {
+    term: u64,
+    controller: Controller,
+    /// Calls that wait for a majority to confirm this leader, so that their answers are not stale.
+    confirming: VecDeque<(Round, Call, Request)>,
+}
+
+impl MetadataHost {
+    pub fn new(snapshot_after_bytes: u64) -> Self {
+        let seat = Seat::new(LogId::Metadata, snapshot_after_bytes);
+        Self { seat, office: None, parked: VecDeque::new(), orders: Vec::new() }
+    }
+
+    pub fn has_orders(&self) -> bool {
+        !self.orders.is_empty()
+    }
+
+    pub fn is_in_office(&self) -> bool {
+        self.office.is_some()
+    }
+}
+
+impl Node {
+    /// Gives the metadata group and the controller their turn, and says when they next have work.
+    pub(crate) fn turn_metadata(&mut self) -> Instant {
+        self.advance_metadata();
+        self.change_office();
+        let parked_until = self.retry_parked_petitions();
+        self.answer_confirmed_calls();
+        let mut controller_due = Instant::NEVER;
+        if let MetadataHost {
+            seat: Seat { replica: Some(replica), .. }, office: Some(office), orders, ..
+        } = &mut self.metadata
+        {
+            controller_due = office.controller.turn(self.base.now, &replica.state().0, orders);
+        }
+        self.carry_out_orders();
+        let group_due = self.advance_metadata();
+        if self.has_confirmed_calls() {
+            self.base.now.instant
+        } else {
+            group_due.min(controller_due).min(parked_until)
+        }
+    }
+
+    fn advance_metadata(&mut self) -> Instant {
+        let MetadataHost { seat, office, orders, .. } = &mut self.metadata;
+        // What another leader commits must not be taken for the result of this controller's orders.
+        office.take_if(|office| seat.group().and_then(|group| group.leading_term()) != Some(office.term));
+        let (now, copy) = (self.base.now, &mut self.map);
+        seat.advance(&mut self.base, |Metadata(map), transition| match transition {
+            Transition::Restored => copy.replace(map),
+            Transition::Applied(index, change, (after, applied)) => {
+                copy.apply(after, index, change);
+                copy.replace(map);
+                if let Some(office) = office {
+                    office.controller.on_applied(now, map, change, &applied, orders);
+                }
+            }
+        })
+    }
+
+    fn change_office(&mut self) {
+        let MetadataHost { seat, office, .. } = &mut self.metadata;
+        let term = seat.group().and_then(|group| group.leading_term());
+        office.take_if(|office| Some(office.term) != term);
+        let (None, Some(term), Some(replica)) = (&office, term, &mut seat.replica) else { return };
+        tracing::info!(term, "leading the metadata group");
+        if let (None, Some(founding)) = (replica.state().0.founding(), &self.base.links.founding) {
+            replica.propose(Change::Found(founding.clone()));
+        }
+        let random = Random::from_rng(&mut self.base.random);
+        let controller = Controller::new(self.base.me, self.config.control.clone(), self.base.now, random);
+        *office = Some(Office { term, controller, confirming: VecDeque::new() });
+        self.reporter.report_soon(self.base.now.instant);
+    }
+
+    fn carry_out_orders(&mut self) {
+        for order in std::mem::take(&mut self.metadata.orders) {
+            match order {
+                Order::Propose(change) => self.metadata.seat.propose(change),
+                Order::Reply(call, reply) => self.answer(call.caller, NodeFrame::Reply(call.id, reply)),
+                Order::DemandDecision(intent) => self.signal(intent.decider, None, &Signal::Decide(intent)),
+                Order::TransferLeader { log, from, to } => {
+                    self.base.links.post(from, PeerMessage::HandOver(log, to))
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The node, and the order of things in one turn.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_consensus::{Group, Surroundings};
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame};
+use tidelog_replica::Feeds;
+use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
+
+use crate::base::Base;
+use crate::clients::Clients;
+use crate::links::Links;
+use crate::map_copy::MapCopy;
+use crate::metadata::MetadataHost;
+use crate::partitions::Partitions;
+use crate::reporting::Reporter;
+use crate::routing::Router;
+use crate::suspicion::{self, Suspicion};
+use crate::{Config, Counters, founding};
+
+/// How often links are looked over.
+const TICK: Duration = Duration::from_millis(80);
+/// A tick this late means that the node itself was paused or starved.
+const OVERSLEPT: Duration = Duration::from_millis(250);
+const CHORES_EVERY: Duration = Duration::from_secs(1);
+/// The map and group state change slowly, and are replayed in one go.
+const SMALL_SNAPSHOT_SHARE: u64 = 16;
+
+/// One node. See the [crate's introduction](crate).
+pub struct Node {
+    pub(crate) config: Config,
+    pub(crate) base: Base,
+    pub(crate) map: MapCopy,
+    pub(crate) partitions: Partitions,
+    pub(crate) feeds: Feeds,
+    pub(crate) router: Router,
+    pub(crate) clients: Clients,
+    pub(crate) metadata: MetadataHost,
+    pub(crate) reporter: Reporter,
+    pub(crate) counters: Counters,
+    /// What storage and the links held at the end of the last turn.
+    pub(crate) buffered_bytes: usize,
+    synced: u64,
+    was_reluctant: bool,
+    tick_at: Instant,
+    chores_at: Instant,
+}
+
+impl Node {
+    /// Recovers whatever `disk` holds. This blocks; nothing afterwards does.
+    pub fn start(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        mut random: Random,
+        now: Now,
+    ) -> Result<Self, OpenError> {
+        let mut store = Store::open(disk, config.storage, &mut random)?;
+        let me = Member { id: store.node(), address: config.advertise.clone() };
+        let suspicion = Suspicion::at_start(&config, &mut store);
+        let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
+        let map = MapCopy::load(&mut store, snapshot_after_bytes);
+        let mut links = Links::new(now.instant, me, store.mark(), suspicion::load_marks(&store));
+        links.founding = founding::load(&store).or_else(|| map.map().founding().cloned());
+        let (me, leader_hints) = (store.node(), Default::default());
+        let mut node = Self {
+            synced: store.durable(),
+            base: Base {
+                me,
+                now,
+                store,
+                links,
+                random,
+                suspicion,
+                leader_hints,
+                last_ticket: 0,
+                stopping: false,
+            },
+            map,
+            partitions: Partitions::default(),
+            feeds: Feeds::new(config.tuning.push_interval),
+            router: Router::default(),
+            clients: Clients::default(),
+            metadata: MetadataHost::new(snapshot_after_bytes),
+            reporter: Reporter::new(now.instant),
+            counters: Counters::default(),
+            buffered_bytes: 0,
+            was_reluctant: false,
+            tick_at: now.instant,
+            chores_at: now.instant,
+            config,
+        };
+        node.follow_map();
+        Ok(node)
+    }
+
+    /// The disk work that the last turn asked for.
+    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
+        self.base.store.take_jobs(jobs);
+    }
+
+    /// A disk job has been run. Follow this with a turn. On an error, the process must stop.
+    pub fn on_job_done(&mut self, now: Now, done: Done) -> Result<(), Fatal> {
+        self.set_time(now);
+        self.base.store.finish(done)
+    }
+
+    /// Starts handing leadership to other nodes.
+    pub fn begin_shutdown(&mut self, now: Now) {
+        self.base.stopping = true;
+        self.reporter.report_soon(now.instant);
+    }
+
+    /// Whether stopping now would cost no election.
+    pub fn may_stop(&self) -> bool {
+        !self.groups().any(|group| group.could_hand_over(&self.base.links))
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.base.now = now;
+        self.base.links.set_time(now.instant);
+    }
+
+    /// Leaders stop taking records well before followers must, so that what is under way can finish.
+    pub(crate) fn has_room_to_lead(&self) -> bool {
+        !self.base.store.is_full()
+            && self.buffered_bytes + self.partitions.waiting_bytes < self.config.memory_bytes * 3 / 8
+    }
+
+    pub(crate) fn has_room_to_follow(&self) -> bool {
+        !self.base.store.is_full() && self.base.store.memory_bytes() < self.config.memory_bytes / 2
+    }
+
+    /// Every Raft group with a replica here.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.partitions.active().map(|replica| &replica.group).chain(self.metadata.seat.group())
+    }
+
+    /// Acts on one group, which is then advanced in the next turn.
+    pub(crate) fn with_group(&mut self, id: LogId, act: impl FnOnce(&mut Group, &mut Surroundings<'_>)) {
+        let group = match id {
+            LogId::Partition(id) => self.partitions.touch(id).map(|replica| &mut replica.group),
+            LogId::Metadata => self.metadata.seat.group_mut(),
+            LogId::Ledger(_) | LogId::Map => None,
+        };
+        if let Some(group) = group {
+            act(group, &mut self.base.around());
+        }
+    }
+
+    pub(crate) fn for_each_group(
+        &mut self,
+        filter: impl Fn(&Group) -> bool,
+        mut act: impl FnMut(&mut Group),
+    ) {
+        let chosen: Vec<_> = self.groups().filter(|group| filter(group)).map(Group::id).collect();
+        chosen.into_iter().for_each(|id| self.with_group(id, |group, _| act(group)));
+    }
+
+    pub(crate) fn reconcile_seats(&mut self) {
+        let map = self.map.map();
+        self.metadata.seat.reconcile(map.voters(), map, &mut self.base);
+    }
+
+    fn follow_store(&mut self, net: &mut dyn Network) {
+        if std::mem::replace(&mut self.synced, self.base.store.durable()) != self.synced {
+            self.partitions.on_synced();
+        }
+        while let Some(event) = self.base.store.next_event() {
+            match event {
+                Event::Read { ticket, result } => {
+                    self.feeds.on_read(self.base.now.instant, ticket, result.ok(), net)
+                }
+                Event::Counted { ticket, result } => self.on_counted(ticket, result.ok()),
+                Event::Sealed(partition) => self.on_sealed(partition),
+                Event::Damaged(_) => {}
+            }
+        }
+        if std::mem::replace(&mut self.was_reluctant, self.base.is_reluctant()) != self.was_reluctant {
+            self.for_each_group(|_| true, |_| {});
+            self.reporter.report_soon(self.base.now.instant);
+        }
+    }
+
+    fn tick(&mut self, net: &mut dyn Network) {
+        let now = self.base.now.instant;
+        if now - self.tick_at >= OVERSLEPT {
+            self.base.links.forgive_all();
+        }
+        self.tick_at = now + TICK;
+        if now >= self.chores_at {
+            self.chores_at = now + CHORES_EVERY;
+            self.do_chores(net);
+        }
+        self.base.links.tick(net);
+        self.unpark();
+    }
+
+    fn do_chores(&mut self, net: &mut dyn Network) {
+        let mut peers: Vec<_> = self.groups().flat_map(Group::peers).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        peers.into_iter().for_each(|peer| self.base.links.watch(peer));
+        if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
+            self.base.links.witnessed.retain(|node, _| self.map.map().node(*node).is_some());
+        }
+        suspicion::save_marks(&self.base.links.witnessed, &mut self.base.store);
+        self.base.store.tick();
+        self.drop_mute_newcomers(net);
+    }
+}
+
+impl Endpoint for Node {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        self.set_time(now);
+        if self.clients.greeted.contains(&conn) {
+            self.on_client_frame(conn, body, net);
+        } else if self.base.links.owns(conn) {
+            self.on_peer_frame(conn, body, net);
+        } else {
+            self.on_greeting(conn, body, net);
+        }
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, _: &mut dyn Network) {
+        self.set_time(now);
+        self.forget_client(conn);
+        self.base.links.on_closed(conn);
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        self.set_time(now);
+        if now.instant >= self.tick_at {
+            self.tick(net);
+        }
+        self.follow_store(net);
+        self.spread_link_events();
+        for message in std::mem::take(&mut self.base.links.to_self) {
+            self.on_message(self.base.me, message);
+        }
+        let mut wake_at = self.tick_at.min(self.turn_reporter(net)).min(self.turn_metadata());
+        self.follow_map();
+        self.turn_partitions();
+        wake_at = wake_at.min(self.turn_feeds(net));
+        let place = (self.base.me, self.metadata.is_in_office());
+        wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
+
+        self.flush_answers(net);
+        self.base.links.flush(self.base.store.mark(), self.map.map(), net);
+        self.buffered_bytes = self.base.store.memory_bytes() + self.base.links.waiting_bytes();
+        let is_unfinished =
+            !self.base.links.to_self.is_empty() || self.base.store.has_events() || self.metadata.has_orders();
+        if is_unfinished { now.instant } else { wake_at.min(self.partitions.wake_at(now.instant)) }
+    }
+
+    fn frame_limit(&self, conn: ConnId) -> usize {
+        if self.clients.greeted.contains(&conn) {
+            frame::MAX_REQUEST_BYTES
+        } else if self.base.links.peer_on(conn).is_some() {
+            frame::MAX_BYTES
+        } else {
+            frame::MAX_GREETING_BYTES
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Advancing replicas, and doing what they ask.
+
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::{NodeId, PartitionId};
+use tidelog_replica::{Effect, Outlook, Replica, Signal};
+
+use super::Visible;
+use crate::Node;
+use crate::message::{PeerMessage, Petition};
+
+impl Node {
+    pub(crate) fn turn_partitions(&mut self) {
+        for id in self.partitions.take_due(self.base.now.instant) {
+            self.advance_replica(id);
+        }
+    }
+
+    fn advance_replica(&mut self, id: PartitionId) {
+        let (now, map, partitions) = (self.base.now.instant, self.map.map(), &mut self.partitions);
+        let Some(hosted) = partitions.hosted.get_mut(&id).filter(|hosted| !hosted.is_dissolving) else {
+            return;
+        };
+        hosted.is_ready = false;
+        let replica = &mut hosted.replica;
+        if hosted.dissolve_at != tidelog_protocol::Instant::NEVER
+            && let Standing::Sealed(partition) = map.standing(id)
+        {
+            partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));
+        }
+        partitions.waiting_bytes -= replica.waiting_bytes();
+        replica.advance(outlook(map, replica), &mut self.base.around(), &mut partitions.effects);
+        partitions.waiting_bytes += replica.waiting_bytes();
+
+        let seen = Visible::of(replica);
+        let (before, should_dissolve) =
+            (std::mem::replace(&mut hosted.seen, seen), now >= hosted.dissolve_at);
+        self.carry_out_effects(id);
+        if seen != before {
+            self.feeds.on_supply_changed(now, id);
+        }
+        if seen.is_leading && !before.is_leading {
+            self.counters.elections_won += 1;
+        }
+        if (seen.is_leading && !seen.is_reserved) != (before.is_leading && !before.is_reserved) {
+            self.reporter.report_soon(now);
+        }
+        if should_dissolve {
+            self.dissolve(id);
+        }
+        self.partitions.schedule(id);
+    }
+
+    pub(crate) fn on_signal(&mut self, id: PartitionId, signal: Signal) {
+        let mut effects = std::mem::take(&mut self.partitions.effects);
+        if let Some(replica) = self.partitions.touch(id) {
+            replica.on_signal(self.base.now.instant, signal, outlook(self.map.map(), replica), &mut effects);
+        }
+        self.partitions.effects = effects;
+        self.carry_out_effects(id);
+    }
+
+    fn carry_out_effects(&mut self, id: PartitionId) {
+        let mut effects = std::mem::take(&mut self.partitions.effects);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Answer(caller, frame) => self.answer(caller, frame),
+                Effect::Forward(leader, errand) => self.forward(Some(leader), errand),
+                Effect::Redirect(errand) => self.redirect(errand),
+                Effect::Committed(block) => {
+                    self.counters.count_block(
+                        &block,
+                        self.partitions.hosted.get(&id).is_some_and(|it| it.seen.is_leading),
+                    );
+                    self.feeds.on_committed(self.base.now.instant, id, block);
+                }
+                Effect::Signal(to, replicas, signal) => self.signal(to, replicas.as_deref(), &signal),
+                Effect::Outcome(intent, decision) => self.petition(0, Petition::Outcome(intent, decision)),
+            }
+        }
+        self.partitions.effects = effects;
+    }
+
+    /// Signals are few, so each goes to every replica, and nobody needs to know which of them leads.
+    pub(crate) fn signal(&mut self, to: PartitionId, replicas: Option<&[NodeId]>, signal: &Signal) {
+        let mapped = match self.map.map().standing(to) {
+            Standing::Open(partition) => &partition.replicas[..],
+            _ => &[],
+        };
+        for node in replicas.unwrap_or(mapped) {
+            self.base.links.post(*node, PeerMessage::Signal(to, signal.clone()));
+        }
+    }
+}
+
+fn outlook<'a>(map: &'a Map, replica: &Replica) -> Outlook<'a> {
+    let id = replica.spec().id;
+    let is_open = || matches!(map.standing(id), Standing::Open(_));
+    Outlook {
+        intent: map.intent_of(id),
+        freeze_is_void: replica.frozen_by().is_some_and(|intent| map.has_ended(intent) && is_open()),
+        is_published: replica.is_final() && !is_open(),
+    }
+}

@@ -1,0 +1,81 @@
+//! A node's place in a group whose members change: the metadata group, or a shard of group state.
+
+use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
+use tidelog_control::Map;
+use tidelog_protocol::{Instant, LogId, NodeId, marks};
+
+use crate::base::Base;
+
+/// Holds a replica from when the map first wants one here until the group has let it go.
+pub(crate) struct Seat<M: StateMachine> {
+    id: LogId,
+    pub replica: Option<Replicated<M>>,
+    /// The voters that the map wants. The leader moves the group towards them.
+    wanted: Vec<NodeId>,
+    snapshot_after_bytes: u64,
+}
+
+impl<M: StateMachine> Seat<M> {
+    pub fn new(id: LogId, snapshot_after_bytes: u64) -> Self {
+        Self { id, replica: None, wanted: Vec::new(), snapshot_after_bytes }
+    }
+
+    pub fn group(&self) -> Option<&Group> {
+        self.replica.as_ref().map(|replica| &replica.group)
+    }
+
+    pub fn group_mut(&mut self) -> Option<&mut Group> {
+        self.replica.as_mut().map(|replica| &mut replica.group)
+    }
+
+    /// Takes up the log if there is one on disk, or if the map wants one here.
+    pub fn reconcile(&mut self, wanted: &[NodeId], map: &Map, base: &mut Base) {
+        wanted.clone_into(&mut self.wanted);
+        if self.replica.is_none() && (wanted.contains(&base.me) || base.store.has_log(self.id)) {
+            let trust = base.suspicion.trust(self.id, 0, map, &mut base.store);
+            let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut base.around());
+            replica.group.peers().for_each(|peer| base.links.watch(peer));
+            self.replica = Some(replica);
+        }
+    }
+
+    /// Advances the replica, and says when it next has work.
+    pub fn advance(&mut self, base: &mut Base, mut observe: impl FnMut(&M, Transition<'_, M>)) -> Instant {
+        let Some(replica) = &mut self.replica else { return Instant::NEVER };
+        let mut around = base.around();
+        replica.group.move_members_towards(&self.wanted, &around);
+        let applied = replica.group.applied();
+        replica.advance(&mut around, &mut observe);
+        if replica.group.applied() != applied && replica.group.leading_term().is_some() {
+            replica.group.announce_commit();
+            replica.advance(&mut around, observe);
+        }
+        if replica.group.is_dismissed() && !self.wanted.is_empty() && !self.wanted.contains(&base.me) {
+            marks::reached("gave up a seat");
+            self.replica = None;
+            base.store.remove(self.id);
+            return Instant::NEVER;
+        }
+        replica.group.wake_at()
+    }
+
+    pub fn propose(&mut self, command: M::Command) {
+        if let Some(replica) = &mut self.replica {
+            replica.propose(command);
+        }
+    }
+
+    /// Where to send what is meant for the leader. It may be this node.
+    pub fn route(&self, base: &Base) -> Option<NodeId> {
+        match self.group() {
+            Some(group) if group.leader().is_some() => group.leader(),
+            // An election is under way, and this voter will be among the first to know the result.
+            Some(group) if !group.is_recovering() && group.members().voters.contains(&base.me) => None,
+            _ => base.likely_leader(self.id, &self.wanted),
+        }
+    }
+
+    pub fn wanted(&self) -> &[NodeId] {
+        &self.wanted
+    }
+}

@@ -1,0 +1,95 @@
+//! Whether this node's disk may have gone back in time, and the marks that help peers judge theirs.
+//!
+//! Every envelope carries a *mark*: the sender's boot, and the number of its last durable write. Peers save
+//! the latest, and show it when they next connect. A disk that has not made that write is an old one.
+
+use std::collections::BTreeMap;
+
+use tidelog_consensus::Trust;
+use tidelog_control::Map;
+use tidelog_protocol::{LogId, NodeId, codec, marks};
+use tidelog_storage::{Mark, Store};
+
+use crate::Config;
+
+/// Set while the node may be missing whole logs that it once had. It outlasts a restart.
+const SUSPECT_NOTE: &str = "suspect";
+const MARKS_NOTE: &str = "marks";
+
+pub(crate) struct Suspicion {
+    strict: bool,
+    /// Every log has been demoted during this boot, so a further sign says nothing new.
+    has_demoted_all: bool,
+}
+
+impl Suspicion {
+    pub fn at_start(config: &Config, store: &mut Store) -> Self {
+        let mut suspicion = Self { strict: config.strict_recovery, has_demoted_all: false };
+        if config.suspect_disk {
+            suspicion.demote_all(store);
+        } else if store.was_damaged() {
+            store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
+        }
+        suspicion
+    }
+
+    /// Checks a mark that a peer holds of this node. Returns whether that has demoted every log.
+    pub fn on_shown(&mut self, mark: Mark, store: &mut Store) -> bool {
+        let is_news =
+            !store.has_written(mark) && !self.has_demoted_all && marks::rule("marks-expose-an-old-disk");
+        if is_news {
+            marks::reached("a peer's mark exposed an old disk");
+            tracing::warn!("a peer remembers writes that this disk lacks: catching up before voting");
+            self.demote_all(store);
+        }
+        is_news
+    }
+
+    fn demote_all(&mut self, store: &mut Store) {
+        self.has_demoted_all = true;
+        store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
+        for id in store.logs().into_iter().filter(|id| *id != LogId::Map) {
+            store.log(id).set_demoted(true);
+        }
+    }
+
+    /// How far to trust the log `id`, of a group that was planned at that index of the map. If the log is
+    /// missing and may once have existed, it is made, and demoted.
+    pub fn trust(&self, id: LogId, planned_at: u64, map: &Map, store: &mut Store) -> Trust {
+        if registered_at(map, store).is_some_and(|registered_at| planned_at > registered_at) {
+            return Trust::Fresh;
+        }
+        if is_suspect(store) && store.log(id).last_index() == 0 {
+            store.log(id).set_demoted(true);
+        }
+        if self.strict { Trust::Doubted } else { Trust::Restarted }
+    }
+
+    /// Call once the node has every log that `map` gives it. If the map is newer than this boot, none can
+    /// still be missing.
+    pub fn on_reconciled(&self, map: &Map, store: &mut Store) {
+        if registered_at(map, store).is_some() && is_suspect(store) {
+            store.set_note(SUSPECT_NOTE, codec::encode(&false).into());
+        }
+    }
+}
+
+fn is_suspect(store: &Store) -> bool {
+    store.note(SUSPECT_NOTE).is_some_and(|note| codec::decode(&note).unwrap_or(true))
+}
+
+/// The index at which `map` learnt of this boot.
+pub(crate) fn registered_at(map: &Map, store: &Store) -> Option<u64> {
+    map.node(store.node()).filter(|me| me.boot == store.boot()).map(|me| me.boot_since)
+}
+
+pub(crate) fn load_marks(store: &Store) -> BTreeMap<NodeId, Mark> {
+    store.note(MARKS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
+}
+
+pub(crate) fn save_marks(witnessed: &BTreeMap<NodeId, Mark>, store: &mut Store) {
+    let encoded = codec::encode(witnessed);
+    if store.note(MARKS_NOTE).is_none_or(|saved| saved != encoded) {
+        store.set_note(MARKS_NOTE, encoded.into());
+    }
+}

@@ -1,0 +1,120 @@
+//! What can be seen of a node from outside: figures for metrics, and a closer view for the simulator.
+
+use tidelog_consensus::Group;
+use tidelog_control::Map;
+use tidelog_protocol::{Block, BootId, Digest, LogId, NodeId, Offset};
+use tidelog_replica::Phase;
+
+use crate::Node;
+
+/// Counts since the node started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    /// Batches taken from its own clients.
+    pub batches: u64,
+    /// Records committed in partitions that it led.
+    pub records_saved: u64,
+    /// Their size.
+    pub bytes_saved: u64,
+    /// Writes that it refused because their partition had ended.
+    pub redirects: u64,
+    /// Writes that it refused because a queue or the disk was full.
+    pub busy: u64,
+    /// Times that it became a partition's leader.
+    pub elections_won: u64,
+    /// Reports, outcomes and calls that it served as the metadata group's leader.
+    pub metadata_requests: u64,
+}
+
+impl Counters {
+    pub(crate) fn count_block(&mut self, block: &[u8], as_leader: bool) {
+        if let (true, Ok(block)) = (as_leader, Block::parse(block)) {
+            self.records_saved += u64::from(block.count);
+            self.bytes_saved += block.records.len() as u64;
+        }
+    }
+}
+
+/// How a node is at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// What it has done.
+    pub counters: Counters,
+    /// Whether it is part of a cluster, has a map, and is not stopping.
+    pub is_ready: bool,
+    /// Whether it leads the metadata group.
+    pub is_controller: bool,
+    /// Whether its disk has no room for records.
+    pub is_disk_full: bool,
+    /// How far its map has got.
+    pub map_index: u64,
+    /// Its replicas of partitions that are not files yet.
+    pub replicas: usize,
+    /// The groups that it leads.
+    pub leading: usize,
+    /// Its groups that know of no leader.
+    pub leaderless: usize,
+    /// Its groups that are catching up after a start.
+    pub recovering: usize,
+    /// The sealed files that it holds.
+    pub sealed_files: usize,
+    /// Its clients' connections.
+    pub clients: usize,
+    /// The nodes that it is connected to.
+    pub peers: usize,
+    /// Its readers' subscriptions.
+    pub subscriptions: usize,
+    /// The memory held by records on their way in, to peers or to disk.
+    pub buffered_bytes: usize,
+}
+
+/// One replica of one Raft group.
+#[derive(Clone, Copy)]
+pub struct ReplicaView<'a> {
+    /// The group.
+    pub group: &'a Group,
+    /// For a partition: its phase, one past its last record, and its digest.
+    pub partition: Option<(&'a Phase, Offset, Digest)>,
+}
+
+impl Node {
+    /// Its incarnation and its boot.
+    pub fn identity(&self) -> (NodeId, BootId) {
+        (self.base.me, self.base.store.boot())
+    }
+
+    /// Its copy of the cluster map.
+    pub fn map(&self) -> &Map {
+        self.map.map()
+    }
+
+    /// How it is.
+    pub fn vitals(&self) -> Vitals {
+        let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
+        Vitals {
+            counters: self.counters,
+            is_ready: self.map().node(self.base.me).is_some() && !self.base.stopping,
+            is_controller: self.metadata.is_in_office(),
+            is_disk_full: self.base.store.is_full(),
+            map_index: self.map().index(),
+            replicas: self.partitions.active().count(),
+            leading: count(|group| group.leading_term().is_some()),
+            leaderless: count(|group| group.leader().is_none()),
+            recovering: count(Group::is_recovering),
+            sealed_files: self.base.store.sealed().count(),
+            clients: self.clients.greeted.len(),
+            peers: self.base.links.connected().count(),
+            subscriptions: self.feeds.subscriptions(),
+            buffered_bytes: self.buffered_bytes + self.partitions.waiting_bytes,
+        }
+    }
+
+    /// Every replica that it hosts.
+    pub fn inspect(&self) -> impl Iterator<Item = ReplicaView<'_>> {
+        self.groups().map(|group| {
+            let replica =
+                if let LogId::Partition(id) = group.id() { self.partitions.replica(id) } else { None };
+            ReplicaView { group, partition: replica.map(|it| (it.phase(), it.offsets().end, it.digest())) }
+        })
+    }
+}
