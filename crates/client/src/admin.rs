@@ -5,7 +5,10 @@ use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, Founding, Identity, Nonce,
     Request, Reshard, ReshardOutcome, Response,
 };
-use tidelog_protocol::{Address, HashFunction, Stream, StreamSettings};
+use tidelog_protocol::{
+    Address, Credential, CredentialId, Grant, HashFunction, Hidden, Stream, StreamSettings,
+};
+use tidelog_security::{Proof, Secret};
 
 use crate::client::fresh_random;
 use crate::machine::{Home, founding_for};
@@ -38,7 +41,7 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn admin(&self) -> Admin {
-        Admin { client: self.clone(), driver: Driver::spawn(self.home()) }
+        Admin { client: self.clone(), driver: Driver::spawn(self, self.home()) }
     }
 }
 
@@ -65,7 +68,7 @@ impl Admin {
     pub fn only(&self, address: &Address) -> Self {
         Self {
             client: self.client.clone(),
-            driver: Driver::spawn(Home::pinned(address.clone(), fresh_random())),
+            driver: Driver::spawn(&self.client, Home::pinned(address.clone(), fresh_random())),
         }
     }
 
@@ -138,6 +141,30 @@ impl Admin {
     /// Lets a draining node take load again.
     pub async fn undrain(&self, node: Address) -> Result<(), Error> {
         self.change(AdminChange::Undrain(node)).await.map(drop)
+    }
+
+    /// Issues a credential, and gives its proof. The cluster will never tell the secret to anyone else.
+    pub async fn issue_credential(&self, name: &str, grants: Vec<Grant>) -> Result<Proof, Error> {
+        let ticket = Secret::random();
+        let AdminResponse::Secret(secret) = self.ask(AdminRequest::Claim(Hidden(ticket.0))).await? else {
+            return Err(Error::Protocol);
+        };
+        let id = ticket.claims();
+        self.change(AdminChange::Issue(Credential { id, name: name.into(), grants, revoked: false })).await?;
+        Ok(Proof { id, secret: Secret(secret.0) })
+    }
+
+    /// Revokes a credential for good. Each node closes its connections as soon as it hears.
+    pub async fn revoke_credential(&self, id: CredentialId) -> Result<(), Error> {
+        self.change(AdminChange::Revoke(id)).await.map(drop)
+    }
+
+    /// Every credential, revoked or not.
+    pub async fn credentials(&self) -> Result<Vec<Credential>, Error> {
+        let AdminResponse::Credentials(all) = self.ask(AdminRequest::ListCredentials).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(all)
     }
 
     /// Makes any change, once.

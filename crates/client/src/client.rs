@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tidelog_protocol::{Address, Random};
+use tidelog_security::Credentials;
 
 use crate::Error;
 use crate::machine::{Home, PoolOptions};
@@ -14,13 +15,15 @@ use crate::machine::{Home, PoolOptions};
 pub struct ClientOptions {
     /// How long an administrative call keeps trying. Producers and readers wait out any outage.
     pub call_timeout: Duration,
+    /// What a secured cluster needs. With them, every connection uses TLS.
+    pub credentials: Option<Credentials>,
     /// How producers behave.
     pub pool: PoolOptions,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { call_timeout: Duration::from_secs(30), pool: PoolOptions::default() }
+        Self { call_timeout: Duration::from_secs(30), credentials: None, pool: PoolOptions::default() }
     }
 }
 

@@ -27,4 +27,5 @@ pub use pool::ProducerPool;
 pub use producer::{Delivery, Producer};
 pub use reader::Reader;
 pub use tidelog_protocol as protocol;
+pub use tidelog_security::{Credentials, Proof};
 pub use write::{Outcome, Reason, Write};

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Founding, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
-    BootId, Decision, HashFunction, Intent, IntentId, LogId, Member, NodeId, PartitionId, StreamId,
-    StreamSettings, Timestamp,
+    BootId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, LogId, Member, NodeId,
+    PartitionId, StreamId, StreamSettings, Timestamp,
 };
 
 /// One step in the life of the map.
@@ -76,6 +76,10 @@ pub enum Edit {
     Reshard(Plan),
     /// Starts or stops moving everything off a node.
     SetDraining(NodeId, bool),
+    /// Adds a credential.
+    Issue(Credential),
+    /// Revokes one.
+    Revoke(CredentialId),
 }
 
 /// A stream that is about to be made.

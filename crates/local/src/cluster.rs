@@ -26,6 +26,7 @@ pub struct Cluster {
     dir: PathBuf,
     lifetime: Lifetime,
     ports: Ports,
+    credentials: Option<PathBuf>,
     manifest: Manifest,
     processes: BTreeMap<usize, Process>,
 }
@@ -68,12 +69,25 @@ impl Cluster {
         let running = process::running_nodes().context("cannot list this machine's processes")?;
         let found = |(n, node): (usize, &NodeSpec)| Some((n, Process::Found(*running.get(&node.dir)?)));
         let processes = manifest.nodes.iter().enumerate().filter_map(found).collect();
-        Ok(Self { program: program.into(), dir, lifetime, ports: Ports::default(), manifest, processes })
+        Ok(Self {
+            program: program.into(),
+            dir,
+            lifetime,
+            ports: Ports::default(),
+            credentials: None,
+            manifest,
+            processes,
+        })
     }
 
     /// Where new nodes get their ports. Take more for proxies, or replace it to choose them yourself.
     pub fn ports(&mut self) -> &mut Ports {
         &mut self.ports
+    }
+
+    /// The file that its commands show to nodes which run with `--identity`.
+    pub fn use_credentials(&mut self, path: PathBuf) {
+        self.credentials = Some(path);
     }
 
     /// Adds nodes without starting them, and returns them so that they can be adjusted first.
@@ -135,12 +149,14 @@ impl Cluster {
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
         command.env("TIDELOG_CLUSTER", self.addresses());
+        command.envs(self.credentials.iter().map(|path| ("TIDELOG_CREDENTIALS", path)));
         command
     }
 
     /// Starts the nodes that are not running, founds the cluster if that was never done, and returns
     /// once every node is up.
     pub fn up(&mut self) -> Result<()> {
+        self.check_ports()?;
         self.save()?;
         (0..self.nodes().len()).try_for_each(|n| self.start(n))?;
         self.wait_until_listening()?;

@@ -34,6 +34,20 @@ impl Cluster {
         }
     }
 
+    /// Otherwise whoever has a node's port could pass for that node, and be founded in its place.
+    pub(crate) fn check_ports(&mut self) -> Result<()> {
+        let stopped: Vec<_> = (0..self.nodes().len()).filter(|&n| self.pid(n).is_none()).collect();
+        let addresses = stopped.iter().map(|&n| &self.nodes()[n]).flat_map(|node| [&node.listen, &node.http]);
+        for address in addresses {
+            let in_use = TcpStream::connect_timeout(&address.parse()?, PAUSE).is_ok();
+            ensure!(
+                !in_use,
+                "the address {address} is already in use: stop what listens there, or choose other ports"
+            );
+        }
+        Ok(())
+    }
+
     pub(crate) fn wait_until_listening(&mut self) -> Result<()> {
         let mut listening = 0;
         self.wait_for(|cluster| {

@@ -7,6 +7,7 @@ pub mod marks;
 pub mod net;
 pub mod wire;
 
+mod access;
 mod block;
 mod checkpoint;
 mod hash;
@@ -18,6 +19,7 @@ mod record;
 mod stream;
 mod time;
 
+pub use access::{Credential, CredentialId, Grant, Hidden, Right};
 pub use block::{Block, BlockWriter};
 pub use checkpoint::{Checkpoint, DamagedCheckpoint};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};

@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real clock")]
 
+mod dial;
 mod sockets;
 
 use std::fmt;
@@ -18,6 +19,7 @@ use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, Now, Timestamp};
 use tokio::sync::Notify;
 
+use crate::Client;
 use sockets::Sockets;
 
 static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
@@ -42,14 +44,14 @@ struct State<E> {
 }
 
 impl<E: Endpoint + Send + 'static> Driver<E> {
-    /// Starts running `machine`.
+    /// Starts running `machine`, which dials with `client`'s credentials.
     ///
     /// # Panics
     /// Outside a tokio runtime.
-    pub fn spawn(machine: E) -> Self {
+    pub fn spawn(client: &Client, machine: E) -> Self {
         let state = Mutex::new(State { machine, sleeper: None, abandoned: false });
         let shared = Arc::new(Shared { state, turned: Notify::new() });
-        tokio::spawn(run(shared.clone()));
+        tokio::spawn(run(shared.clone(), Sockets::new(client.options().credentials.clone())));
         Self(Arc::new(Owner(shared)))
     }
 }
@@ -131,10 +133,9 @@ fn now() -> Now {
     Now { instant: Instant(0) + START.elapsed(), wall: Timestamp(wall.as_millis() as u64) }
 }
 
-async fn run<E: Endpoint>(shared: Arc<Shared<E>>) {
+async fn run<E: Endpoint>(shared: Arc<Shared<E>>, mut sockets: Sockets) {
     // Waiters wake to a poisoned lock if the machine panics, rather than hanging.
     let _last_call = WakeOnDrop(&shared.turned);
-    let mut sockets = Sockets::default();
     let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
     poll_fn(|cx| {
         sockets.receive(cx, &shared);

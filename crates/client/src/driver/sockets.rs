@@ -8,10 +8,12 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Address, frame};
+use tidelog_protocol::wire::NodeFrame;
+use tidelog_protocol::{Address, codec, frame};
+use tidelog_security::Credentials;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
+use super::dial::{Pipe, dial};
 use super::{Shared, now};
 
 const READ_BYTES: usize = 256 << 10;
@@ -26,6 +28,7 @@ thread_local! {
 /// The connections of one state machine.
 #[derive(Default)]
 pub(super) struct Sockets {
+    credentials: Option<Credentials>,
     next_id: u64,
     open: BTreeMap<ConnId, Socket>,
     /// Closed by the machine, and owed one last write.
@@ -40,14 +43,20 @@ struct Socket {
     written: usize,
 }
 
+type Dial = Pin<Box<dyn Future<Output = io::Result<Box<dyn Pipe>>> + Send>>;
+
 enum Stream {
-    Dialling(Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>),
-    Connected(TcpStream),
+    Dialling(Dial),
+    Connected(Box<dyn Pipe>),
     /// The machine has yet to be told.
     Failed,
 }
 
 impl Sockets {
+    pub fn new(credentials: Option<Credentials>) -> Self {
+        Self { credentials, ..Self::default() }
+    }
+
     /// Hands the machine all that has arrived, and tells it of connections that have failed.
     pub fn receive<E: Endpoint>(&mut self, cx: &mut Context<'_>, shared: &Shared<E>) {
         let mut after = Bound::Unbounded;
@@ -56,6 +65,15 @@ impl Sockets {
             let result = SCRATCH.with_borrow_mut(|scratch| self.receive_from(conn, scratch, cx, shared));
             if let Err(error) = result {
                 tracing::debug!(%error, "a connection has failed");
+                if error.kind() == io::ErrorKind::InvalidData {
+                    let reason = format!("something that these credentials do not trust ({error})");
+                    shared.lock().machine.on_frame(
+                        now(),
+                        conn,
+                        &codec::encode(&NodeFrame::Goodbye(reason)),
+                        self,
+                    );
+                }
                 if self.open.remove(&conn).is_some() {
                     shared.lock().machine.on_closed(now(), conn, self);
                 }
@@ -141,18 +159,16 @@ impl Socket {
         }
         self.outbox.clear();
         self.written = 0;
-        Poll::Ready(Ok(()))
+        stream.poll_flush(cx)
     }
 }
 
 impl Stream {
-    fn connected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<&mut TcpStream>> {
+    fn connected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<&mut Box<dyn Pipe>>> {
         if let Self::Dialling(dialling) = self {
             let dialled = ready!(dialling.as_mut().poll(cx));
             *self = Self::Failed;
-            let stream = dialled?;
-            stream.set_nodelay(true)?;
-            *self = Self::Connected(stream);
+            *self = Self::Connected(dialled?);
             // Nothing has been read from it yet, so nothing would wake the task when it speaks.
             cx.waker().wake_by_ref();
         }
@@ -166,8 +182,8 @@ impl Stream {
 impl Network for Sockets {
     fn dial(&mut self, address: &Address) -> ConnId {
         self.next_id += 1;
-        let (conn, address) = (ConnId(self.next_id), address.clone());
-        let stream = Stream::Dialling(Box::pin(async move { TcpStream::connect(address.as_str()).await }));
+        let conn = ConnId(self.next_id);
+        let stream = Stream::Dialling(Box::pin(dial(address.clone(), self.credentials.clone())));
         self.open.insert(conn, Socket { stream, partial: Vec::new(), outbox: Vec::new(), written: 0 });
         conn
     }

@@ -49,6 +49,10 @@ impl Calls {
         self.open.remove(&id).is_some()
     }
 
+    pub fn close_all(&mut self) -> impl Iterator<Item = CallId> {
+        std::mem::take(&mut self.open).into_keys()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
     }

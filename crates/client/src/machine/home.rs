@@ -147,6 +147,11 @@ impl Home {
         self.has_spoken = true;
         match frame {
             NodeFrame::Goodbye(reason) => self.leave(now, &format!("said: {reason}"), net),
+            NodeFrame::Denied(reason) => {
+                self.leave(now, &format!("said: {reason}"), net);
+                self.answers
+                    .extend(self.calls.close_all().map(|id| (id, Err(Refusal::Denied(reason.clone())))));
+            }
             NodeFrame::Reply(_, Err(refusal @ Refusal::NoCluster)) => {
                 self.leave(now, &format!("said: {refusal}"), net);
             }

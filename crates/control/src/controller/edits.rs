@@ -40,6 +40,8 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::Drain(address) => set_draining(map, &address, true),
         AdminChange::Undrain(address) => set_draining(map, &address, false),
+        AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
+        AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
     }
 }
 

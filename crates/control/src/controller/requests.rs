@@ -101,6 +101,8 @@ impl Controller {
             AdminRequest::Describe { stream, lineage } => {
                 Some(status::describe(map, Some(&survey), stream, *lineage))
             }
+            AdminRequest::ListCredentials => Some(Ok(status::credentials(map))),
+            AdminRequest::Claim(_) => Some(Err(status::not_secured())),
             AdminRequest::ListStreams => Some(Ok(status::streams(map))),
             AdminRequest::Change(nonce, change) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),

@@ -21,6 +21,8 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
             let problems = vec!["the metadata group is out of reach, so nodes' health is unknown".into()];
             Ok(AdminResponse::Status(ClusterStatus { problems, ..outline(map) }))
         }
+        AdminRequest::ListCredentials => Ok(credentials(map)),
+        AdminRequest::Claim(_) => Err(not_secured()),
         AdminRequest::ListStreams => Ok(streams(map)),
         AdminRequest::Describe { stream, lineage } => describe(map, None, stream, *lineage),
         AdminRequest::Change(..) => return None,
@@ -30,6 +32,15 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
 
 pub(super) fn streams(map: &Map) -> AdminResponse {
     AdminResponse::Streams(map.streams().cloned().collect())
+}
+
+pub(super) fn credentials(map: &Map) -> AdminResponse {
+    AdminResponse::Credentials(map.credentials().cloned().collect())
+}
+
+/// A node that has the cluster key answers claims itself, so one that gets this far met no such node.
+pub(super) fn not_secured() -> Refusal {
+    Refusal::Invalid("this cluster runs without security: see `tidelog certs --help`".into())
 }
 
 pub(super) fn describe(

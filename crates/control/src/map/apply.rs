@@ -78,6 +78,8 @@ impl Map {
             Ok(Edit::SetDraining(id, draining)) => {
                 self.roster.get_mut(*id).ok_or_else(nodes_changed).map(|node| node.draining = *draining)
             }
+            Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
+            Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Err(refusal) => Err(refusal.clone()),
         };
         if applied.begun.is_some() {

@@ -8,6 +8,7 @@
 
 mod answers;
 mod apply;
+mod keyring;
 mod lineage;
 mod reshard;
 mod roster;
@@ -24,6 +25,7 @@ use tidelog_protocol::{
 
 pub(crate) use answers::Answer;
 use answers::Answers;
+use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use roster::NodeInfo;
 use roster::Roster;
@@ -47,6 +49,7 @@ pub struct Map {
     /// Sealed partitions with a holder to spare, because a file is being moved.
     moving: BTreeSet<PartitionId>,
     answers: Answers,
+    keyring: Keyring,
     last_stream: StreamId,
     last_partition: PartitionId,
     last_intent: IntentId,
@@ -145,6 +148,11 @@ impl Map {
     /// One stream.
     pub fn stream(&self, id: StreamId) -> Option<&Stream> {
         self.streams.get(&id).map(|lineage| &lineage.stream)
+    }
+
+    /// Whether a stream was made and has been deleted, as against not made yet.
+    pub fn has_deleted(&self, id: StreamId) -> bool {
+        id <= self.last_stream && !self.streams.contains_key(&id)
     }
 
     /// The stream that has this name now.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Offset, Partition, PartitionId};
-use crate::{Stream, StreamSettings};
+use crate::{Credential, CredentialId, Hidden, Stream, StreamSettings};
 
 /// Drawn at random for each change that a client wants, and repeated when it asks again. It lets the
 /// controller give a retry the first attempt's answer.
@@ -26,6 +26,11 @@ pub enum AdminRequest {
     },
     /// Makes a change, once.
     Change(Nonce, AdminChange),
+    /// Answered with [`AdminResponse::Credentials`].
+    ListCredentials,
+    /// Trades a ticket for the secret of the credential that it claims. The node that is asked answers,
+    /// with [`AdminResponse::Secret`].
+    Claim(Hidden),
 }
 
 /// A change to the cluster.
@@ -52,6 +57,10 @@ pub enum AdminChange {
     Drain(Address),
     /// Lets a draining node take load again.
     Undrain(Address),
+    /// Gives a new credential its rights.
+    Issue(Credential),
+    /// Takes them away for good.
+    Revoke(CredentialId),
 }
 
 /// A way to seal partitions and open others.
@@ -78,6 +87,10 @@ pub enum AdminResponse {
     Description(Description),
     /// How a reshard ended.
     Resharded(ReshardOutcome),
+    /// Every credential, revoked or not.
+    Credentials(Vec<Credential>),
+    /// A credential's secret.
+    Secret(Hidden),
 }
 
 /// How a reshard that was begun ended.

@@ -120,4 +120,7 @@ pub enum Refusal {
     /// The request makes no sense, and would make none later.
     #[error("{0}")]
     Invalid(String),
+    /// The client's credentials do not allow it.
+    #[error("{0}")]
+    Denied(String),
 }

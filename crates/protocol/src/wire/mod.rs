@@ -51,4 +51,6 @@ pub enum NodeFrame {
     Push(SubscriptionId, Push),
     /// The answer to a ping.
     Pong,
+    /// The node is closing the connection for want of good credentials, as any other would.
+    Denied(String),
 }

@@ -1,0 +1,74 @@
+//! The credentials that have been issued. They count only on nodes that run with security.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{Credential, CredentialId, Grant, Right};
+
+use super::Map;
+
+const MAX_CREDENTIALS: usize = 100_000;
+const MAX_GRANTS: usize = 100;
+const MAX_NAME_BYTES: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Keyring {
+    by_id: BTreeMap<CredentialId, Credential>,
+    revocations: u64,
+}
+
+impl Default for Keyring {
+    fn default() -> Self {
+        let grants = vec![Grant { right: Right::Admin, stream: None }];
+        let first = Credential { id: CredentialId::FIRST, name: "admin".into(), grants, revoked: false };
+        Self { by_id: [(first.id, first)].into(), revocations: 0 }
+    }
+}
+
+impl Keyring {
+    pub fn issue(&mut self, credential: &Credential) -> Result<(), Refusal> {
+        let Credential { id, name, grants, .. } = credential;
+        let mut names = grants.iter().flat_map(|grant| &grant.stream).chain([name]);
+        let complaint = if grants.len() > MAX_GRANTS || names.any(|name| name.len() > MAX_NAME_BYTES) {
+            format!("a credential has at most {MAX_GRANTS} grants, and a name at most {MAX_NAME_BYTES} bytes")
+        } else if self.by_id.len() >= MAX_CREDENTIALS {
+            format!("the cluster has issued {MAX_CREDENTIALS} credentials, which is its limit")
+        } else if self.by_id.contains_key(id) {
+            format!("credential {id} has been issued before")
+        } else {
+            self.by_id.insert(*id, credential.clone());
+            return Ok(());
+        };
+        Err(Refusal::Invalid(complaint))
+    }
+
+    pub fn revoke(&mut self, id: CredentialId) -> Result<(), Refusal> {
+        if !self.by_id.values().any(|other| other.id != id && other.allows(Right::Admin, None)) {
+            let complaint =
+                "nobody could administer the cluster without it: first create another with `--admin '*'`";
+            return Err(Refusal::Invalid(complaint.into()));
+        }
+        let unknown = format!("there is no credential {id}: `tidelog credential list` shows those there are");
+        self.by_id.get_mut(&id).ok_or(Refusal::NotFound(unknown))?.revoked = true;
+        self.revocations += 1;
+        Ok(())
+    }
+}
+
+impl Map {
+    /// One credential, revoked or not.
+    pub fn credential(&self, id: CredentialId) -> Option<&Credential> {
+        self.keyring.by_id.get(&id)
+    }
+
+    /// Every credential, revoked or not.
+    pub fn credentials(&self) -> impl Iterator<Item = &Credential> {
+        self.keyring.by_id.values()
+    }
+
+    /// Rises whenever a credential is revoked.
+    pub fn revocations(&self) -> u64 {
+        self.keyring.revocations
+    }
+}

@@ -1,0 +1,103 @@
+//! Who may do what. A [`Credential`] holds no secret, so it can be replicated, listed and logged freely.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// The public half of a credential. It prints as 32 hex digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CredentialId(#[serde(with = "postcard::fixint::le")] pub u128);
+
+impl CredentialId {
+    /// The credential that a cluster is born with. It may do anything until it is revoked.
+    pub const FIRST: Self = Self(0);
+}
+
+/// What the holder of a secret may do. Its grants never change: issue another, and revoke this one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    /// What clients present.
+    pub id: CredentialId,
+    /// What people call it.
+    pub name: String,
+    /// What it allows.
+    pub grants: Vec<Grant>,
+    /// A revoked credential is remembered, so that it can be told from one that a node has yet to hear of.
+    pub revoked: bool,
+}
+
+/// One right over one stream, or over all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// What is allowed.
+    pub right: Right,
+    /// The stream's name. Without one it covers every stream, and [`Right::Admin`] covers the cluster too.
+    pub stream: Option<String>,
+}
+
+/// A kind of access to a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Right {
+    /// Writing records.
+    Produce,
+    /// Reading records, alone or in a group.
+    Consume,
+    /// Both of those, and creating, configuring, resharding and deleting.
+    Admin,
+}
+
+/// A secret on its way over the wire. It never shows in a log.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hidden(pub [u8; 32]);
+
+impl Credential {
+    /// Whether it has `right` over `stream`. `None` asks about all streams and the cluster itself.
+    pub fn allows(&self, right: Right, stream: Option<&str>) -> bool {
+        let covers = |grant: &Grant| grant.stream.is_none() || grant.stream.as_deref() == stream;
+        let gives = |grant: &Grant| grant.right == right || grant.right == Right::Admin;
+        !self.revoked && self.grants.iter().any(|grant| covers(grant) && gives(grant))
+    }
+}
+
+impl FromStr for CredentialId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(text, 16).map(Self).map_err(|_| "a credential's id is 32 hex digits")
+    }
+}
+
+impl fmt::Display for CredentialId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+impl fmt::Debug for CredentialId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Debug for Hidden {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Hidden(..)")
+    }
+}
+
+impl fmt::Display for Right {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Produce => "produce",
+            Self::Consume => "consume",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+impl fmt::Display for Grant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.right, self.stream.as_deref().unwrap_or("*"))
+    }
+}

@@ -1,0 +1,79 @@
+//! What a client needs: whom to trust, and how to say who it is.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::ClientConfig;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::CredentialId;
+
+use crate::{ClusterKey, Error, Secret, file, tls};
+
+const KIND: &str = "a client's credentials";
+
+/// A client's first frame inside TLS. Its greeting follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    /// Who it claims to be.
+    pub id: CredentialId,
+    /// What shows that it is.
+    pub secret: Secret,
+}
+
+impl Proof {
+    /// Whose it is, if it is genuine.
+    pub fn verify(&self, key: &ClusterKey) -> Option<CredentialId> {
+        (key.secret_of(self.id) == self.secret).then_some(self.id)
+    }
+}
+
+/// A client's way into a secured cluster. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    proof: Proof,
+    authority: Arc<str>,
+    tls: Arc<ClientConfig>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    id: String,
+    secret: Secret,
+    authority: String,
+}
+
+impl Credentials {
+    /// Credentials for the cluster whose authority has this certificate, in PEM.
+    pub fn new(proof: Proof, authority: &str) -> Result<Self, Error> {
+        let tls = Arc::new(tls::dialler(authority)?.with_no_client_auth());
+        Ok(Self { proof, authority: authority.into(), tls })
+    }
+
+    /// Reads a file that `tidelog certs` or `tidelog credential create` wrote.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let Saved { id, secret, authority } = file::load(path.as_ref(), KIND)?;
+        let id = id.parse().map_err(|_| Error::Format(path.as_ref().into(), KIND))?;
+        Self::new(Proof { id, secret }, &authority)
+    }
+
+    /// Writes a new file that only its owner can read.
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        let Proof { id, secret } = self.proof.clone();
+        file::save(path, &Saved { id: id.to_string(), secret, authority: self.authority.to_string() })
+    }
+
+    /// Other credentials for the same cluster.
+    pub fn with_proof(&self, proof: Proof) -> Self {
+        Self { proof, ..self.clone() }
+    }
+
+    /// What it shows to nodes.
+    pub fn proof(&self) -> &Proof {
+        &self.proof
+    }
+
+    /// How it dials them.
+    pub fn tls(&self) -> Arc<ClientConfig> {
+        self.tls.clone()
+    }
+}

@@ -1,0 +1,45 @@
+//! The choices that every TLS connection shares.
+
+use std::sync::Arc;
+
+use rustls::client::WantsClientCert;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
+
+pub(crate) const NODE_NAME: &str = "node.tidelog.internal";
+
+/// The name to expect of any node. Every node's certificate carries it beside its host's name.
+///
+/// All nodes are trusted alike and any may relay for any other, so telling them apart would protect
+/// nothing, and would break when an address changes or a proxy stands between.
+pub fn node_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_NAME).expect("it is a valid name")
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/security.md")]
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+pub(crate) fn dialler(
+    authority: &str,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
+    let builder = ClientConfig::builder_with_provider(provider());
+    Ok(builder.with_protocol_versions(&[&rustls::version::TLS13])?.with_root_certificates(roots(authority)?))
+}
+
+pub(crate) fn roots(authority: &str) -> Result<Arc<RootCertStore>, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    certificates(authority)?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+    Ok(Arc::new(roots))
+}
+
+pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, rustls::Error> {
+    CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(unusable)
+}
+
+pub(crate) fn unusable(reason: impl ToString) -> rustls::Error {
+    rustls::Error::General(reason.to_string())
+}
