@@ -1,0 +1,41 @@
+//! Reading as a member of a group, which keeps the place.
+
+use anyhow::{Context, Result};
+use tidelog_client::{Client, GroupEvent, GroupOptions};
+
+use super::lines::Lines;
+use super::{Args, EXCUSE_INTERVAL, every, open};
+use crate::interrupt::Interrupt;
+use crate::output;
+
+pub async fn run(
+    args: &Args,
+    group: &str,
+    client: &Client,
+    mut lines: Lines,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    let (until_end, eager) = (args.until_end, args.eager);
+    let label = format!("tidelog consume, pid {}", std::process::id());
+    let options = GroupOptions { start: args.place.start()?, until_end, eager, label, ..Default::default() };
+    let Some(mut member) = open(client.join(&args.stream, group, options), client, interrupt).await? else {
+        return Ok(());
+    };
+    let mut excuses = every(EXCUSE_INTERVAL);
+    loop {
+        tokio::select! {
+            biased;
+            () = interrupt.raised() => break,
+            _ = excuses.tick() => member.waiting_for().into_iter().for_each(output::note),
+            event = member.next() => match event? {
+                Some(GroupEvent::Records(records)) => lines.records(&records),
+                Some(GroupEvent::Expelled) => output::note("the group took this member for dead, so some records may be printed twice"),
+                Some(GroupEvent::Gained { .. } | GroupEvent::Lost(_)) => {}
+                None => break,
+            },
+        }
+        // Asking for the next event lets these records be committed, so they must be out first.
+        lines.flush().await?;
+    }
+    member.leave().await.context("the last records that were printed may not be committed")
+}

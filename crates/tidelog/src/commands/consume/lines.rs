@@ -1,0 +1,115 @@
+//! How records and checkpoints are printed.
+
+use std::borrow::Cow;
+use std::fmt::{self, Write};
+use std::io;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::Serialize;
+use serde_json::json;
+use tidelog_client::Records;
+use tidelog_protocol::{Checkpoint, Offset, PartitionId, SavedRecord, Timestamp};
+
+use crate::printer::Printer;
+
+#[derive(Debug)]
+pub struct Lines {
+    printer: Printer,
+    json: bool,
+    last_checkpoint: Option<Checkpoint>,
+}
+
+impl Lines {
+    pub fn new(json: bool) -> io::Result<Self> {
+        Ok(Self { printer: Printer::new()?, json, last_checkpoint: None })
+    }
+
+    pub fn records(&mut self, records: &Records) {
+        for saved in records.iter() {
+            if self.json {
+                self.printer.json(&RecordLine::new(records.partition(), saved));
+            } else {
+                self.printer.text(format_args!(
+                    "{}\t{}",
+                    Legible(saved.record.key),
+                    Legible(saved.record.value)
+                ));
+            }
+        }
+    }
+
+    /// Prints it for scripts, if it has moved. People need only the last.
+    pub fn progress(&mut self, checkpoint: Checkpoint) {
+        if self.json && self.last_checkpoint.as_ref() != Some(&checkpoint) {
+            self.printer.json(&json!({"checkpoint": checkpoint.to_string()}));
+            self.last_checkpoint = Some(checkpoint);
+        }
+    }
+
+    /// Prints the checkpoint of a clean exit, and all before it.
+    pub async fn finish(mut self, checkpoint: Checkpoint) -> io::Result<()> {
+        self.last_checkpoint = None;
+        self.progress(checkpoint.clone());
+        self.flush().await?;
+        if !self.json {
+            crate::output::note(format_args!("To go on from here: --checkpoint {checkpoint}"));
+        }
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.printer.flush().await
+    }
+}
+
+/// Bytes that are not UTF-8 are shown as well as can be, and given exactly in base64.
+#[derive(Serialize)]
+struct RecordLine<'a> {
+    key: Cow<'a, str>,
+    value: Cow<'a, str>,
+    partition: PartitionId,
+    offset: Offset,
+    saved_at_ms: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key_seq: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_base64: Option<String>,
+}
+
+impl<'a> RecordLine<'a> {
+    fn new(partition: PartitionId, SavedRecord { offset, saved_at, record }: SavedRecord<'a>) -> Self {
+        let spell = |bytes| match str::from_utf8(bytes) {
+            Ok(text) => (Cow::Borrowed(text), None),
+            Err(_) => (String::from_utf8_lossy(bytes), Some(STANDARD.encode(bytes))),
+        };
+        let ((key, key_base64), (value, value_base64)) = (spell(record.key), spell(record.value));
+        Self {
+            key,
+            value,
+            partition,
+            offset,
+            saved_at_ms: saved_at,
+            key_seq: record.key_seq,
+            key_base64,
+            value_base64,
+        }
+    }
+}
+
+/// Text with control characters and stray bytes escaped, so that no record can drive a terminal.
+struct Legible<'a>(&'a [u8]);
+
+impl fmt::Display for Legible<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for chunk in self.0.utf8_chunks() {
+            for c in chunk.valid().chars() {
+                if c.is_control() { write!(f, "{}", c.escape_default())? } else { f.write_char(c)? }
+            }
+            write!(f, "{}", chunk.invalid().escape_ascii())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! `tidelog consume`
+
+mod alone;
+mod in_group;
+mod lines;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidelog_client::{Client, Error, Start};
+use tidelog_protocol::HashRange;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+
+use crate::interrupt::Interrupt;
+use crate::output;
+use crate::session::Session;
+use lines::Lines;
+
+/// How often it says what it is waiting for, when that is more than new records.
+const EXCUSE_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    stream: String,
+    #[command(flatten)]
+    place: Place,
+    /// Read only the keys whose hashes are in this range, in hex
+    #[arg(long, value_name = "FIRST..LAST")]
+    range: Option<HashRange>,
+    /// Share the stream with this group's other members, and commit what is printed
+    #[arg(long, conflicts_with_all = ["range", "checkpoint"])]
+    group: Option<String>,
+    /// Exit once all that was saved before this command began has been printed
+    #[arg(long)]
+    until_end: bool,
+    /// After a merge, go on with one parent's keys while the other parent is out of reach
+    #[arg(long)]
+    eager: bool,
+    #[command(flatten)]
+    session: Session,
+}
+
+/// A place in a stream.
+#[derive(Debug, clap::Args)]
+pub struct Place {
+    /// Where to begin, if no checkpoint or group says
+    #[arg(long, value_enum, default_value = "start")]
+    from: Origin,
+    /// Go on after the records that this token covers
+    #[arg(long, value_name = "TOKEN", allow_hyphen_values = true)]
+    checkpoint: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Origin {
+    /// The oldest record that is kept
+    Start,
+    /// After every record that is saved so far
+    End,
+}
+
+impl Place {
+    pub fn start(&self) -> Result<Start> {
+        Ok(match (&self.checkpoint, self.from) {
+            (Some(token), _) => Start::Checkpoint(token.parse()?),
+            (None, Origin::Start) => Start::Earliest,
+            (None, Origin::End) => Start::Latest,
+        })
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (client, interrupt) = (args.session.client()?, Interrupt::listen()?);
+    let lines = Lines::new(args.session.json)?;
+    let outcome = match &args.group {
+        None => alone::run(&args, &client, lines, &interrupt).await,
+        Some(group) => in_group::run(&args, group, &client, lines, &interrupt).await,
+    };
+    outcome.or_else(|error| if output::is_closed(&error) { Ok(()) } else { Err(error) })
+}
+
+/// Waits for a reader or member to open, however long that takes. `None` if it is interrupted.
+async fn open<T>(
+    opening: impl Future<Output = Result<T, Error>>,
+    client: &Client,
+    interrupt: &Interrupt,
+) -> Result<Option<T>> {
+    let (mut opening, mut excuses) = (std::pin::pin!(opening), every(EXCUSE_INTERVAL));
+    loop {
+        tokio::select! {
+            opened = &mut opening => return Ok(Some(opened?)),
+            () = interrupt.raised() => return Ok(None),
+            _ = excuses.tick() => {
+                output::note(format_args!("waiting for the cluster at {}", output::list(client.seeds())));
+            }
+        }
+    }
+}
+
+fn every(period: Duration) -> Interval {
+    let mut ticks = interval_at(Instant::now() + period, period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}

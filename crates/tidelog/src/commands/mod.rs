@@ -1,0 +1,14 @@
+//! One module for each command: its `Args`, and a `run` that carries them out.
+
+pub mod certs;
+pub mod cluster;
+pub mod completions;
+pub mod consume;
+pub mod credential;
+pub mod group;
+pub mod init;
+pub mod node;
+pub mod partition;
+pub mod produce;
+pub mod status;
+pub mod stream;

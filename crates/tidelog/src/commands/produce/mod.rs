@@ -1,0 +1,134 @@
+//! `tidelog produce`
+//!
+//! Feeding and answering run side by side, so neither waits for the other until a buffer is full.
+
+mod answers;
+mod input;
+
+use std::io::{self, IsTerminal};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidelog_client::{ProducerHandle, ProducerPool, Write};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::interrupt::Interrupt;
+use crate::session::Session;
+use crate::{output, units};
+use answers::{Answer, Answers};
+use input::{Record, Syntax};
+
+/// After Ctrl-C, how long records on their way get to be settled.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+/// After this long without an answer, it says what it is waiting for.
+const SILENCE: Duration = Duration::from_secs(5);
+const QUEUED_BAD_LINES: usize = 4096;
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value."#
+)]
+pub struct Args {
+    stream: String,
+    /// Give up on a line after this long [default: keep trying]
+    #[arg(long, value_name = "SECONDS", value_parser = units::duration)]
+    deadline: Option<Duration>,
+    #[command(flatten)]
+    session: Session,
+}
+
+struct Producer {
+    pool: ProducerPool<u64>,
+    handle: ProducerHandle,
+    deadline: Option<Duration>,
+    interrupt: Interrupt,
+}
+
+pub async fn run(Args { stream, deadline, session }: Args) -> Result<()> {
+    let pool = session.client()?.pool();
+    let producer = Producer { handle: pool.open(&stream), pool, deadline, interrupt: Interrupt::listen()? };
+    let syntax = if session.json { Syntax::Json } else { Syntax::JsonOrText };
+    let mut answers = Answers::new(session.json, io::stdin().is_terminal())?;
+    let (bad_lines, refusals) = mpsc::channel(QUEUED_BAD_LINES);
+    let feeding = async { Ok(producer.feed_and_settle(syntax, bad_lines).await) };
+    let (fed, ()) = tokio::try_join!(feeding, producer.answer(refusals, &mut answers))?;
+    fed?;
+    ensure!(!producer.interrupt.is_raised(), "interrupted before the end of the input");
+    // Even with no lines to refuse, a stream that does not exist is an error.
+    let patience = if answers.given == 0 { session.timeout() } else { Duration::ZERO };
+    timeout(patience, producer.pool.ready(producer.handle)).await.unwrap_or(Ok(()))?;
+    if !session.json {
+        let Answers { given, saved, .. } = answers;
+        ensure!(saved == given, "{} of {given} lines are not known to be saved", given - saved);
+        output::line(format_args!("Saved {saved} records."))?;
+    }
+    Ok(())
+}
+
+impl Producer {
+    /// Returns, and so drops `bad_lines`, once every line that it has taken has an outcome.
+    async fn feed_and_settle(&self, syntax: Syntax, bad_lines: mpsc::Sender<(u64, String)>) -> Result<()> {
+        let fed = tokio::select! {
+            fed = self.feed(syntax, &bad_lines) => fed,
+            Err(no_stream) = self.pool.ready(self.handle) => Err(no_stream.into()),
+            () = self.interrupt.raised() => Ok(()),
+        };
+        let impatience = async {
+            self.interrupt.raised().await;
+            sleep(SETTLING_TIME).await;
+        };
+        tokio::select! {
+            () = self.pool.flush() => {}
+            () = impatience => self.pool.reset(self.handle),
+        }
+        fed
+    }
+
+    async fn feed(&self, syntax: Syntax, bad_lines: &mpsc::Sender<(u64, String)>) -> Result<()> {
+        let (mut runs, mut first_line) = (input::read_stdin(syntax), 0);
+        while let Some(run) = runs.recv().await {
+            let run = run.context("cannot read standard input")?;
+            let numbered = || (first_line..).zip(&run);
+            let records =
+                numbered().filter_map(|(n, line)| Some((self.handle, n, self.write(line.as_ref().ok()?))));
+            self.pool.submit(records).await;
+            for (n, reason) in numbered().filter_map(|(n, line)| Some((n, line.as_ref().err()?))) {
+                bad_lines.send((n, reason.clone())).await?;
+            }
+            first_line += run.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn write<'a>(&self, record: &'a Record) -> Write<'a> {
+        Write { key_seq: record.key_seq, deadline: self.deadline, ..Write::new(&record.key, &record.value) }
+    }
+
+    async fn answer(&self, mut refusals: mpsc::Receiver<(u64, String)>, answers: &mut Answers) -> Result<()> {
+        let (mut outcomes, mut refused) = (Vec::new(), Vec::new());
+        let mut stall = pin!(self.explain_stall());
+        loop {
+            tokio::select! {
+                // Outcomes come first, so that none is left when the feeder has finished.
+                biased;
+                () = self.pool.outcomes(&mut outcomes) => stall.set(self.explain_stall()),
+                count = refusals.recv_many(&mut refused, QUEUED_BAD_LINES) => if count == 0 { return Ok(()) },
+                () = &mut stall => {}
+            }
+            outcomes.drain(..).for_each(|(line, outcome)| answers.give(line, outcome.into()));
+            refused.drain(..).for_each(|(line, reason)| answers.give(line, Answer::Refused { reason }));
+            answers.flush().await?;
+        }
+    }
+
+    /// Never returns. It speaks once, when records have been waiting for a while.
+    async fn explain_stall(&self) {
+        while timeout(SILENCE, self.pool.flush()).await.is_ok() {
+            sleep(SILENCE).await;
+        }
+        output::note(format_args!("still trying: {}", self.pool.trouble()));
+        std::future::pending().await
+    }
+}

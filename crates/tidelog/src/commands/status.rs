@@ -1,0 +1,70 @@
+//! `tidelog status`
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
+
+use crate::output;
+use crate::session::Session;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    session: Session,
+}
+
+pub async fn run(Args { session }: Args) -> Result<()> {
+    let mut status = session.admin()?.status().await?;
+    status.nodes.sort_by(|a, b| a.member.address.cmp(&b.member.address));
+    if session.json { output::line(for_scripts(&status)) } else { print_for_people(&status) }
+}
+
+fn for_scripts(status: &ClusterStatus) -> Value {
+    let node = |node: &NodeStatus| {
+        json!({
+            "address": node.member.address,
+            "up": node.up,
+            "id": node.member.id.to_string(),
+            "zone": node.zone,
+            "draining": node.draining,
+            "drained": node.drained,
+            "leads": node.leads,
+            "open_replicas": node.open_replicas,
+            "sealed_replicas": node.sealed_replicas,
+            "repairing": node.repairing,
+        })
+    };
+    json!({
+        "healthy": status.problems.is_empty(),
+        "problems": status.problems,
+        "id": status.cluster.to_string(),
+        "metadata": {"leader": status.leader, "voters": status.voters},
+        "nodes": status.nodes.iter().map(node).collect::<Value>(),
+    })
+}
+
+fn print_for_people(status: &ClusterStatus) -> Result<()> {
+    let verdict = if status.problems.is_empty() { "is healthy." } else { "is not healthy:" };
+    output::line(format_args!("Cluster {} {verdict}", status.cluster))?;
+    status.problems.iter().try_for_each(|problem| output::line(format_args!("  - {problem}")))?;
+    let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING".to_owned();
+    output::table([header].into_iter().chain(status.nodes.iter().map(|node| row(status, node))))
+}
+
+fn row(status: &ClusterStatus, node: &NodeStatus) -> String {
+    let NodeStatus { member, leads, open_replicas, sealed_replicas, repairing, .. } = node;
+    let address = &member.address;
+    let state = match node {
+        NodeStatus { up: false, .. } => "down",
+        NodeStatus { drained: true, .. } => "drained",
+        NodeStatus { draining: true, .. } => "draining",
+        _ => "up",
+    };
+    let zone = if node.zone.is_empty() { "-" } else { &node.zone };
+    let seat = match &status.leader {
+        Some(leader) if leader == address => "leader",
+        _ if status.voters.contains(address) => "voter",
+        _ => "-",
+    };
+    format!("{address}\t{state}\t{zone}\t{seat}\t{leads}\t{open_replicas}\t{sealed_replicas}\t{repairing}")
+}

@@ -1,0 +1,99 @@
+//! `tidelog stream create | list | describe | configure | delete`
+
+mod describe;
+mod settings;
+
+use anyhow::Result;
+use serde_json::json;
+use tidelog_protocol::{HashFunction, StreamSettings};
+
+use crate::output;
+use crate::session::Session;
+use settings::Settings;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    session: Session,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Make a stream
+    Create {
+        stream: String,
+        /// How many equal partitions it starts with [default: the least that --autoscale allows, or 1]
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+        partitions: Option<u32>,
+        /// How keys are placed. It cannot be changed later
+        #[arg(long, value_enum, default_value = "xxh3")]
+        hash: Hash,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Show every stream
+    List,
+    /// Show a stream's open partitions
+    Describe {
+        stream: String,
+        /// Show sealed partitions too
+        #[arg(long)]
+        lineage: bool,
+    },
+    /// Change some of a stream's settings, and keep the rest
+    Configure {
+        stream: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Delete a stream and all its records, for good
+    Delete { stream: String },
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Hash {
+    /// XXH3-64 with seed 0
+    Xxh3,
+    /// The top 64 bits of MD5, as in Kinesis
+    Md5,
+}
+
+pub async fn run(Args { action, session }: Args) -> Result<()> {
+    let admin = session.admin()?;
+    let done = |verb, stream| {
+        session.answer(json!({"outcome": "done", "stream": stream}), format!("{verb} {stream}."))
+    };
+    match action {
+        Action::Create { stream, partitions, hash, settings } => {
+            let settings = settings.applied_to(StreamSettings::default())?;
+            let partitions = partitions.or(settings.autoscale.map(|autoscale| autoscale.min)).unwrap_or(1);
+            let hash = match hash {
+                Hash::Xxh3 => HashFunction::Xxh3,
+                Hash::Md5 => HashFunction::Md5,
+            };
+            admin.create_stream(&stream, partitions, hash, settings).await?;
+            done("Created", stream)
+        }
+        Action::List => {
+            let streams = admin.streams().await?;
+            if session.json {
+                return streams.iter().try_for_each(|stream| output::line(settings::for_scripts(stream)));
+            }
+            output::table([settings::HEADER.into()].into_iter().chain(streams.iter().map(settings::row)))
+        }
+        Action::Describe { stream, lineage } => {
+            describe::print(admin.describe(&stream, lineage).await?, session.json)
+        }
+        Action::Configure { stream, settings } => {
+            let present = admin.describe(&stream, false).await?.stream.settings;
+            admin.configure_stream(&stream, settings.applied_to(present)?).await?;
+            done("Configured", stream)
+        }
+        Action::Delete { stream } => {
+            admin.delete_stream(&stream).await?;
+            done("Deleted", stream)
+        }
+    }
+}

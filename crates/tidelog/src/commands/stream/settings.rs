@@ -1,0 +1,118 @@
+//! A stream's settings, as flags and as output.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde_json::{Value, json};
+use tidelog_protocol::{Autoscale, HashFunction, Stream, StreamSettings};
+
+use crate::{Usage, output, units};
+
+/// The target of a stream that autoscales and names none.
+const DEFAULT_RECORDS_PER_S: f64 = 10_000.0;
+
+pub const HEADER: &str = "STREAM\tREPLICAS\tAUTOSCALE\tKEEPS\tCREATED";
+
+/// A setting that may be switched `off`.
+type OrOff<T> = Option<T>;
+
+#[derive(Debug, clap::Args)]
+pub struct Settings {
+    /// How many nodes hold each partition [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    replicas: Option<u8>,
+    /// Split and merge to follow the load, between so many partitions, or `off` [default: off]
+    #[arg(long, value_name = "MIN..MAX", value_parser = or_off(bounds))]
+    autoscale: Option<OrOff<(u32, u32)>>,
+    /// The load that one partition should carry [default: 10000]
+    #[arg(long, value_name = "RECORDS_PER_S", value_parser = units::rate)]
+    partition_rate: Option<f64>,
+    /// The same in bytes, such as 4MB. Whichever rate asks for more partitions wins
+    #[arg(long, value_name = "BYTES_PER_S", value_parser = units::bytes)]
+    partition_byte_rate: Option<u64>,
+    /// Delete records older than this, such as 30d, or `off` [default: off]
+    #[arg(long, value_name = "TIME", value_parser = or_off(units::duration))]
+    retention: Option<OrOff<Duration>>,
+    /// Delete the oldest records beyond this size, such as 500GB, or `off` [default: off]
+    #[arg(long, value_name = "SIZE", value_parser = or_off(units::bytes))]
+    retention_bytes: Option<OrOff<u64>>,
+    /// Roll a partition once it holds this much [default: 1GiB]
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    roll_bytes: Option<u64>,
+}
+
+impl Settings {
+    pub fn applied_to(&self, mut settings: StreamSettings) -> Result<StreamSettings, Usage> {
+        settings.replicas = self.replicas.unwrap_or(settings.replicas);
+        settings.autoscale = self.autoscale_from(settings.autoscale)?;
+        settings.retention.age = self.retention.unwrap_or(settings.retention.age);
+        settings.retention.bytes = self.retention_bytes.unwrap_or(settings.retention.bytes);
+        settings.roll_bytes = self.roll_bytes.unwrap_or(settings.roll_bytes);
+        Ok(settings)
+    }
+
+    fn autoscale_from(&self, present: Option<Autoscale>) -> Result<Option<Autoscale>, Usage> {
+        let Some((min, max)) = self.autoscale.unwrap_or(present.map(|present| (present.min, present.max)))
+        else {
+            let has_rate = self.partition_rate.is_some() || self.partition_byte_rate.is_some();
+            return if has_rate {
+                Err(Usage("a partition rate needs --autoscale MIN..MAX".into()))
+            } else {
+                Ok(None)
+            };
+        };
+        let bytes_per_s =
+            self.partition_byte_rate.map(|rate| rate as f64).or(present.and_then(|at| at.bytes_per_s));
+        let records_per_s = self.partition_rate.or(present.and_then(|at| at.records_per_s));
+        let records_per_s = records_per_s.or(bytes_per_s.is_none().then_some(DEFAULT_RECORDS_PER_S));
+        Ok(Some(Autoscale { min, max, records_per_s, bytes_per_s }))
+    }
+}
+
+type Parsed<T> = Result<T, &'static str>;
+
+fn or_off<T>(parse: fn(&str) -> Parsed<T>) -> impl Fn(&str) -> Parsed<OrOff<T>> + Clone {
+    move |text| if text == "off" { Ok(None) } else { parse(text).map(Some) }
+}
+
+fn bounds(text: &str) -> Parsed<(u32, u32)> {
+    let bounds = text.split_once("..").and_then(|(min, max)| min.parse().ok().zip(max.parse().ok()));
+    bounds.filter(|&(min, max)| 0 < min && min <= max).ok_or("give MIN..MAX, such as 16..256")
+}
+
+pub fn for_scripts(stream: &Stream) -> Value {
+    let StreamSettings { replicas, autoscale, retention, roll_bytes, tags } = &stream.settings;
+    json!({
+        "name": stream.name,
+        "hash": match stream.hash {
+            HashFunction::Xxh3 => "xxh3",
+            HashFunction::Md5 => "md5",
+        },
+        "created_at_ms": stream.created_at,
+        "replicas": replicas,
+        "autoscale": autoscale,
+        "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
+        "roll_bytes": roll_bytes,
+        "tags": tags,
+    })
+}
+
+/// The row that goes under [`HEADER`].
+pub fn row(stream: &Stream) -> String {
+    let StreamSettings { replicas, autoscale, retention, .. } = &stream.settings;
+    let autoscale = autoscale.map_or("off".into(), |Autoscale { min, max, records_per_s, bytes_per_s }| {
+        let records = records_per_s.map(|rate| format!("{rate} records/s"));
+        let bytes = bytes_per_s.map(|rate| format!("{}/s", ByteSize(rate as u64)));
+        format!("{min}..{max} at {}", output::list(records.into_iter().chain(bytes)))
+    });
+    let age = retention.age.map(|age| humantime::format_duration(age).to_string());
+    let limits: Vec<_> =
+        age.into_iter().chain(retention.bytes.map(|bytes| ByteSize(bytes).to_string())).collect();
+    let keeps = if limits.is_empty() { "everything".into() } else { limits.join(" or ") };
+    let created = std::time::UNIX_EPOCH + Duration::from_millis(stream.created_at.0);
+    format!(
+        "{}\t{replicas}\t{autoscale}\t{keeps}\t{}",
+        stream.name,
+        humantime::format_rfc3339_seconds(created)
+    )
+}

@@ -1,0 +1,99 @@
+//! The `tidelog` program. Each command reads its arguments, calls a library and prints the answer.
+
+#![allow(clippy::disallowed_methods, reason = "a command line lives in real time")]
+
+mod commands;
+mod config_file;
+mod interrupt;
+mod logging;
+mod output;
+mod printer;
+mod session;
+mod units;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+use commands::{
+    certs, cluster, completions, consume, credential, group, init, node, partition, produce, status, stream,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated log that splits and merges its partitions under load, and keeps each key in order.
+#[derive(Debug, Parser)]
+#[command(name = "tidelog", version, max_term_width = 110)]
+enum Command {
+    /// Write records from standard input
+    Produce(produce::Args),
+    /// Read records to standard output
+    Consume(consume::Args),
+    /// Create, inspect, configure and delete streams
+    Stream(stream::Args),
+    /// Split, merge and roll partitions
+    Partition(partition::Args),
+    /// Inspect, move and delete consumer groups
+    Group(group::Args),
+    /// Show how the cluster is
+    Status(status::Args),
+    /// Start and stop a cluster on this machine
+    Cluster(cluster::Args),
+    /// Run a node, or drain one
+    Node(Box<node::Args>),
+    /// Found a cluster of running nodes, once
+    Init(init::Args),
+    /// Make the certificates and keys of a secured cluster
+    Certs(certs::Args),
+    /// Create, list and revoke clients' credentials
+    Credential(credential::Args),
+    /// Print completions for a shell
+    Completions(completions::Args),
+}
+
+impl Command {
+    fn run(self) -> Result<()> {
+        match self {
+            Self::Produce(args) => session::block_on(produce::run(args)),
+            Self::Consume(args) => session::block_on(consume::run(args)),
+            Self::Stream(args) => session::block_on(stream::run(args)),
+            Self::Partition(args) => session::block_on(partition::run(args)),
+            Self::Group(args) => session::block_on(group::run(args)),
+            Self::Status(args) => session::block_on(status::run(args)),
+            Self::Cluster(args) => cluster::run(args),
+            Self::Node(args) => node::run(*args),
+            Self::Init(args) => session::block_on(init::run(args)),
+            Self::Certs(args) => certs::run(args),
+            Self::Credential(args) => session::block_on(credential::run(args)),
+            Self::Completions(args) => completions::run(args, Self::command()),
+        }
+    }
+}
+
+/// The command line is wrong in a way that only the command could see.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Usage(String);
+
+fn main() -> ExitCode {
+    let outcome = config_file::apply(Command::command()).and_then(|parser| {
+        Command::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit()).run()
+    });
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if !output::is_closed(&error) {
+        output::note(format_args!("error: {error:#}"));
+    }
+    if error.is::<Usage>() { ExitCode::from(2) } else { ExitCode::FAILURE }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_command_line_is_consistent() {
+        Command::command().debug_assert();
+    }
+}

@@ -1,0 +1,35 @@
+//! Printing answers. Nothing here panics when the reader has gone away, as `println!` would.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+
+use anyhow::Result;
+use tabwriter::TabWriter;
+
+/// One line of the answer.
+pub fn line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// A remark that is not part of the answer.
+pub fn note(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Rows whose cells are separated by tabs, printed in columns.
+pub fn table(rows: impl IntoIterator<Item = String>) -> Result<()> {
+    let mut columns = TabWriter::new(io::stdout().lock());
+    rows.into_iter().try_for_each(|row| writeln!(columns, "{row}"))?;
+    Ok(columns.flush()?)
+}
+
+/// The items with commas between them, or a dash if there are none.
+pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "-".into() } else { items.join(",") }
+}
+
+/// Whether `error` says only that nobody reads the output any more, as after `| head`.
+pub fn is_closed(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
+}

@@ -1,0 +1,34 @@
+//! Reads quantities as people write them.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tidelog_protocol::Address;
+
+/// `2.5` is seconds. `500ms`, `12h` and `30d` work too.
+pub fn duration(text: &str) -> Result<Duration, &'static str> {
+    let duration = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => humantime::parse_duration(text).ok(),
+    };
+    duration
+        .filter(|duration| !duration.is_zero())
+        .ok_or("give a positive time, such as 2.5, 500ms, 12h or 30d")
+}
+
+/// `4096`, `64MB` or `1GiB`.
+pub fn bytes(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.parse().ok().map(|size: ByteSize| size.as_u64());
+    bytes.filter(|&bytes| bytes > 0).ok_or("give a positive size, such as 4096, 64MB or 1GiB")
+}
+
+pub fn rate(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|rate: &f64| rate.is_finite() && *rate > 0.0).ok_or("give a positive number")
+}
+
+pub fn address(text: &str) -> Result<Address, &'static str> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
+        _ => Err("give HOST:PORT"),
+    }
+}
