@@ -1,0 +1,60 @@
+//! P6: whatever has been done to their nodes and disks, replicas never disagree about what is committed.
+
+use tidelog_protocol::{Digest, FastMap, LogId, NodeId, Offset};
+
+use super::Checked;
+use crate::{Glimpse, require};
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    /// By group and term.
+    leaders: FastMap<(LogId, u64), NodeId>,
+    /// By group and index: the term of the entry, and the content up to it.
+    applied: FastMap<(LogId, u64), (u64, (Offset, Digest))>,
+    furthest: FastMap<LogId, Glimpse>,
+}
+
+impl Agreement {
+    pub fn observe(&mut self, node: NodeId, replica: &Glimpse) -> Checked {
+        let Glimpse { log, applied, content, .. } = *replica;
+        if let Some(term) = replica.leading_term {
+            let leader = *self.leaders.entry((log, term)).or_insert(node);
+            require!(Agreement, leader == node, "{leader} and {node} both lead {log:?} in term {term}");
+        }
+        let first = *self.applied.entry((log, applied.index)).or_insert((applied.term, content));
+        let agrees = first == (applied.term, content);
+        require!(
+            Agreement,
+            agrees,
+            "{node} has {content:?} at {applied:?} of {log:?}, where another had {first:?}"
+        );
+
+        let furthest = self.furthest.entry(log).or_insert_with(|| replica.clone());
+        let (earlier, later) = if applied.index > furthest.applied.index {
+            (&*furthest, replica)
+        } else {
+            (replica, &*furthest)
+        };
+        let follows = earlier.applied.term <= later.applied.term && earlier.content.0 <= later.content.0;
+        require!(Agreement, follows, "no one log has both {earlier:?} and {later:?}");
+        // A leader may be out of date, but not one whose term is newer than what it lacks.
+        let has_lost_entries = replica
+            .leading_term
+            .is_some_and(|term| term > furthest.applied.term && applied.index <= furthest.applied.index);
+        require!(
+            Agreement,
+            !has_lost_entries,
+            "{node} leads {log:?} without the committed entry {:?}",
+            furthest.applied
+        );
+        if applied.index > furthest.applied.index {
+            *furthest = replica.clone();
+        }
+        Ok(())
+    }
+
+    /// The most that any replica of `log` has been seen to apply.
+    pub fn furthest(&self, log: LogId) -> Option<&Glimpse> {
+        self.furthest.get(&log)
+    }
+}

@@ -1,0 +1,150 @@
+//! The true lineage, gathered from the nodes' maps, and the rules that every listing of it must obey.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::wire::Description;
+use tidelog_protocol::{FastMap, HashRange, NodeId, Partition, PartitionId, StreamId};
+
+use super::Checked;
+use crate::require;
+
+/// What became of a partition id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Reserved,
+    Opened,
+    Aborted,
+    Expired,
+    /// With its stream.
+    Deleted,
+}
+
+pub(crate) struct Known {
+    /// As last seen. A reserved child's `start` is not known yet, and is zero.
+    pub partition: Partition,
+    pub fate: Fate,
+    /// Its Raft group. The map forgets that once the file moves.
+    pub group: Vec<NodeId>,
+}
+
+/// Unlike a map, it forgets nothing.
+#[derive(Default)]
+pub(crate) struct Lineage {
+    /// The most advanced map that any node has had.
+    pub map: Map,
+    partitions: BTreeMap<PartitionId, Known>,
+    /// The digest of the map at each index.
+    digests: FastMap<u64, u32>,
+    fully_read: BTreeSet<StreamId>,
+}
+
+impl Lineage {
+    /// Some node's map has changed.
+    pub fn observe(&mut self, map: &Map) -> Checked {
+        let digest = tidelog_protocol::codec::checksum(&tidelog_protocol::codec::encode(map));
+        let agrees = *self.digests.entry(map.index()).or_insert(digest) == digest;
+        require!(Agreement, agrees, "there are two different maps at index {}", map.index());
+        if map.index() > self.map.index() {
+            self.map = map.clone();
+            let ids = (1..).map(PartitionId).take_while(|id| map.standing(*id) != Standing::Unborn);
+            ids.into_iter().try_for_each(|id| self.update(id, map))?;
+        }
+        Ok(())
+    }
+
+    fn update(&mut self, id: PartitionId, map: &Map) -> Checked {
+        let (partition, fate) = match map.standing(id) {
+            Standing::Reserved(intent, _) => {
+                (intent.offspring(0).find(|child| child.id == id).expect("it is reserved"), Fate::Reserved)
+            }
+            Standing::Open(partition) | Standing::Sealed(partition) => (partition.clone(), Fate::Opened),
+            Standing::Unborn | Standing::Gone => return self.bury(id, map),
+        };
+        let group = partition.replicas.clone();
+        let known =
+            self.partitions.entry(id).or_insert_with(|| Known { partition: partition.clone(), fate, group });
+        (known.partition, known.fate) = (partition, fate);
+        Ok(())
+    }
+
+    fn bury(&mut self, id: PartitionId, map: &Map) -> Checked {
+        let Some(known) = self.partitions.get_mut(&id) else { return Ok(()) };
+        known.fate = match (known.fate, map.stream(known.partition.stream)) {
+            (Fate::Reserved | Fate::Opened, None) => Fate::Deleted,
+            (Fate::Reserved, Some(_)) => Fate::Aborted,
+            (Fate::Opened, Some(stream)) => {
+                let has_retention = stream.settings.retention != Default::default();
+                require!(Saved, has_retention, "p{id} was deleted from a stream that keeps everything");
+                Fate::Expired
+            }
+            (fate, _) => fate,
+        };
+        Ok(())
+    }
+
+    pub fn get(&self, id: PartitionId) -> Option<&Known> {
+        self.partitions.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Known> {
+        self.partitions.values()
+    }
+
+    pub fn stream_of(&self, id: PartitionId) -> Option<StreamId> {
+        self.get(id).map(|known| known.partition.stream)
+    }
+
+    pub fn has_expired(&self, id: PartitionId) -> bool {
+        self.get(id).is_some_and(|known| known.fate == Fate::Expired)
+    }
+
+    pub fn has_expired_any(&self) -> bool {
+        self.iter().any(|known| known.fate == Fate::Expired)
+    }
+
+    pub fn has_deleted_any(&self) -> bool {
+        self.iter().any(|known| known.fate == Fate::Deleted)
+    }
+
+    /// Call this only for a stream that has been heard of.
+    pub fn is_deleted(&self, stream: StreamId) -> bool {
+        self.map.stream(stream).is_none()
+    }
+
+    pub fn has_lost_history(&self, stream: StreamId) -> bool {
+        self.iter().any(|known| known.partition.stream == stream && known.fate == Fate::Expired)
+    }
+
+    /// A reader has got to the end of `stream`, and nothing more will be written to it.
+    pub fn note_fully_read(&mut self, stream: StreamId) {
+        self.fully_read.insert(stream);
+    }
+
+    /// Whether every record that `stream` ever held has been seen.
+    pub fn is_fully_read(&self, stream: StreamId) -> bool {
+        self.fully_read.contains(&stream) && !self.has_lost_history(stream)
+    }
+}
+
+/// Even in mid-reshard, open partitions tile the hash space, and only sealed ones have children.
+pub(crate) fn check_listing(listing: &Description) -> Checked {
+    let partitions = || listing.partitions.iter().map(|status| &status.partition);
+    for partition in partitions() {
+        let is_consistent = partition.ending.is_some() != partition.children.is_empty();
+        require!(Sealed, is_consistent, "a listing shows {partition:?}");
+        for child in &partition.children {
+            let child = partitions().find(|listed| listed.id == *child);
+            let follows =
+                child.is_some_and(|child| partition.ending.is_some_and(|end| end.offset <= child.start));
+            require!(Sealed, follows, "a listing shows {partition:?} with the child {child:?}");
+        }
+    }
+    let mut open: Vec<_> = partitions().filter(|it| it.ending.is_none()).map(|it| it.range).collect();
+    open.sort();
+    let covered = open
+        .split_first()
+        .and_then(|(first, rest)| rest.iter().try_fold(*first, |left, right| left.join(*right)));
+    require!(Sealed, covered == Some(HashRange::ALL), "a listing's open partitions do not tile: {open:?}");
+    Ok(())
+}

@@ -1,0 +1,90 @@
+//! P3 and S1: a sealed partition takes nothing new. Either the parents take writes or the children do.
+
+use tidelog_node::Phase;
+use tidelog_protocol::{Ending, FastMap, FastSet, IntentId, LogId, PartitionId};
+
+use super::{Checked, Checker, Fate};
+use crate::{Glimpse, broken, require};
+
+/// The seals that some replica has applied. The map hears of them only later.
+#[derive(Default)]
+pub(crate) struct Seals {
+    parents: FastMap<PartitionId, (IntentId, Ending)>,
+    children: FastSet<PartitionId>,
+}
+
+impl Checker {
+    pub(super) fn check_seals(&mut self, id: PartitionId, replica: &Glimpse) -> Checked {
+        if let Some(Phase::Sealed(intent, endings)) = &replica.phase {
+            self.seals.children.extend(intent.children.iter().map(|child| child.id));
+            for (parent, ending) in intent.parents().zip(endings) {
+                let first = *self.seals.parents.entry(parent).or_insert((intent.id, *ending));
+                require!(
+                    Sealed,
+                    first == (intent.id, *ending),
+                    "p{parent} was sealed twice: {first:?}, {ending:?}"
+                );
+                self.check_stays_ended(parent)?;
+            }
+        }
+        let is_child = self.lineage.get(id).is_some_and(|known| !known.partition.parents.is_empty());
+        if is_child && replica.phase != Some(Phase::Reserved) {
+            require!(
+                Sealed,
+                self.seals.children.contains(&id),
+                "p{id} opened before its parents were sealed"
+            );
+        }
+        self.check_stays_ended(id)
+    }
+
+    fn check_stays_ended(&self, id: PartitionId) -> Checked {
+        let (Some((_, ending)), Some(furthest)) =
+            (self.seals.parents.get(&id), self.agreement.furthest(LogId::Partition(id)))
+        else {
+            return Ok(());
+        };
+        let has_ended =
+            furthest.phase != Some(Phase::Open) && furthest.content == (ending.offset, ending.digest);
+        require!(
+            Sealed,
+            has_ended,
+            "p{id} was sealed at offset {}, and yet a replica has {furthest:?}",
+            ending.offset
+        );
+        Ok(())
+    }
+
+    /// The map's outcome of each reshard is the decider's.
+    pub(super) fn check_outcomes(&self) -> Checked {
+        for known in self.lineage.iter() {
+            let id = known.partition.id;
+            let is_in_two_minds = known.fate == Fate::Aborted && self.seals.children.contains(&id);
+            require!(Sealed, !is_in_two_minds, "the map dropped p{id}, whose parents are sealed");
+            if let Some(published) = known.partition.ending {
+                let sealed = self.seals.parents.get(&id).map(|(_, ending)| *ending);
+                require!(
+                    Sealed,
+                    sealed == Some(published),
+                    "the map ends p{id} at {published:?}, its log at {sealed:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_places_are_in_bounds(&self) -> Checked {
+        for (id, write, place) in self.history.stored() {
+            let Some(known) = self.lineage.get(place.partition).filter(|known| known.fate != Fate::Aborted)
+            else {
+                broken!(Sealed, "{id} is at {place}, a partition that never opened");
+            };
+            let partition = &known.partition;
+            let end = partition.ending.map_or(u64::MAX, |ending| ending.offset);
+            let is_inside = partition.range.contains(write.reading.van.hash())
+                && (partition.start..end).contains(&place.offset);
+            require!(Sealed, is_inside, "{id} is at {place}, outside {partition:?}");
+        }
+        Ok(())
+    }
+}

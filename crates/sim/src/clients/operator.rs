@@ -1,0 +1,61 @@
+//! Makes administrative calls, and checks what they are told.
+
+use std::collections::BTreeMap;
+
+use tidelog_client::machine::{Answer, Home};
+use tidelog_protocol::Instant;
+use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::wire::{AdminResponse, CallId, Request, ReshardOutcome, Response};
+
+use super::{Client, Moment};
+use crate::check::{Checked, Checker, Fate, check_listing};
+use crate::require;
+
+pub(crate) struct Operator {
+    home: Home,
+    pub open: BTreeMap<CallId, Request>,
+    pub answers: BTreeMap<CallId, Answer>,
+}
+
+impl Operator {
+    pub fn start(home: Home) -> Self {
+        Self { home, open: BTreeMap::new(), answers: BTreeMap::new() }
+    }
+
+    pub fn call(&mut self, request: Request) -> CallId {
+        let call = self.home.call(request.clone());
+        tracing::debug!("{call:?}: {request:?}");
+        self.open.insert(call, request);
+        call
+    }
+}
+
+impl Client for Operator {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        &mut self.home
+    }
+
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
+        while let Some((call, answer)) = self.home.next_answer() {
+            tracing::debug!("{call:?}: {answer:?}");
+            match &answer {
+                Ok(Response::Admin(AdminResponse::Description(listing))) => check_listing(listing)?,
+                Ok(Response::Admin(AdminResponse::Resharded(ReshardOutcome::Done(children)))) => {
+                    for child in children {
+                        let fate = checker.lineage.get(*child).map(|known| known.fate);
+                        let has_opened = !matches!(fate, None | Some(Fate::Reserved | Fate::Aborted));
+                        require!(
+                            Sealed,
+                            has_opened,
+                            "a reshard was done, but its child p{child} is {fate:?}"
+                        );
+                    }
+                }
+                _ => {}
+            }
+            self.open.remove(&call);
+            self.answers.insert(call, answer);
+        }
+        Ok(self.home.turn(moment.local, net))
+    }
+}

@@ -1,0 +1,54 @@
+//! What the checks, the nemesis and the scenarios can see of a replica.
+
+use tidelog_node::{Phase, ReplicaView};
+use tidelog_protocol::{Digest, LogId, LogPosition, NodeId, Offset};
+
+/// One replica of one Raft group, at the end of its node's last turn.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Glimpse {
+    /// Its group.
+    pub log: LogId,
+    /// The last entry that it has applied.
+    pub applied: LogPosition,
+    /// The term in which it leads, once it may decide things.
+    pub leading_term: Option<u64>,
+    /// Whether it has yet to catch up after a start.
+    pub is_recovering: bool,
+    /// Whether it distrusts its own disk.
+    pub is_demoted: bool,
+    /// The voters, as it knows them.
+    pub voters: Vec<NodeId>,
+    /// For a partition: where it is in its life.
+    pub phase: Option<Phase>,
+    /// For a partition: one past its last record, and the digest of them all.
+    pub content: (Offset, Digest),
+}
+
+impl Glimpse {
+    pub(crate) fn of(ReplicaView { group, partition }: ReplicaView<'_>) -> Self {
+        Self {
+            log: group.id(),
+            applied: group.applied(),
+            leading_term: group.leading_term(),
+            is_recovering: group.is_recovering(),
+            is_demoted: group.is_demoted(),
+            voters: group.members().voters.clone(),
+            phase: partition.map(|(phase, ..)| phase.clone()),
+            content: partition.map(|(_, offset, digest)| (offset, digest)).unwrap_or_default(),
+        }
+    }
+
+    /// Whether another look would show the same. Everything else follows from what is applied.
+    pub(crate) fn is_current(&self, ReplicaView { group, .. }: ReplicaView<'_>) -> bool {
+        (self.log, self.applied, self.leading_term, self.is_recovering, self.is_demoted)
+            == (group.id(), group.applied(), group.leading_term(), group.is_recovering(), group.is_demoted())
+    }
+
+    /// Whether more has happened since `before` than that records were added.
+    pub(crate) fn is_a_milestone(&self, before: Option<&Self>) -> bool {
+        before.is_none_or(|before| {
+            (&self.phase, self.leading_term, &self.voters)
+                != (&before.phase, before.leading_term, &before.voters)
+        })
+    }
+}

@@ -1,0 +1,51 @@
+//! The names of the simulated machines.
+
+use std::fmt;
+
+use tidelog_protocol::Address;
+
+/// One machine. Each runs one process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Host {
+    /// Runs a node.
+    Node(usize),
+    /// Runs a pool of producers.
+    Gateway(usize),
+    /// Runs a reader.
+    Consumer(usize),
+    /// Makes administrative calls.
+    Operator,
+}
+
+impl Host {
+    /// Where it can be dialled, if it is a node.
+    pub fn address(self) -> Address {
+        Address::from(&*format!("{self}:7400"))
+    }
+
+    /// The node at `address`.
+    pub fn at(address: &Address) -> Option<Self> {
+        address.as_str().strip_prefix('n')?.strip_suffix(":7400")?.parse().ok().map(Self::Node)
+    }
+
+    pub(crate) fn is_node(self) -> bool {
+        matches!(self, Self::Node(_))
+    }
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(index) => write!(f, "n{index}"),
+            Self::Gateway(index) => write!(f, "gateway{index}"),
+            Self::Consumer(index) => write!(f, "consumer{index}"),
+            Self::Operator => f.write_str("operator"),
+        }
+    }
+}
+
+impl fmt::Debug for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

@@ -1,0 +1,247 @@
+//! The fake network: connections that behave like TCP, and worse between nodes.
+//!
+//! A blocked segment is tried again after ever longer waits, as TCP would, so a connection may stay
+//! silent for long after its link has healed. A killed process's connections are reset. Those of a
+//! machine that lost power say nothing until it is back and is sent something.
+//!
+//! Between nodes whole frames are also lost, repeated and reordered. TCP does none of that, but a node
+//! that reconnects or relays does, and this makes it common.
+
+mod pipe;
+mod transit;
+mod weather;
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame};
+use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
+
+use self::pipe::{Pipe, PipeId, Segment};
+use self::transit::Transit;
+pub use self::weather::Weather;
+use crate::Host;
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+
+/// Something that the network has for a process.
+pub(crate) enum Arrival {
+    Accepted(ConnId),
+    /// Header and body.
+    Frame(ConnId, Vec<u8>),
+    Closed(ConnId),
+}
+
+/// One machine's side of the network.
+#[derive(Default)]
+struct Port {
+    state: PortState,
+    /// The pipe that each connection writes to. Every process numbers its connections from 0.
+    conns: Vec<PipeId>,
+    /// What has arrived, with the pipe that it came through.
+    inbox: VecDeque<(PipeId, Segment)>,
+    written_to: Vec<PipeId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum PortState {
+    #[default]
+    Listening,
+    Refusing,
+    Dark,
+}
+
+pub(crate) struct Net {
+    pub weather: Weather,
+    /// Sums up everything that was sent, and when. Two runs of a seed must agree on it.
+    pub fingerprint: u64,
+    now: Instant,
+    random: Random,
+    pipes: Vec<Pipe>,
+    ports: FastMap<Host, Port>,
+    /// Nothing gets from the first to the second.
+    cuts: FastSet<(Host, Host)>,
+    agenda: Agenda<Transit>,
+    /// Hosts that have something new to look at.
+    to_wake: Vec<Host>,
+}
+
+impl Net {
+    pub fn new(weather: Weather, random: Random) -> Self {
+        let (fingerprint, now, pipes, ports, cuts, agenda, to_wake) = Default::default();
+        Self { weather, fingerprint, now, random, pipes, ports, cuts, agenda, to_wake }
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    pub fn next_to_wake(&mut self) -> Option<Host> {
+        self.to_wake.pop()
+    }
+
+    pub fn has_arrivals(&self, host: Host) -> bool {
+        self.ports.get(&host).is_some_and(|port| !port.inbox.is_empty())
+    }
+
+    /// The network as the process on `host` sees it. What it writes is sent when this is dropped.
+    pub fn sockets(&mut self, host: Host) -> Sockets<'_> {
+        Sockets { net: self, host }
+    }
+
+    pub fn cut(&mut self, from: Host, to: Host) {
+        self.cuts.insert((from, to));
+    }
+
+    /// Mends the links that `is_mended` picks.
+    pub fn mend(&mut self, is_mended: impl Fn(Host, Host) -> bool) {
+        self.cuts.retain(|&(from, to)| !is_mended(from, to));
+    }
+
+    pub fn process_started(&mut self, host: Host) {
+        *self.port(host) = Port::default();
+    }
+
+    /// The kernel outlives the process, and tells its peers.
+    pub fn process_ended(&mut self, host: Host) {
+        for pipe in self.abandon_conns(host, PortState::Refusing) {
+            self.hang_up(pipe);
+        }
+    }
+
+    pub fn power_lost(&mut self, host: Host) {
+        for pipe in self.abandon_conns(host, PortState::Dark) {
+            let pipe = &mut self.pipes[pipe.0];
+            if !pipe.backoff.is_zero() {
+                pipe.in_flight.clear();
+            }
+        }
+    }
+
+    /// Resets one of `host`'s connections, as a middlebox might. Both ends are told.
+    pub fn reset_one(&mut self, host: Host) {
+        let Some(pipe) = self.any_conn(host) else { return };
+        for pipe in [pipe, pipe.reverse()] {
+            self.lose_tail(pipe);
+            self.hang_up(pipe);
+        }
+    }
+
+    /// Holds up one direction of one of `host`'s connections. Others, and new ones, are not affected.
+    pub fn stall_one(&mut self, host: Host, until: Instant) {
+        let Some(pipe) = self.any_conn(host) else { return };
+        let pipe = self.random.one_of([pipe, pipe.reverse()]);
+        self.pipes[pipe.0].stalled_until = until;
+    }
+
+    fn port(&mut self, host: Host) -> &mut Port {
+        self.ports.entry(host).or_default()
+    }
+
+    fn any_conn(&mut self, host: Host) -> Option<PipeId> {
+        let conns = self.ports.get(&host)?.conns.iter().copied();
+        self.random.any_of(conns.filter(|pipe| self.pipes[pipe.0].conn.is_some()))
+    }
+
+    fn abandon_conns(&mut self, host: Host, state: PortState) -> Vec<PipeId> {
+        let mut conns = std::mem::replace(self.port(host), Port { state, ..Port::default() }).conns;
+        conns.retain(|pipe| self.pipes[pipe.0].conn.take().is_some());
+        conns.iter().for_each(|&pipe| self.lose_tail(pipe));
+        conns
+    }
+
+    fn lose_tail(&mut self, pipe: PipeId) {
+        let pipe = &mut self.pipes[pipe.0];
+        pipe.outbox = Vec::new();
+        if !pipe.has_hung_up {
+            pipe.in_flight.truncate(self.random.random_range(0..=pipe.in_flight.len()));
+        }
+    }
+}
+
+/// One process's connections.
+pub(crate) struct Sockets<'a> {
+    net: &'a mut Net,
+    host: Host,
+}
+
+impl Sockets<'_> {
+    pub fn next_arrival(&mut self) -> Option<Arrival> {
+        loop {
+            let (pipe, segment) = self.net.port(self.host).inbox.pop_front()?;
+            if let Segment::Frame(frame) = &segment {
+                self.net.open_window(pipe, frame.len());
+            }
+            let own = &mut self.net.pipes[pipe.reverse().0];
+            let Some(conn) = own.conn else { continue };
+            return Some(match segment {
+                Segment::Connect => Arrival::Accepted(conn),
+                Segment::Frame(frame) => Arrival::Frame(conn, frame),
+                Segment::Hangup => {
+                    own.conn = None;
+                    own.outbox = Vec::new();
+                    Arrival::Closed(conn)
+                }
+            });
+        }
+    }
+
+    /// Spells out a frame that has arrived, for traces.
+    pub fn describe(&self, conn: ConnId, body: &[u8]) -> String {
+        let Some(from) = self.pipe(conn).map(|pipe| self.net.pipes[pipe.reverse().0].from) else {
+            return String::new();
+        };
+        let text = match (Greeting::accept(body), from.is_node(), self.host.is_node()) {
+            (Ok(_), ..) => "Greeting".into(),
+            (_, true, true) => tidelog_node::describe_peer_frame(body),
+            (_, true, false) => format!("{:?}", codec::decode::<NodeFrame>(body)),
+            (_, false, _) => format!("{:?}", codec::decode::<ClientFrame>(body)),
+        };
+        format!("from {from} on #{}: {text}", conn.0)
+    }
+
+    fn pipe(&self, conn: ConnId) -> Option<PipeId> {
+        let pipe = *self.net.ports.get(&self.host)?.conns.get(conn.0 as usize)?;
+        self.net.pipes[pipe.0].conn.map(|_| pipe)
+    }
+}
+
+impl Network for Sockets<'_> {
+    fn dial(&mut self, address: &Address) -> ConnId {
+        let callee = Host::at(address).expect("only nodes are ever dialled");
+        let pipe = PipeId(self.net.pipes.len());
+        let conns = &mut self.net.port(self.host).conns;
+        let conn = ConnId(conns.len() as u64);
+        conns.push(pipe);
+        self.net.pipes.extend([Pipe::new(self.host, Some(conn)), Pipe::new(callee, None)]);
+        self.net.send(pipe, Segment::Connect);
+        conn
+    }
+
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        let pipe = self.pipe(conn)?;
+        self.net.port(self.host).written_to.push(pipe);
+        Some(&mut self.net.pipes[pipe.0].outbox)
+    }
+
+    fn backlog(&self, conn: ConnId) -> usize {
+        self.pipe(conn).map_or(0, |pipe| self.net.pipes[pipe.0].outbox.len())
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        let Some(pipe) = self.pipe(conn) else { return };
+        self.net.flush(pipe);
+        self.net.hang_up(pipe);
+        self.net.pipes[pipe.0].conn = None;
+        self.net.pipes[pipe.0].outbox = Vec::new();
+    }
+}
+
+impl Drop for Sockets<'_> {
+    fn drop(&mut self) {
+        while let Some(pipe) = self.net.port(self.host).written_to.pop() {
+            self.net.flush(pipe);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! What happens to a segment between leaving one machine and reaching another.
+
+use std::time::Duration;
+
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::{Instant, frame};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::pipe::{PipeId, Segment};
+use super::{Net, PortState};
+use crate::dice::{Dice, ms, secs};
+
+/// The frames in which two nodes introduce themselves. These are never lost, repeated or overtaken.
+const HANDSHAKE_FRAMES: u64 = 3;
+/// Linux's shortest retransmission timeout.
+const FIRST_BACKOFF: Duration = ms(200);
+/// A sender whose waits have grown to this gives the connection up.
+const LAST_BACKOFF: Duration = secs(30);
+
+pub(super) enum Transit {
+    /// The first segment of the pipe is due.
+    Attempt(PipeId),
+    /// A frame that was held back or copied joins its pipe again.
+    Straggler(PipeId, Vec<u8>),
+}
+
+impl Net {
+    pub fn next_at(&self) -> Instant {
+        self.agenda.next_at()
+    }
+
+    pub fn step(&mut self) {
+        match self.agenda.pop() {
+            Some(Transit::Attempt(pipe)) => self.attempt(pipe),
+            Some(Transit::Straggler(pipe, frame)) => self.send(pipe, Segment::Frame(frame)),
+            None => {}
+        }
+    }
+
+    /// Takes as much of the outbox as the window allows.
+    pub(super) fn flush(&mut self, id: PipeId) {
+        let between_nodes = self.pipes[id.0].from.is_node() && self.pipes[id.reverse().0].from.is_node();
+        while let Some(frame) = self.pipes[id.0].take_frame(self.weather.window_bytes) {
+            let header = &frame[..frame::HEADER_BYTES];
+            self.fingerprint = xxh3_64_with_seed(header, self.fingerprint ^ self.now.0);
+            self.pipes[id.0].frames_sent += 1;
+            if between_nodes && self.pipes[id.0].frames_sent > HANDSHAKE_FRAMES {
+                self.send_unreliably(id, frame);
+            } else {
+                self.send(id, Segment::Frame(frame));
+            }
+        }
+    }
+
+    /// The receiver has read this much.
+    pub(super) fn open_window(&mut self, id: PipeId, bytes: usize) {
+        let pipe = &mut self.pipes[id.0];
+        pipe.unread_bytes -= bytes;
+        if !pipe.outbox.is_empty() {
+            self.to_wake.push(pipe.from);
+            self.flush(id);
+        }
+    }
+
+    pub(super) fn hang_up(&mut self, id: PipeId) {
+        self.send(id, Segment::Hangup);
+        self.pipes[id.0].has_hung_up = true;
+    }
+
+    pub(super) fn send(&mut self, id: PipeId, segment: Segment) {
+        let pipe = &mut self.pipes[id.0];
+        if pipe.has_hung_up {
+            return;
+        }
+        let bytes = if let Segment::Frame(frame) = &segment { frame.len() } else { 0 };
+        let unhindered = self.now + self.weather.delay(&mut self.random);
+        let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
+        pipe.in_flight.push_back((unhindered.max(behind) + self.weather.time_to_send(bytes), segment));
+        pipe.unread_bytes += bytes;
+        self.schedule(id, self.now);
+    }
+
+    fn send_unreliably(&mut self, id: PipeId, frame: Vec<u8>) {
+        if self.random.chance(self.weather.duplication) {
+            self.hold_back(id, frame.clone());
+        }
+        if self.random.chance(self.weather.reordering) {
+            self.hold_back(id, frame);
+        } else if !self.random.chance(self.weather.loss) {
+            self.send(id, Segment::Frame(frame));
+        }
+    }
+
+    fn hold_back(&mut self, id: PipeId, frame: Vec<u8>) {
+        let at = self.now + self.random.span(ms(1), self.weather.lateness);
+        self.agenda.add(at, Transit::Straggler(id, frame));
+    }
+
+    fn schedule(&mut self, id: PipeId, earliest: Instant) {
+        let pipe = &mut self.pipes[id.0];
+        if let Some((due, _)) = pipe.in_flight.front().filter(|_| !pipe.is_scheduled) {
+            pipe.is_scheduled = true;
+            self.agenda.add(earliest.max(*due), Transit::Attempt(id));
+        }
+    }
+
+    fn attempt(&mut self, id: PipeId) {
+        self.pipes[id.0].is_scheduled = false;
+        if self.is_blocked(id) {
+            return self.back_off(id);
+        }
+        self.pipes[id.0].backoff = Duration::ZERO;
+        let now = self.now;
+        while let Some((_, segment)) = self.pipes[id.0].in_flight.pop_front_if(|(due, _)| *due <= now) {
+            self.arrive(id, segment);
+        }
+        self.schedule(id, now);
+    }
+
+    fn is_blocked(&mut self, id: PipeId) -> bool {
+        let (pipe, to) = (&self.pipes[id.0], self.pipes[id.reverse().0].from);
+        let needs_answer = matches!(pipe.in_flight.front(), Some((_, Segment::Connect)));
+        self.now < pipe.stalled_until
+            || self.cuts.contains(&(pipe.from, to))
+            || (needs_answer && self.cuts.contains(&(to, pipe.from)))
+            || self.port(to).state == PortState::Dark
+    }
+
+    fn back_off(&mut self, id: PipeId) {
+        let pipe = &mut self.pipes[id.0];
+        pipe.backoff = FIRST_BACKOFF.max(pipe.backoff * 2);
+        if pipe.backoff < LAST_BACKOFF {
+            let retry_at = self.now + pipe.backoff;
+            return self.schedule(id, retry_at);
+        }
+        pipe.in_flight.clear();
+        pipe.has_hung_up = true;
+        if pipe.conn.is_some() {
+            self.deliver(id.reverse(), Segment::Hangup);
+        }
+    }
+
+    fn arrive(&mut self, id: PipeId, segment: Segment) {
+        let back = id.reverse();
+        let port = self.ports.entry(self.pipes[back.0].from).or_default();
+        if matches!(segment, Segment::Connect) && port.state == PortState::Listening {
+            self.pipes[back.0].conn = Some(ConnId(port.conns.len() as u64));
+            port.conns.push(back);
+        }
+        match self.pipes[back.0].conn {
+            Some(_) => self.deliver(id, segment),
+            None => self.hang_up(back),
+        }
+    }
+
+    fn deliver(&mut self, id: PipeId, segment: Segment) {
+        let to = self.pipes[id.reverse().0].from;
+        self.port(to).inbox.push_back((id, segment));
+        self.to_wake.push(to);
+    }
+}

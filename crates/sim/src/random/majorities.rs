@@ -1,0 +1,94 @@
+//! P4, the half about progress: once majorities return, writes resume within five seconds.
+//!
+//! Healing everything would hide a system that needs more than a majority. So as few nodes are healed as
+//! will give every group its majority, and the others are left broken, or are broken now.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidelog_client::machine::PoolOptions;
+use tidelog_protocol::{LogId, NodeId, Random, marks};
+
+use super::workload::Workload;
+use crate::check::Fate;
+use crate::dice::{Dice, secs};
+use crate::{Checked, Host, Van, World, require};
+
+const RESUME_WITHIN: Duration = secs(5);
+
+/// `spoilt` is a node whose disk has lied, which counts towards no majority.
+pub(super) fn demand_writes(
+    world: &mut World,
+    workload: &Workload,
+    spoilt: Option<usize>,
+    random: &mut Random,
+) -> Checked {
+    let Some(core) = choose_core(world, spoilt, random) else { return Ok(()) };
+    tracing::info!("only {core:?} are healed");
+    world.calm();
+    for node in world.nodes() {
+        if core.contains(&node) {
+            world.start(node)?;
+        } else if world.is_running(node) {
+            marks::reached("sim: writes were demanded of a bare majority");
+            break_node(world, node, random);
+        }
+    }
+    // Old producers have records in doubt and stale routes to get over. A new one has only the seeds.
+    let newcomers = world.add_gateway(workload.streams, PoolOptions::default(), None);
+    let mut writes = Vec::new();
+    for van in (0..workload.vans).map(Van) {
+        for producers in [&newcomers, &workload.producers] {
+            writes.extend(world.write(*random.one_of(producers), van, None));
+        }
+    }
+    let first_open = |world: &World| writes.iter().find(|id| world.answer(**id).is_none()).copied();
+    world.run_until(RESUME_WITHIN, |world| first_open(world).is_none())?;
+    let late = first_open(world);
+    require!(Majority, late.is_none(), "{late:?} is not answered 5 s after {core:?} were healed");
+    Ok(())
+}
+
+/// Nodes that hold a majority of every group, and of which none could be spared.
+fn choose_core(world: &World, spoilt: Option<usize>, random: &mut Random) -> Option<BTreeSet<usize>> {
+    let groups = groups(world);
+    let is_enough = |core: &BTreeSet<usize>| {
+        let counts = |id: &&NodeId| world.node_of(**id).is_some_and(|node| core.contains(&node));
+        groups.iter().all(|group| group.iter().filter(counts).count() > group.len() / 2)
+    };
+    let mut candidates: Vec<_> = world.nodes().filter(|node| Some(*node) != spoilt).collect();
+    candidates.shuffle(random);
+    let mut core = Some(candidates.iter().copied().collect()).filter(is_enough)?;
+    for node in candidates {
+        core.remove(&node);
+        if !is_enough(&core) {
+            core.insert(node);
+        }
+    }
+    Some(core)
+}
+
+/// The members of every group that a write might need. Where they are changing, both old and new count.
+fn groups(world: &World) -> Vec<Vec<NodeId>> {
+    let alive =
+        world.checker.lineage.iter().filter(|known| matches!(known.fate, Fate::Reserved | Fate::Opened));
+    let mut groups: Vec<_> = alive.map(|known| known.partition.replicas.clone()).collect();
+    groups.push(world.map().voters().to_vec());
+    groups.extend(world.checker.agreement.furthest(LogId::Metadata).map(|replica| replica.voters.clone()));
+    groups
+}
+
+fn break_node(world: &mut World, node: usize, random: &mut Random) {
+    let host = [Host::Node(node)];
+    let others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host[0]).collect();
+    match random.random_range(0..6) {
+        0 => world.kill(node),
+        1 => world.cut_power(node),
+        2 => world.pause(host[0]),
+        3 => world.cut(&host, &others),
+        4 => world.cut_one_way(&host, &others),
+        _ => world.cut_one_way(&others, &host),
+    }
+}

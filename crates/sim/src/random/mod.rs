@@ -1,0 +1,76 @@
+//! One seed's run: a cluster, a workload and a storm of faults, all drawn from the seed.
+//!
+//! 1. A cluster is founded.
+//! 2. The [`workload`] and the [`nemesis`] act in turn, for some seconds.
+//! 3. Only [majorities] are healed, and writes must resume within five seconds.
+//! 4. Everything is healed, and everything must be answered, delivered and repaired.
+//!
+//! Each seed leaves out a random part of the features and faults. A run that has a little of everything
+//! seldom gets deep into anything.
+
+#![allow(rustdoc::private_intra_doc_links, reason = "the modules are private, and this is their map")]
+
+mod bad_disks;
+mod majorities;
+mod nemesis;
+mod workload;
+
+use rand::{Rng, SeedableRng};
+use tidelog_protocol::Random;
+
+use self::nemesis::Nemesis;
+use self::workload::Workload;
+use crate::dice::{Dice, secs};
+use crate::{Checked, Setup, World};
+
+/// What a run that passed amounted to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// The same for every run of the seed.
+    pub fingerprint: u64,
+    /// How many records were handed to producers.
+    pub writes: u64,
+    /// How many partitions were planned.
+    pub partitions: u64,
+    /// How many faults struck.
+    pub faults: u64,
+}
+
+/// The command that shows what happens under `seed`, at this commit.
+pub fn replay_command(seed: u64) -> String {
+    format!("cargo run --release -p tidelog-sim -- --seed {seed} --trace")
+}
+
+/// Runs one seed.
+pub fn simulate(seed: u64) -> Checked<Summary> {
+    let mut random = Random::seed_from_u64(seed);
+    let setup = Setup::draw(&mut random);
+    let nodes = random.one_of([1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7]);
+    let founders = if nodes >= 5 && random.chance(0.4) { 5 } else { nodes.min(3) };
+    tracing::info!("{nodes} nodes, {founders} founders, {setup:?}");
+
+    let mut world = World::new(setup.clone(), random.random());
+    world.found(nodes, founders)?;
+    let mut workload = Workload::begin(&mut world, random.fork())?;
+    let mut nemesis = Nemesis::new(&world, &setup, random.fork());
+    let storm_ends_at = world.now() + secs(1) + random.up_to(secs(10));
+    while world.now() < storm_ends_at {
+        world.step(workload.next_at().min(nemesis.next_at()).min(storm_ends_at))?;
+        nemesis.act(&mut world)?;
+        workload.act(&mut world)?;
+    }
+    // The strict setting gives up P4 on purpose.
+    if !setup.config.strict_recovery {
+        majorities::demand_writes(&mut world, &workload, nemesis.bad_disks.spoilt(), &mut random)?;
+    }
+    world.heal()?;
+    workload.end(&mut world);
+    world.settle()?;
+
+    Ok(Summary {
+        fingerprint: world.fingerprint(),
+        writes: world.checker.history.writes.len() as u64,
+        partitions: world.checker.lineage.iter().count() as u64,
+        faults: nemesis.faults,
+    })
+}

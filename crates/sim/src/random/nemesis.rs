@@ -1,0 +1,216 @@
+//! What goes wrong, and when.
+//!
+//! A reshard takes milliseconds, so a fault at a random time would seldom meet one. The nemesis therefore
+//! also lies in *ambush*, and strikes a node just as one of its replicas has moved on.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidelog_protocol::{Instant, Random};
+
+use super::bad_disks::BadDisks;
+use crate::agenda::Agenda;
+use crate::dice::{Dice, ms, secs};
+use crate::{Checked, Host, Setup, World};
+
+const MAX_NODES: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    PowerLossEverywhere,
+    Shutdown,
+    Pause,
+    PauseClient,
+    Isolate,
+    Split,
+    CutLink,
+    CutClient,
+    ResetConnection,
+    StallConnection,
+    JumpClock,
+    StallDisk,
+    FailSync,
+    FillDisk,
+    SpoilDisk,
+    AddNode,
+}
+
+/// Each kind, with the share of runs that have it.
+const FAULTS: [(Fault, f64); 18] = [
+    (Fault::Kill, 0.5),
+    (Fault::PowerLoss, 0.5),
+    (Fault::PowerLossEverywhere, 0.15),
+    (Fault::Shutdown, 0.2),
+    (Fault::Pause, 0.4),
+    (Fault::PauseClient, 0.2),
+    (Fault::Isolate, 0.4),
+    (Fault::Split, 0.3),
+    (Fault::CutLink, 0.4),
+    (Fault::CutClient, 0.3),
+    (Fault::ResetConnection, 0.3),
+    (Fault::StallConnection, 0.3),
+    (Fault::JumpClock, 0.15),
+    (Fault::StallDisk, 0.3),
+    (Fault::FailSync, 0.1),
+    (Fault::FillDisk, 0.1),
+    (Fault::SpoilDisk, 0.35),
+    (Fault::AddNode, 0.1),
+];
+
+enum Event {
+    Strike,
+    Ambush(usize),
+    Start(usize),
+    Resume(Host),
+    Mend(Vec<Host>, Vec<Host>),
+    RepairDisk(usize),
+}
+
+pub(super) struct Nemesis {
+    random: Random,
+    agenda: Agenda<Event>,
+    kinds: Vec<Fault>,
+    longest_pause: Duration,
+    longest_fault: Duration,
+    ambush_chance: f64,
+    pub bad_disks: BadDisks,
+    pub faults: u64,
+}
+
+impl Nemesis {
+    pub fn new(world: &World, setup: &Setup, mut random: Random) -> Self {
+        let kinds = FAULTS.iter().filter(|(_, share)| random.chance(*share)).map(|(kind, _)| *kind).collect();
+        let mut agenda = Agenda::default();
+        agenda.add(world.now() + random.up_to(secs(1)), Event::Strike);
+        Self {
+            agenda,
+            kinds,
+            longest_pause: random.span(ms(300), secs(5)),
+            longest_fault: random.span(ms(300), secs(10)),
+            ambush_chance: random.one_of([0.0, 0.01, 0.03, 0.1]),
+            bad_disks: BadDisks::new(world, setup, &mut random),
+            faults: 0,
+            random,
+        }
+    }
+
+    pub fn next_at(&self) -> Instant {
+        self.agenda.next_at()
+    }
+
+    pub fn act(&mut self, world: &mut World) -> Checked {
+        if let Some(node) = world.milestone_on.filter(|_| self.random.chance(self.ambush_chance)) {
+            let delay =
+                if self.random.chance(0.5) { Duration::ZERO } else { self.random.span(ms(1) / 10, ms(30)) };
+            self.agenda.add(world.now() + delay, Event::Ambush(node));
+        }
+        while self.agenda.next_at() <= world.now() {
+            match self.agenda.pop().expect("one is due") {
+                Event::Strike => {
+                    self.agenda.add(world.now() + self.random.up_to(self.longest_pause), Event::Strike);
+                    let victim = self.random.one_of(world.nodes());
+                    self.strike(world, victim)?;
+                }
+                Event::Ambush(victim) => self.strike(world, victim)?,
+                Event::Start(node) => self.restart(world, node)?,
+                Event::Resume(host) => world.resume(host),
+                Event::Mend(one, other) => world.mend(&one, &other),
+                Event::RepairDisk(node) => {
+                    world.repair_disk(node);
+                    world.start(node)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, world: &mut World, node: usize) -> Checked {
+        let Some(&fault) = self.random.any_of(&self.kinds) else { return Ok(()) };
+        self.faults += 1;
+        let (host, client) = (Host::Node(node), self.random.one_of(world.clients()));
+        let duration = self.random.span(self.longest_fault / 64, self.longest_fault);
+        let mut others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host).collect();
+        others.shuffle(&mut self.random);
+        let undo = match fault {
+            Fault::Kill => then(world.kill(node), Event::Start(node)),
+            Fault::PowerLoss => then(world.cut_power(node), Event::Start(node)),
+            Fault::Shutdown => then(world.shut_down(node), Event::Start(node)),
+            Fault::SpoilDisk => self.bad_disks.strike(world, &mut self.random).map(Event::Start),
+            Fault::Pause => then(world.pause(host), Event::Resume(host)),
+            Fault::PauseClient => then(world.pause(client), Event::Resume(client)),
+            Fault::Isolate => self.cut(world, vec![host], others),
+            Fault::Split => {
+                let other_side = others.split_off(others.len() / 2);
+                self.cut(world, [vec![host], others].concat(), other_side)
+            }
+            Fault::CutLink => self.cut(world, vec![host], others.pop().into_iter().collect()),
+            Fault::CutClient => {
+                self.cut(world, vec![client], [&[host], &others[..others.len() / 2]].concat())
+            }
+            Fault::FailSync => then(world.fail_sync(node), Event::RepairDisk(node)),
+            Fault::FillDisk => {
+                then(world.fill_disk(node, self.random.magnitude(1, 256 << 10)), Event::RepairDisk(node))
+            }
+            _ => return self.strike_without_undo(world, fault, node, duration),
+        };
+        undo.into_iter().for_each(|undo| self.agenda.add(world.now() + duration, undo));
+        Ok(())
+    }
+
+    fn strike_without_undo(
+        &mut self,
+        world: &mut World,
+        fault: Fault,
+        node: usize,
+        duration: Duration,
+    ) -> Checked {
+        let host = Host::Node(node);
+        match fault {
+            Fault::PowerLossEverywhere => {
+                for node in world.nodes() {
+                    world.cut_power(node);
+                    self.agenda.add(world.now() + self.random.up_to(duration), Event::Start(node));
+                }
+            }
+            Fault::ResetConnection => world.reset_connection(host),
+            Fault::StallConnection => world.stall_connection(host, duration),
+            Fault::StallDisk => world.stall_disk(node, duration),
+            Fault::JumpClock => {
+                let skew_ms = self.random.magnitude(1, 1 << 36) as i64;
+                world.skew_clock(host, if self.random.random() { skew_ms } else { -skew_ms });
+            }
+            Fault::AddNode if world.nodes().len() < MAX_NODES => {
+                drop(world.add_node(world.nodes().len().min(3))?)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Cuts both ways, or either one.
+    fn cut(&mut self, world: &mut World, one: Vec<Host>, other: Vec<Host>) -> Option<Event> {
+        match self.random.random_range(0..4) {
+            0 => world.cut_one_way(&one, &other),
+            1 => world.cut_one_way(&other, &one),
+            _ => world.cut(&one, &other),
+        }
+        Some(Event::Mend(one, other))
+    }
+
+    fn restart(&mut self, world: &mut World, node: usize) -> Checked {
+        if world.is_stopping(node) {
+            world.kill(node);
+        }
+        if !world.is_running(node) && self.random.chance(0.1) {
+            world.start_and_lose_power(node)?;
+        }
+        world.start(node)
+    }
+}
+
+fn then((): (), undo: Event) -> Option<Event> {
+    Some(undo)
+}

@@ -1,0 +1,242 @@
+//! What the users do: vans write, consumers come and go, and an operator reshapes the streams.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_client::machine::{PoolOptions, Routing};
+use tidelog_client::{ReaderOptions, Start};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Request, Reshard};
+use tidelog_protocol::{
+    Autoscale, Checkpoint, HashFunction, HashRange, Instant, KeyHash, Random, Retention, StreamSettings,
+};
+
+use crate::agenda::Agenda;
+use crate::dice::{Dice, ms, secs};
+use crate::{Checked, Host, Producer, Reading, Van, World};
+
+const STREAMS: [&str; 2] = ["vans", "alerts"];
+const MAX_CONSUMERS: usize = 8;
+const MAX_PARTITIONS: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+enum Deed {
+    Write,
+    Reshard,
+    Describe,
+    AddConsumer,
+    RestartConsumer,
+    RestartGateway,
+    RecreateStream,
+    Drain,
+}
+
+pub(super) struct Workload {
+    random: Random,
+    /// Each kind of deed that this run has, with the longest pause between two of that kind.
+    agenda: Agenda<(Deed, Duration)>,
+    pub streams: &'static [&'static str],
+    pub producers: Vec<Producer>,
+    pub vans: u32,
+    consumers: usize,
+    replicas: u8,
+    deadline_share: f64,
+    longest_padding_bytes: u64,
+    longest_burst: u64,
+    draining: Option<usize>,
+}
+
+impl Workload {
+    /// Makes the streams and starts the gateways.
+    pub fn begin(world: &mut World, mut random: Random) -> Checked<Self> {
+        let replicas = match world.nodes().len() {
+            1 => 1,
+            5.. if random.chance(0.25) => 5,
+            _ => 3,
+        };
+        let mut workload = Self {
+            agenda: Agenda::default(),
+            streams: &STREAMS[..if random.chance(0.2) { 2 } else { 1 }],
+            producers: Vec::new(),
+            vans: random.magnitude(2, 40) as u32,
+            consumers: 0,
+            replicas,
+            deadline_share: random.one_of([0.0, 0.0, 0.1, 0.9]),
+            longest_padding_bytes: random.magnitude(2, 2048),
+            longest_burst: random.magnitude(1, 8),
+            draining: None,
+            random,
+        };
+        for name in workload.streams {
+            world.create_stream(name, workload.random.random_range(1..=4), workload.settings())?;
+        }
+        (0..workload.random.random_range(1..=3)).for_each(|_| workload.add_gateway(world));
+        workload.add_consumer(world);
+        workload.plan(world.now());
+        Ok(workload)
+    }
+
+    fn plan(&mut self, now: Instant) {
+        for (deed, share_of_runs, shortest, longest) in [
+            (Deed::Write, 1.0, ms(15), ms(300)),
+            (Deed::Reshard, 0.9, ms(100), secs(3)),
+            (Deed::Describe, 0.5, ms(200), secs(3)),
+            (Deed::AddConsumer, 0.8, secs(1), secs(6)),
+            (Deed::RestartConsumer, 0.7, ms(200), secs(5)),
+            (Deed::RestartGateway, 0.3, secs(1), secs(10)),
+            (Deed::RecreateStream, 0.1, secs(3), secs(12)),
+            (Deed::Drain, 0.15, secs(2), secs(10)),
+        ] {
+            if self.random.chance(share_of_runs) {
+                let pause = self.random.span(shortest, longest);
+                self.agenda.add(now + self.random.up_to(pause), (deed, pause));
+            }
+        }
+    }
+
+    pub fn next_at(&self) -> Instant {
+        self.agenda.next_at()
+    }
+
+    pub fn act(&mut self, world: &mut World) -> Checked {
+        while self.agenda.next_at() <= world.now() {
+            let (deed, pause) = self.agenda.pop().expect("one is due");
+            self.agenda.add(world.now() + self.random.up_to(pause), (deed, pause));
+            match deed {
+                Deed::Write => self.write(world),
+                Deed::Reshard => self.reshard(world),
+                Deed::Describe => self.describe(world),
+                Deed::AddConsumer => self.add_consumer(world),
+                Deed::RestartConsumer => {
+                    world.restart_consumer(
+                        self.random.random_range(0..self.consumers),
+                        self.random.random_range(0..3),
+                    )?;
+                }
+                Deed::RestartGateway => world.restart_gateway(self.random.one_of(&self.producers).gateway),
+                Deed::RecreateStream => self.recreate_stream(world),
+                Deed::Drain => self.drain(world),
+            }
+        }
+        Ok(())
+    }
+
+    fn stream(&mut self) -> &'static str {
+        self.random.one_of(self.streams)
+    }
+
+    fn settings(&mut self) -> StreamSettings {
+        let random = &mut self.random;
+        let autoscale = random.chance(0.3).then(|| Autoscale {
+            min: random.random_range(1..=2),
+            max: random.random_range(2..=MAX_PARTITIONS as u32),
+            records_per_s: Some(random.magnitude(2, 100) as f64),
+            bytes_per_s: None,
+        });
+        let retention = Retention {
+            age: random.chance(0.08).then(|| random.span(secs(1), secs(10))),
+            bytes: random.chance(0.08).then(|| random.magnitude(1 << 10, 64 << 10)),
+        };
+        let roll_bytes = if random.chance(0.2) { random.magnitude(1 << 10, 64 << 10) } else { 1 << 30 };
+        StreamSettings { replicas: self.replicas, autoscale, retention, roll_bytes, ..Default::default() }
+    }
+
+    fn add_gateway(&mut self, world: &mut World) {
+        let streams: Vec<_> = (0..self.random.random_range(1..=3)).map(|_| self.stream()).collect();
+        let options = PoolOptions {
+            routing: self.random.one_of([Routing::Relay, Routing::Relay, Routing::Direct]),
+            buffer_bytes: self.random.magnitude(8 << 10, 1 << 20) as usize,
+        };
+        self.producers.extend(world.add_gateway(&streams, options, None));
+    }
+
+    /// Any producer writes for any van, so keys are shared.
+    fn write(&mut self, world: &mut World) {
+        let random = &mut self.random;
+        let producer = *random.one_of(&self.producers);
+        for _ in 0..random.magnitude(1, self.longest_burst) {
+            let padding_bytes = random.magnitude(1, self.longest_padding_bytes) as usize;
+            let reading =
+                Reading { van: Van(random.random_range(0..self.vans)), key_seq: None, padding_bytes };
+            let deadline = random.chance(self.deadline_share).then(|| random.span(ms(2), secs(4)));
+            world.write(producer, reading, deadline);
+        }
+    }
+
+    /// The operator knows the map only roughly, so some of these are refused.
+    fn reshard(&mut self, world: &mut World) {
+        let name = self.stream();
+        let Some(stream) = world.map().stream_named(name) else { return };
+        let open: Vec<_> = world.map().open_partitions(stream.id).collect();
+        let at = self.random.random_range(0..open.len());
+        let (parent, hash) = (open[at], Van(self.random.random_range(0..self.vans)).hash());
+        let reshard = match (self.random.random_range(0..10), open.get(at + 1)) {
+            (0..5, Some(neighbour)) => Reshard::Merge(parent.id, neighbour.id),
+            (0..9, _) if open.len() < MAX_PARTITIONS => {
+                Reshard::Split(parent.id, parent.range.contains(hash).then_some(hash))
+            }
+            _ => Reshard::Roll(parent.id),
+        };
+        world.change(AdminChange::Reshard(name.into(), reshard));
+    }
+
+    fn describe(&mut self, world: &mut World) {
+        world.call(Request::Admin(AdminRequest::Describe { stream: self.stream().into(), lineage: true }));
+    }
+
+    fn add_consumer(&mut self, world: &mut World) {
+        if self.consumers == MAX_CONSUMERS {
+            return;
+        }
+        let (name, random) = (self.stream(), &mut self.random);
+        let mut ends = [(); 2].map(|()| {
+            if random.chance(0.5) {
+                KeyHash(random.random())
+            } else {
+                Van(random.random_range(0..self.vans)).hash()
+            }
+        });
+        ends.sort();
+        let range = HashRange::new(ends[0], ends[1]).filter(|_| random.chance(0.6)).unwrap_or(HashRange::ALL);
+        let origin = world.map().stream_named(name).map(|stream| Checkpoint::origin(stream.id, range));
+        let options = ReaderOptions {
+            range,
+            start: random.one_of([
+                Start::Earliest,
+                Start::Latest,
+                origin.map_or(Start::Earliest, Start::Checkpoint),
+            ]),
+            until_end: random.chance(0.4),
+            eager: random.chance(0.3),
+            buffer_bytes: random.magnitude(4 << 10, 1 << 20) as usize,
+        };
+        let slowness = if random.chance(0.3) { random.span(ms(1), ms(30)) } else { Duration::ZERO };
+        self.consumers = world.add_consumer(name, options, slowness, None) + 1;
+    }
+
+    /// Deletes a stream if it exists, and makes it again soon afterwards.
+    fn recreate_stream(&mut self, world: &mut World) {
+        let name = self.stream().to_string();
+        let (partitions, settings) = (self.random.random_range(1..=4), self.settings());
+        if world.map().stream_named(&name).is_some() {
+            world.change(AdminChange::DeleteStream(name.clone()));
+        }
+        world.change(AdminChange::CreateStream { name, partitions, hash: HashFunction::Xxh3, settings });
+    }
+
+    /// Drains one node at a time, or thinks better of it.
+    fn drain(&mut self, world: &mut World) {
+        if self.draining.is_some() {
+            return self.end(world);
+        }
+        let node = self.random.one_of(world.nodes());
+        self.draining = Some(node);
+        world.change(AdminChange::Drain(Host::Node(node).address()));
+    }
+
+    /// Takes back what is still asked of the cluster.
+    pub fn end(&mut self, world: &mut World) {
+        if let Some(node) = self.draining.take() {
+            world.change(AdminChange::Undrain(Host::Node(node).address()));
+        }
+    }
+}

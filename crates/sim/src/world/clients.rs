@@ -1,0 +1,184 @@
+//! Starting clients, and telling them what to do.
+
+use std::time::Duration;
+
+use tidelog_client::ReaderOptions;
+use tidelog_client::machine::{Answer as CallAnswer, Home, PoolOptions};
+use tidelog_protocol::wire::{CallId, Request};
+
+use super::World;
+use crate::check::Checked;
+use crate::clients::{Consumer, Gateway, Operator, Progress};
+use crate::dice::{Dice, secs};
+use crate::history::{Answer, Place, Reading, WriteId};
+use crate::{Host, broken};
+
+/// How long [`World::ask`] waits.
+const ANSWER_WITHIN: Duration = secs(20);
+
+/// One of a gateway's producers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Producer {
+    /// The gateway.
+    pub gateway: usize,
+    /// Which of its producers.
+    pub index: usize,
+}
+
+impl World {
+    /// A connection to any node, or to one alone.
+    fn home(&mut self, pinned: Option<usize>) -> Home {
+        let seeds: Vec<_> = (0..self.servers.len()).map(|node| Host::Node(node).address()).collect();
+        match pinned {
+            Some(node) => Home::pinned(seeds[node].clone(), self.random.fork()),
+            None => Home::new(seeds, self.random.fork()),
+        }
+    }
+
+    /// Starts a gateway with one producer for each entry of `streams`. It may be `pinned` to one node.
+    pub fn add_gateway(
+        &mut self,
+        streams: &[&str],
+        options: PoolOptions,
+        pinned: Option<usize>,
+    ) -> Vec<Producer> {
+        let (gateway, home) = (self.gateways.len(), self.home(pinned));
+        let names = streams.iter().map(|name| name.to_string()).collect();
+        self.gateways.push(Gateway::start(home, options, names, &mut self.checker.history));
+        self.begin_process(Host::Gateway(gateway));
+        (0..streams.len()).map(|index| Producer { gateway, index }).collect()
+    }
+
+    /// Kills a gateway and starts it again. The writes that it had not answered never will be.
+    pub fn restart_gateway(&mut self, gateway: usize) {
+        tracing::info!("gateway{gateway} restarts");
+        self.net.process_ended(Host::Gateway(gateway));
+        let home = self.home(None);
+        self.gateways[gateway].restart(home, &mut self.checker.history);
+        self.begin_process(Host::Gateway(gateway));
+    }
+
+    /// Hands a reading to a producer. `None` if its buffer is full.
+    pub fn write(
+        &mut self,
+        by: Producer,
+        reading: impl Into<Reading>,
+        deadline: Option<Duration>,
+    ) -> Option<WriteId> {
+        let (host, reading, now) = (Host::Gateway(by.gateway), reading.into(), self.now);
+        let moment = self.cpu(host).moment(now);
+        let id = self.gateways[by.gateway].write(
+            moment,
+            by.index,
+            (reading, deadline),
+            &mut self.checker.history,
+        )?;
+        tracing::debug!(
+            "{id}: {reading:?} at {} by {host}/{}, deadline {deadline:?}",
+            reading.van.hash(),
+            by.index
+        );
+        self.wake(host);
+        Some(id)
+    }
+
+    /// What the producer has said of a write.
+    pub fn answer(&self, write: WriteId) -> Option<&Answer> {
+        self.checker.history[write].answer.as_ref()
+    }
+
+    /// Where a write is known to be stored.
+    pub fn place(&self, write: WriteId) -> Option<Place> {
+        self.checker.history[write].place
+    }
+
+    /// The writes that a running producer has yet to answer.
+    pub fn unanswered(&self) -> impl Iterator<Item = WriteId> {
+        self.gateways.iter().flat_map(|gateway| gateway.unanswered.iter().copied())
+    }
+
+    /// Starts a consumer, whose program takes `slowness` over each batch. It may be `pinned` to one node.
+    pub fn add_consumer(
+        &mut self,
+        stream: &str,
+        options: ReaderOptions,
+        slowness: Duration,
+        pinned: Option<usize>,
+    ) -> usize {
+        let (index, home) = (self.consumers.len(), self.home(pinned));
+        tracing::info!("consumer{index} starts on {stream}: {options:?}");
+        let mut consumer = Consumer::start(Host::Consumer(index), home, stream, options, self.now);
+        consumer.slowness = slowness;
+        self.consumers.push(consumer);
+        self.begin_process(Host::Consumer(index));
+        index
+    }
+
+    /// Kills a consumer, and starts it again from its last checkpoint or one up to `lost` before that.
+    pub fn restart_consumer(&mut self, index: usize, lost: usize) -> Checked {
+        tracing::info!("consumer{index} restarts");
+        self.net.process_ended(Host::Consumer(index));
+        let home = self.home(None);
+        self.consumers[index].restart(self.now, home, lost, &self.checker)?;
+        self.begin_process(Host::Consumer(index));
+        Ok(())
+    }
+
+    /// How far a consumer has got.
+    pub fn progress(&self, consumer: usize) -> &Progress {
+        &self.consumers[consumer].progress
+    }
+
+    /// What a consumer has been given, and has kept through its restarts.
+    pub fn output(&self, consumer: usize) -> &[WriteId] {
+        self.consumers[consumer].sink.as_ref().map_or(&[], |sink| &sink.output)
+    }
+
+    /// What some consumer is still waiting for.
+    pub fn consumer_lag(&self) -> Option<String> {
+        self.consumers.iter().find_map(|consumer| consumer.lag(&self.checker))
+    }
+
+    /// Runs the checks that need the whole history.
+    pub fn review(&self) -> Checked {
+        self.checker.review()?;
+        self.consumers.iter().try_for_each(|consumer| consumer.check_nothing_is_skipped(&self.checker))
+    }
+
+    /// Every client's machine.
+    pub fn clients(&self) -> impl Iterator<Item = Host> + use<> {
+        let gateways = (0..self.gateways.len()).map(Host::Gateway);
+        gateways.chain((0..self.consumers.len()).map(Host::Consumer)).chain([Host::Operator])
+    }
+
+    /// Replaces the operator by one who talks to any node, or to one alone. Open calls are dropped.
+    pub fn seat_operator(&mut self, pinned: Option<usize>) {
+        self.net.process_ended(Host::Operator);
+        self.operator = Some(Operator::start(self.home(pinned)));
+        self.begin_process(Host::Operator);
+    }
+
+    /// Has the operator ask something, again and again until it is answered.
+    pub fn call(&mut self, request: Request) -> CallId {
+        self.wake(Host::Operator);
+        self.operator.as_mut().expect("an operator is seated").call(request)
+    }
+
+    /// What the operator is still waiting for.
+    pub fn operator_lag(&self) -> Option<String> {
+        self.operator.as_ref()?.open.values().next().map(|request| format!("{request:?} is not answered"))
+    }
+
+    /// The answer to a call, if it has come.
+    pub fn reply(&self, call: CallId) -> Option<&CallAnswer> {
+        self.operator.as_ref()?.answers.get(&call)
+    }
+
+    /// Makes a call and waits for its answer.
+    pub fn ask(&mut self, request: Request) -> Checked<CallAnswer> {
+        let call = self.call(request.clone());
+        self.run_until(ANSWER_WITHIN, |world| world.reply(call).is_some())?;
+        let Some(answer) = self.reply(call) else { broken!(Recovery, "{request:?} is never answered") };
+        Ok(answer.clone())
+    }
+}

@@ -1,0 +1,203 @@
+//! Founding a cluster, administering it, and looking into its nodes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_client::ReaderOptions;
+use tidelog_client::machine::founding_for;
+use tidelog_control::Map;
+use tidelog_node::Config;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
+use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, StreamSettings};
+use tidelog_storage::MemoryDisk;
+
+use super::World;
+use super::server::Server;
+use crate::check::Checked;
+use crate::clients::Progress;
+use crate::dice::{ms, secs};
+use crate::{Glimpse, Host, broken, require};
+
+/// How long a cluster without faults has to answer, deliver and repair everything.
+const RECOVERY_TIME: Duration = secs(30);
+
+impl World {
+    /// Starts `nodes` nodes, founds a cluster of the first `founders`, and waits for the rest to join.
+    pub fn found(&mut self, nodes: usize, founders: usize) -> Checked {
+        for _ in 0..nodes {
+            self.add_node(founders)?;
+        }
+        let mut identities = Vec::new();
+        for node in 0..founders {
+            self.seat_operator(Some(node));
+            let Ok(Response::Identify(identity)) = self.ask(Request::Identify)? else {
+                broken!(Sanity, "n{node} does not say who it is");
+            };
+            identities.push(identity);
+        }
+        let founding = founding_for(&identities).expect("none of them is in a cluster");
+        for node in 0..founders {
+            self.seat_operator(Some(node));
+            let answer = self.ask(Request::Found(founding.clone()))?;
+            require!(Sanity, answer.is_ok(), "n{node} does not found the cluster: {answer:?}");
+        }
+        self.seat_operator(None);
+        let has_joined =
+            |world: &Self| world.map().nodes().filter(|node| node.boot_since > 0).count() == nodes;
+        require!(Recovery, self.run_until(RECOVERY_TIME, has_joined)?, "some node never joins");
+        Ok(())
+    }
+
+    /// Starts a node on a new machine, with the first `seeds` nodes as its seeds.
+    pub fn add_node(&mut self, seeds: usize) -> Checked<usize> {
+        let node = self.servers.len();
+        let config = Config {
+            advertise: Host::Node(node).address(),
+            seeds: (0..seeds).map(|seed| Host::Node(seed).address()).collect(),
+            zone: format!("zone-{}", node % self.setup.zones),
+            ..self.setup.config.clone()
+        };
+        let disk = Arc::new(MemoryDisk::new());
+        self.servers.push(Server {
+            config,
+            disk,
+            process: None,
+            stalled_until: Instant(0),
+            is_sabotaged: false,
+        });
+        self.start(node)?;
+        Ok(node)
+    }
+
+    /// Has the operator ask for a change, without waiting.
+    pub fn change(&mut self, change: AdminChange) -> CallId {
+        let nonce = Nonce(self.random.random());
+        self.call(Request::Admin(AdminRequest::Change(nonce, change)))
+    }
+
+    /// Makes a stream, and waits until that is done.
+    pub fn create_stream(&mut self, name: &str, partitions: u32, settings: StreamSettings) -> Checked {
+        let change =
+            AdminChange::CreateStream { name: name.into(), partitions, hash: HashFunction::Xxh3, settings };
+        let request = Request::Admin(AdminRequest::Change(Nonce(self.random.random()), change));
+        let answer = self.ask(request)?;
+        require!(Sanity, answer.is_ok(), "stream {name} is not created: {answer:?}");
+        Ok(())
+    }
+
+    /// Every node's number.
+    pub fn nodes(&self) -> Range<usize> {
+        0..self.servers.len()
+    }
+
+    /// Whether a node's process exists, paused or not.
+    pub fn is_running(&self, node: usize) -> bool {
+        self.servers[node].process.is_some()
+    }
+
+    /// Whether a node has been asked to stop, and has not yet.
+    pub fn is_stopping(&self, node: usize) -> bool {
+        self.servers[node].process.as_ref().is_some_and(|process| process.is_stopping)
+    }
+
+    /// The most advanced map that any node has had.
+    pub fn map(&self) -> &Map {
+        &self.checker.lineage.map
+    }
+
+    /// A running node's own map.
+    pub fn map_on(&self, node: usize) -> Option<&Map> {
+        Some(self.servers[node].process.as_ref()?.node.map())
+    }
+
+    /// The incarnation that a node is running as.
+    pub fn id_of(&self, node: usize) -> Option<NodeId> {
+        Some(self.servers[node].process.as_ref()?.id)
+    }
+
+    /// The machine that the map has an incarnation on.
+    pub fn node_of(&self, id: NodeId) -> Option<usize> {
+        match Host::at(&self.map().member(id)?.address) {
+            Some(Host::Node(node)) => Some(node),
+            _ => None,
+        }
+    }
+
+    /// A node's replicas, as of its last turn. None if it is not running.
+    pub fn replicas_on(&self, node: usize) -> &[Glimpse] {
+        self.servers[node].process.as_ref().map_or(&[], |process| &process.replicas)
+    }
+
+    /// The running nodes that have a replica of `log`.
+    pub fn replicas_of(&self, log: LogId) -> impl Iterator<Item = (usize, &Glimpse)> {
+        self.nodes()
+            .filter_map(move |node| Some((node, self.replicas_on(node).iter().find(|it| it.log == log)?)))
+    }
+
+    /// The node that leads `log` in the highest term.
+    pub fn leader_of(&self, log: LogId) -> Option<usize> {
+        self.replicas_of(log)
+            .filter(|(_, it)| it.leading_term.is_some())
+            .max_by_key(|(_, it)| it.leading_term)
+            .map(|(node, _)| node)
+    }
+
+    /// Ends all faults, and demands that every write is answered, every consumer catches up, all is
+    /// repaired, and a new reader finds everything that was saved.
+    pub fn settle(&mut self) -> Checked {
+        self.heal()?;
+        let deadline = self.now + RECOVERY_TIME;
+        self.wait_out(deadline, |world| {
+            Ok(world.unanswered().next().map(|id| format!("{id} is not answered")))
+        })?;
+        self.wait_out(deadline, |world| Ok(world.operator_lag()))?;
+        self.wait_out(deadline, Self::problem)?;
+        self.audit(deadline + RECOVERY_TIME)?;
+        self.wait_out(deadline + RECOVERY_TIME, |world| Ok(world.consumer_lag()))?;
+        self.review()
+    }
+
+    /// Runs until `trouble` finds none.
+    fn wait_out(
+        &mut self,
+        deadline: Instant,
+        trouble: impl Fn(&mut Self) -> Checked<Option<String>>,
+    ) -> Checked {
+        while let Some(trouble) = trouble(self)? {
+            require!(Recovery, self.now < deadline, "long after the last fault, {trouble}");
+            self.run_for(ms(200))?;
+        }
+        Ok(())
+    }
+
+    /// What keeps the cluster from being healthy, by its own account.
+    pub fn problem(&mut self) -> Checked<Option<String>> {
+        let Ok(Response::Admin(AdminResponse::Status(status))) =
+            self.ask(Request::Admin(AdminRequest::Status))?
+        else {
+            broken!(Sanity, "the cluster does not give its status");
+        };
+        Ok(status.problems.into_iter().next())
+    }
+
+    /// Reads every stream from end to end.
+    fn audit(&mut self, deadline: Instant) -> Checked {
+        for (id, name) in self.map().streams().map(|it| (it.id, it.name.clone())).collect::<Vec<_>>() {
+            let options = ReaderOptions { until_end: true, ..ReaderOptions::default() };
+            let auditor = self.add_consumer(&name, options, Duration::ZERO, None);
+            self.run_until(deadline - self.now, |world| *world.progress(auditor) != Progress::Reading)?;
+            let progress = self.progress(auditor);
+            require!(
+                Recovery,
+                *progress == Progress::Finished,
+                "{name} cannot be read: {progress:?}, {:?}",
+                self.consumer_lag()
+            );
+            self.checker.lineage.note_fully_read(id);
+            self.checker.check_nothing_is_lost(id)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! What every machine has, whatever it runs: clocks, a next turn, and the possibility of a pause.
+
+use tidelog_protocol::{Instant, Now, Timestamp};
+
+use crate::clients::Moment;
+
+/// The wall clock when a run begins.
+const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
+
+#[derive(Clone, Copy)]
+pub(super) struct Cpu {
+    pub turn_at: Instant,
+    pub is_paused: bool,
+    /// Its monotonic clock counts from here, so no two processes' instants can be compared.
+    pub started_at: Instant,
+    pub wall_skew_ms: i64,
+    /// Turns in a row that it asked for at once, and in which nothing had arrived.
+    pub idle_spins: u32,
+}
+
+impl Default for Cpu {
+    fn default() -> Self {
+        Self {
+            turn_at: Instant::NEVER,
+            is_paused: false,
+            started_at: Instant(0),
+            wall_skew_ms: 0,
+            idle_spins: 0,
+        }
+    }
+}
+
+impl Cpu {
+    pub fn moment(&self, real: Instant) -> Moment {
+        let wall = Timestamp((EPOCH.0 + real.0 / 1000).saturating_add_signed(self.wall_skew_ms));
+        Moment { real, local: Now { instant: Instant(real.0 - self.started_at.0), wall } }
+    }
+
+    /// When its own clock will show `local`.
+    pub fn real_time_of(&self, local: Instant) -> Instant {
+        Instant(local.0.saturating_add(self.started_at.0))
+    }
+}

@@ -1,0 +1,211 @@
+//! The machines, the network between them, and the loop that moves time on.
+//!
+//! A process gets a turn when it asked for one, or a moment after something has arrived for it. It is
+//! handed all that is waiting, as the real shell would. After every turn the checks look at what changed.
+
+mod clients;
+mod cluster;
+mod cpu;
+mod faults;
+mod server;
+mod setup;
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::{FastMap, Instant, Now, Random, frame};
+
+pub use self::clients::Producer;
+use self::cpu::Cpu;
+pub use self::faults::{Damage, Restoration};
+use self::server::Server;
+pub use self::setup::{DiskSpeed, Setup};
+use crate::agenda::Agenda;
+use crate::check::{Checked, Checker};
+use crate::clients::{Client, Consumer, Gateway, Operator};
+use crate::dice::Dice;
+use crate::net::{Arrival, Net, Sockets};
+use crate::{Host, require, trace};
+
+/// A process that asks for this many turns at once, with nothing new to look at, would burn a core.
+const MAX_IDLE_SPINS: u32 = 2000;
+
+/// A cluster, its clients, and everything around them.
+pub struct World {
+    setup: Setup,
+    now: Instant,
+    random: Random,
+    net: Net,
+    turns: Agenda<Host>,
+    cpus: FastMap<Host, Cpu>,
+    servers: Vec<Server>,
+    gateways: Vec<Gateway>,
+    consumers: Vec<Consumer>,
+    operator: Option<Operator>,
+    pub(crate) checker: Checker,
+    /// The node whose turn it just was, if a replica there was born, elected or changed its phase.
+    pub(crate) milestone_on: Option<usize>,
+}
+
+impl World {
+    /// A world without machines.
+    pub fn new(setup: Setup, seed: u64) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let net = Net::new(setup.weather, random.fork());
+        let (now, turns, cpus, servers, gateways, consumers, operator, checker, milestone_on) =
+            Default::default();
+        trace::set_scene(now, None);
+        Self {
+            setup,
+            now,
+            random,
+            net,
+            turns,
+            cpus,
+            servers,
+            gateways,
+            consumers,
+            operator,
+            checker,
+            milestone_on,
+        }
+    }
+
+    /// The simulated time.
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// Sums up every frame that has been sent, and when.
+    pub fn fingerprint(&self) -> u64 {
+        self.net.fingerprint
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, duration: Duration) -> Checked {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    /// Stops right after the event that makes `condition` true, or at `limit`. Says whether it came true.
+    pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&Self) -> bool) -> Checked<bool> {
+        let deadline = self.now + limit;
+        while !condition(self) {
+            if !self.step(deadline)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Runs the next turn of any process. If there is none by `deadline`, moves on to then and says so.
+    pub fn step(&mut self, deadline: Instant) -> Checked<bool> {
+        self.milestone_on = None;
+        loop {
+            while let Some(host) = self.net.next_to_wake() {
+                self.wake(host);
+            }
+            let (network_at, turn_at) = (self.net.next_at(), self.turns.next_at());
+            self.set_time(network_at.min(turn_at).min(deadline.max(self.now)));
+            if network_at == self.now {
+                self.net.step();
+            } else if turn_at > self.now {
+                return Ok(false);
+            } else if let Some(host) = self.turns.pop().filter(|host| self.is_due(*host)) {
+                trace::set_scene(self.now, Some(host));
+                self.turn(host)?;
+                trace::set_scene(self.now, None);
+                return Ok(true);
+            }
+        }
+    }
+
+    fn set_time(&mut self, now: Instant) {
+        self.now = now;
+        self.net.set_time(now);
+        trace::set_scene(now, None);
+    }
+
+    fn cpu(&mut self, host: Host) -> &mut Cpu {
+        self.cpus.entry(host).or_default()
+    }
+
+    fn is_due(&self, host: Host) -> bool {
+        self.cpus.get(&host).is_some_and(|cpu| cpu.turn_at == self.now && !cpu.is_paused)
+    }
+
+    fn wake(&mut self, host: Host) {
+        self.wake_at(host, self.now);
+    }
+
+    /// No turn comes on the dot, which lets arrivals gather into batches.
+    fn wake_at(&mut self, host: Host, at: Instant) {
+        if at.max(self.now) + self.setup.reaction_time < self.cpu(host).turn_at {
+            let at = Instant(at.max(self.now).0 + 1) + self.random.up_to(self.setup.reaction_time);
+            self.cpu(host).turn_at = at;
+            self.turns.add(at, host);
+        }
+    }
+
+    /// A new process runs on `host`.
+    fn begin_process(&mut self, host: Host) {
+        self.net.process_started(host);
+        *self.cpu(host) =
+            Cpu { started_at: self.now, wall_skew_ms: self.cpu(host).wall_skew_ms, ..Cpu::default() };
+        self.wake(host);
+    }
+
+    fn turn(&mut self, host: Host) -> Checked {
+        let (now, cpu) = (self.now, *self.cpu(host));
+        let moment = cpu.moment(now);
+        self.cpu(host).turn_at = Instant::NEVER;
+        let had_arrivals = self.net.has_arrivals(host);
+        let client: &mut dyn Client = match host {
+            Host::Node(node) => {
+                let wake_at = self.turn_node(node, moment)?;
+                return self.end_turn(host, had_arrivals, wake_at);
+            }
+            Host::Gateway(index) => &mut self.gateways[index],
+            Host::Consumer(index) => &mut self.consumers[index],
+            Host::Operator => self.operator.as_mut().expect("it was woken"),
+        };
+        let mut sockets = self.net.sockets(host);
+        while let Some(arrival) = sockets.next_arrival() {
+            hand_over(arrival, moment.local, client.endpoint(), &mut sockets)?;
+        }
+        let wake_at = client.turn(moment, &mut sockets, &mut self.checker)?;
+        drop(sockets);
+        self.end_turn(host, had_arrivals, wake_at)
+    }
+
+    fn end_turn(&mut self, host: Host, had_arrivals: bool, local_wake_at: Instant) -> Checked {
+        let now = self.now;
+        let cpu = self.cpu(host);
+        let wake_at = cpu.real_time_of(local_wake_at);
+        cpu.idle_spins = if wake_at <= now && !had_arrivals { cpu.idle_spins + 1 } else { 0 };
+        require!(Sanity, cpu.idle_spins < MAX_IDLE_SPINS, "{host} spins");
+        self.wake_at(host, wake_at);
+        Ok(())
+    }
+}
+
+fn hand_over(arrival: Arrival, now: Now, endpoint: &mut dyn Endpoint, sockets: &mut Sockets<'_>) -> Checked {
+    match arrival {
+        Arrival::Accepted(_) => {}
+        Arrival::Closed(conn) => {
+            tracing::trace!("{conn:?} closed");
+            endpoint.on_closed(now, conn, sockets);
+        }
+        Arrival::Frame(conn, frame) => {
+            let body = &frame[frame::HEADER_BYTES..];
+            require!(
+                Sanity,
+                body.len() <= endpoint.frame_limit(conn),
+                "a frame is over its receiver's limit"
+            );
+            tracing::trace!("{}", sockets.describe(conn, body));
+            endpoint.on_frame(now, conn, body, sockets as &mut dyn Network);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! A machine that runs a node: its disk, and the threads that would do the node's disk work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use tidelog_node::{Config, Node};
+use tidelog_protocol::net::Endpoint;
+use tidelog_protocol::{Instant, NodeId, Random};
+use tidelog_storage::{Fatal, Job, Lane, MemoryDisk};
+
+use super::{DiskSpeed, World, hand_over};
+use crate::agenda::Agenda;
+use crate::check::Checked;
+use crate::clients::Moment;
+use crate::dice::Dice;
+use crate::net::Arrival;
+use crate::{Glimpse, Host, require};
+
+pub(super) struct Server {
+    pub config: Config,
+    pub disk: Arc<MemoryDisk>,
+    pub process: Option<Process>,
+    /// No job ends before this.
+    pub stalled_until: Instant,
+    /// The disk has been told to fail, so the node may stop, or may not start.
+    pub is_sabotaged: bool,
+}
+
+pub(super) struct Process {
+    pub node: Node,
+    pub id: NodeId,
+    /// As of its last turn.
+    pub replicas: Vec<Glimpse>,
+    pub is_stopping: bool,
+    map_index: u64,
+    /// Each job, by when it ends. It runs then, all at once.
+    jobs: Agenda<Job>,
+    busy_until: BTreeMap<Lane, Instant>,
+}
+
+impl Process {
+    pub fn new(node: Node) -> Self {
+        let (replicas, is_stopping, map_index, jobs, busy_until) = Default::default();
+        Self { id: node.identity().0, node, replicas, is_stopping, map_index, jobs, busy_until }
+    }
+
+    fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, random: &mut Random) {
+        let mut jobs = Vec::new();
+        self.node.take_jobs(&mut jobs);
+        for job in jobs {
+            let busy_until = self.busy_until.entry(job.lane()).or_default();
+            let start = if job.lane() == Lane::Read { now } else { now.max(*busy_until) };
+            *busy_until = start + speed.draw(random);
+            self.jobs.add(*busy_until, job);
+        }
+    }
+
+    fn end_jobs(&mut self, moment: Moment) -> Result<(), Fatal> {
+        while self.jobs.next_at() <= moment.real {
+            let job = self.jobs.pop().expect("one is due");
+            self.node.on_job_done(moment.local, job.run())?;
+        }
+        Ok(())
+    }
+
+    /// The process ends, with its jobs begun and perhaps half done.
+    pub fn die(mut self, disk: &MemoryDisk, random: &mut Random) {
+        disk.fail_after(random.random_range(0..6));
+        while let Some(job) = self.jobs.pop() {
+            drop(job.run());
+        }
+        disk.fail_after(u64::MAX);
+    }
+}
+
+impl World {
+    /// Gives the node its turn, and says when it wants the next, by its own clock.
+    pub(super) fn turn_node(&mut self, index: usize, moment: Moment) -> Checked<Instant> {
+        let (host, server) = (Host::Node(index), &mut self.servers[index]);
+        let Some(process) = &mut server.process else { return Ok(Instant::NEVER) };
+        if server.stalled_until <= moment.real
+            && let Err(fatal) = process.end_jobs(moment)
+        {
+            require!(Sanity, server.is_sabotaged, "{host} stopped: {fatal}");
+            tracing::info!("stops: {fatal}");
+            self.stop_for_disk(index);
+            return Ok(Instant::NEVER);
+        }
+        let mut sockets = self.net.sockets(host);
+        // A real loop may find its timers due before it has read all its sockets.
+        while !self.random.chance(0.02)
+            && let Some(arrival) = sockets.next_arrival()
+        {
+            if let Arrival::Accepted(conn) = arrival {
+                process.node.on_accepted(moment.local, conn);
+            }
+            hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
+        }
+        let wake_at = process.node.turn(moment.local, &mut sockets);
+        drop(sockets);
+        process.begin_jobs(moment.real, self.setup.disk_speed, &mut self.random);
+        let next_job = process.jobs.next_at().max(server.stalled_until);
+        self.wake_at(host, if self.net.has_arrivals(host) { moment.real } else { next_job });
+        self.observe_node(index)?;
+        Ok(wake_at)
+    }
+
+    fn observe_node(&mut self, index: usize) -> Checked {
+        let Some(process) = &mut self.servers[index].process else { return Ok(()) };
+        let map = process.node.map();
+        if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
+            self.checker.lineage.observe(map)?;
+        }
+        let mut earlier = process.replicas.iter();
+        let is_unchanged =
+            process.node.inspect().all(|view| earlier.next().is_some_and(|it| it.is_current(view)));
+        if !is_unchanged || earlier.next().is_some() {
+            let replicas: Vec<_> = process.node.inspect().map(Glimpse::of).collect();
+            for replica in replicas.iter().filter(|replica| !process.replicas.contains(replica)) {
+                self.checker.on_replica(process.id, replica)?;
+                if replica.is_a_milestone(process.replicas.iter().find(|before| before.log == replica.log)) {
+                    tracing::debug!("{replica:?}");
+                    self.milestone_on = Some(index);
+                }
+            }
+            process.replicas = replicas;
+        }
+        if process.is_stopping && process.node.may_stop() {
+            self.kill(index);
+        }
+        Ok(())
+    }
+}

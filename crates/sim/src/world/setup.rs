@@ -1,0 +1,93 @@
+//! All that is fixed for the length of a run.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_node::Config;
+use tidelog_protocol::Random;
+use tidelog_storage::Options;
+
+use crate::dice::{Dice, ms, secs};
+use crate::{Host, Weather};
+
+/// The machines and their settings.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The network.
+    pub weather: Weather,
+    /// The disks.
+    pub disk_speed: DiskSpeed,
+    /// The longest that a process takes to get round to something.
+    pub reaction_time: Duration,
+    /// Nodes are dealt out over this many zones.
+    pub zones: usize,
+    /// What every node is started with, its address, seeds and zone aside.
+    pub config: Config,
+}
+
+/// How long a disk takes over a job.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpeed {
+    /// At best.
+    pub fastest: Duration,
+    /// At worst.
+    pub slowest: Duration,
+}
+
+impl DiskSpeed {
+    pub(super) fn draw(self, random: &mut Random) -> Duration {
+        random.span(self.fastest, self.slowest)
+    }
+}
+
+impl Default for Setup {
+    /// Good hardware, and sizes so small that a few records reach every part of storage.
+    fn default() -> Self {
+        Self {
+            weather: Weather::FAIR,
+            disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },
+            reaction_time: Duration::from_micros(50),
+            zones: 1,
+            config: Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) },
+        }
+    }
+}
+
+impl Setup {
+    /// Any hardware on which the promises hold, and any sizes.
+    pub fn draw(random: &mut Random) -> Self {
+        let fastest = random.span(Duration::from_micros(50), ms(5));
+        let mut config = Self::default().config;
+        config.storage = Options {
+            chunk_bytes: random.magnitude(128, 16 << 10) as usize,
+            chunk_entries: random.magnitude(2, 64) as usize,
+            wal_bytes: random.magnitude(64 << 10, 512 << 10),
+            cache_bytes: random.magnitude(256, 64 << 10) as usize,
+            inline_snapshot_bytes: random.magnitude(16, 4096) as usize,
+            kept_entries: random.magnitude(1, 32),
+            ..Options::TINY
+        };
+        config.tuning.snapshot_after_bytes = random.magnitude(512, 1 << 20);
+        config.strict_recovery = random.chance(0.1);
+        let control = &mut config.control;
+        control.gone_after = control.down_after + random.span(ms(100), secs(8));
+        control.recopy_after = control.gone_after + random.span(ms(100), secs(8));
+        control.forget_after = control.recopy_after + random.span(secs(1), secs(60));
+        control.quarantine = random.span(secs(1), secs(10));
+        control.demand_after = random.span(ms(100), secs(3));
+        control.rest = random.span(ms(100), secs(3));
+        control.linger = random.span(ms(100), secs(10));
+        control.max_producers = random.magnitude(8, 1000) as usize;
+        control.max_copies = random.magnitude(2, 64) as usize;
+        Self {
+            weather: Weather::draw(random),
+            disk_speed: DiskSpeed {
+                fastest,
+                slowest: fastest + random.span(Duration::from_micros(50), ms(25)),
+            },
+            reaction_time: random.span(Duration::from_micros(10), ms(2)),
+            zones: random.random_range(1..=3),
+            config,
+        }
+    }
+}
