@@ -59,6 +59,11 @@ impl Group {
     fn work_through_ready(&mut self, around: &mut Surroundings<'_>, apply: &mut impl FnMut(Committed<'_>)) {
         loop {
             self.release_synced(around);
+            // A snapshot is applied before it is durable, and the library panics if it is told so.
+            let applied = self.applied.index.min(self.raw.raft.raft_log.persisted);
+            if self.raw.raft.raft_log.applied < applied {
+                self.raw.advance_apply_to(applied);
+            }
             if !self.raw.has_ready() {
                 return;
             }
@@ -70,9 +75,6 @@ impl Group {
                 self.apply(&entry_from_library(entry), apply);
             }
             self.log.commit_to(self.applied.index);
-            if self.raw.raft.raft_log.applied < self.applied.index {
-                self.raw.advance_apply_to(self.applied.index);
-            }
         }
     }
 
