@@ -40,6 +40,8 @@ impl Counters {
 pub struct Vitals {
     /// What it has done.
     pub counters: Counters,
+    /// What its disk has done.
+    pub disk: tidelog_storage::Counters,
     /// Whether it is part of a cluster, has a map, and is not stopping.
     pub is_ready: bool,
     /// Whether it leads the metadata group.
@@ -93,6 +95,7 @@ impl Node {
         let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
         Vitals {
             counters: self.counters,
+            disk: self.base.store.counters(),
             is_ready: self.map().node(self.base.me).is_some() && !self.base.stopping,
             is_controller: self.metadata.is_in_office(),
             is_disk_full: self.base.store.is_full(),

@@ -2,14 +2,111 @@
 
 mod drain;
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
 use anyhow::Result;
+use clap::builder::BoolishValueParser;
+use tidelog_protocol::Address;
+use tidelog_security::NodeIdentity;
+use tidelog_server::{NodeConfig, Options, Router, Security};
+
+use crate::{Usage, logging, session, units};
 
 #[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
     #[command(subcommand)]
-    action: drain::Action,
+    action: Option<drain::Action>,
+    /// The folder that holds all of this node's data
+    #[arg(long, env = "TIDELOG_DIR", required = true)]
+    dir: Option<PathBuf>,
+    /// Where to listen for clients and other nodes
+    #[arg(long, env = "TIDELOG_LISTEN", value_name = "HOST:PORT", value_parser = units::address)]
+    #[arg(default_value = "127.0.0.1:7450")]
+    listen: Address,
+    /// Where to serve metrics and health checks [default: nowhere]
+    #[arg(long, env = "TIDELOG_HTTP", value_name = "HOST:PORT", value_parser = units::address)]
+    http: Option<Address>,
+    /// Nodes to join the cluster through. Every node may be given the same list
+    #[arg(long, env = "TIDELOG_SEEDS", value_name = "A,B,C", value_parser = units::address)]
+    #[arg(value_delimiter = ',')]
+    seeds: Vec<Address>,
+    /// Where others can reach this node [default: --listen]
+    #[arg(long, env = "TIDELOG_ADVERTISE", value_name = "HOST:PORT", value_parser = units::address)]
+    advertise: Option<Address>,
+    /// Names the nodes that may fail together. A partition's replicas go to different zones
+    #[arg(long, env = "TIDELOG_ZONE")]
+    zone: Option<String>,
+    /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
+    #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::bytes)]
+    memory: Option<u64>,
+    /// After a restart, wait for every other replica before voting, rather than for a majority
+    #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
+    strict_recovery: bool,
+    /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
+    #[arg(long, env = "TIDELOG_RESTORED", value_parser = BoolishValueParser::new())]
+    restored: bool,
+    /// This node's file from `tidelog certs`. It turns on TLS and credentials
+    #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
+    identity: Option<PathBuf>,
+    /// Listen beyond this machine with no TLS or credentials. Anyone who can connect can do anything
+    #[arg(long, env = "TIDELOG_INSECURE", value_parser = BoolishValueParser::new())]
+    insecure: bool,
+    /// What to log, such as `debug` or `info,tidelog_replica=debug`
+    #[arg(long, env = logging::FILTER_VARIABLE, value_name = "FILTER", default_value = "info")]
+    log: String,
+    /// How to log
+    #[arg(long, env = "TIDELOG_LOG_FORMAT", value_enum, default_value = "text")]
+    log_format: logging::Format,
+    /// A TOML file of these settings, such as `zone = "a"`. Flags and the environment override it
+    #[arg(long, env = "TIDELOG_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[arg(long, env = tidelog_local::EXIT_WITH_STDIN, hide = true)]
+    exit_with_stdin: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    crate::session::block_on(drain::run(args.action))
+pub fn run(mut args: Args) -> Result<()> {
+    if let Some(action) = args.action.take() {
+        return session::block_on(drain::run(action));
+    }
+    logging::start(&args.log, args.log_format);
+    if args.exit_with_stdin {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0)
+        });
+    }
+    let options = Options {
+        node: args.node_config()?,
+        security: args.security()?,
+        dir: args.dir.expect("it is required unless there is an action"),
+        listen: args.listen,
+        http: args.http,
+    };
+    tidelog_server::run(options, |_| Router::new())
+}
+
+impl Args {
+    fn node_config(&self) -> Result<NodeConfig, Usage> {
+        let advertise = self.advertise.as_ref().unwrap_or(&self.listen);
+        let is_everywhere = advertise.as_str().parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified());
+        if is_everywhere || advertise.as_str().ends_with(":0") {
+            return Err(Usage(format!("nobody can dial {advertise}: give --advertise HOST:PORT")));
+        }
+        let mut config = NodeConfig::new(advertise.clone(), self.seeds.clone());
+        config.zone = self.zone.clone().unwrap_or(config.zone);
+        config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
+        config.strict_recovery = self.strict_recovery;
+        config.suspect_disk = self.restored;
+        Ok(config)
+    }
+
+    fn security(&self) -> Result<Security> {
+        Ok(match &self.identity {
+            Some(path) => Security::Tls(NodeIdentity::load(path)?),
+            None if self.insecure => Security::None,
+            None => Security::LoopbackOnly,
+        })
+    }
 }

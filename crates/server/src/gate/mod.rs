@@ -1,0 +1,123 @@
+//! Stands between the sockets and the node, and holds each client to its credential.
+//!
+//! The node itself knows nothing of rights. With security off no connection is restricted, and every
+//! frame goes straight through.
+
+mod rules;
+
+use tidelog_node::Node;
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::{AdminRequest, AdminResponse, ClientFrame, NodeFrame, Request, Response};
+use tidelog_protocol::{CredentialId, FastMap, Hidden, Instant, Now, codec};
+use tidelog_security::{ClusterKey, Secret};
+
+use crate::net::Service;
+use rules::Bearer;
+
+pub(crate) struct Gate {
+    pub node: Node,
+    cluster_key: Option<ClusterKey>,
+    restricted: FastMap<ConnId, CredentialId>,
+    /// The node closes connections without telling us, so they are looked for when there are this many.
+    prune_at: usize,
+    /// The map's count of revocations when the connections were last looked over.
+    revocations: u64,
+}
+
+impl Gate {
+    pub fn new(node: Node, cluster_key: Option<ClusterKey>) -> Self {
+        Self { node, cluster_key, restricted: FastMap::default(), prune_at: 0, revocations: 0 }
+    }
+
+    fn on_restricted_frame(
+        &mut self,
+        now: Now,
+        conn: ConnId,
+        id: CredentialId,
+        body: &[u8],
+        net: &mut dyn Network,
+    ) {
+        if self.is_revoked(id) {
+            return self.expel(now, conn, &revoked(), net);
+        }
+        let Ok(frame) = codec::decode(body) else {
+            return self.expel(now, conn, &NodeFrame::Goodbye("that frame makes no sense".into()), net);
+        };
+        let mut refusals = Vec::new();
+        let allowed = Bearer::new(self.node.map(), id).screen(frame, &mut refusals);
+        refusals.iter().for_each(|refusal| net.send(conn, refusal));
+        match (allowed, &self.cluster_key) {
+            (Some(ClientFrame::Call(call, Request::Admin(AdminRequest::Claim(ticket)))), Some(key)) => {
+                let secret = AdminResponse::Secret(Hidden(key.secret_of(Secret(ticket.0).claims()).0));
+                net.send(conn, &NodeFrame::Reply(call, Ok(Response::Admin(secret))));
+            }
+            (Some(_), _) if refusals.is_empty() => self.node.on_frame(now, conn, body, net),
+            (Some(rest), _) => self.node.on_frame(now, conn, &codec::encode(&rest), net),
+            (None, _) => {}
+        }
+    }
+
+    /// A subscriber need never send another frame, so waiting for one will not do.
+    fn expel_revoked(&mut self, now: Now, net: &mut dyn Network) {
+        let bearers = self.restricted.iter().filter(|&(_, &id)| self.is_revoked(id));
+        for conn in bearers.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            self.expel(now, conn, &revoked(), net);
+        }
+    }
+
+    fn expel(&mut self, now: Now, conn: ConnId, farewell: &NodeFrame, net: &mut dyn Network) {
+        net.send(conn, farewell);
+        net.close(conn);
+        self.on_closed(now, conn, net);
+    }
+
+    fn is_revoked(&self, id: CredentialId) -> bool {
+        self.node.map().credential(id).is_some_and(|credential| credential.revoked)
+    }
+}
+
+fn revoked() -> NodeFrame {
+    NodeFrame::Denied("these credentials have been revoked".into())
+}
+
+impl Endpoint for Gate {
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        match self.restricted.get(&conn) {
+            None => self.node.on_frame(now, conn, body, net),
+            Some(&id) => self.on_restricted_frame(now, conn, id, body, net),
+        }
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.restricted.remove(&conn);
+        self.node.on_closed(now, conn, net);
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        let due = self.node.turn(now, net);
+        if self.restricted.len() > self.prune_at {
+            self.restricted.retain(|&conn, _| net.outbox(conn).is_some());
+            self.prune_at = 2 * self.restricted.len();
+        }
+        let revocations = self.node.map().revocations();
+        if std::mem::replace(&mut self.revocations, revocations) == revocations {
+            return due;
+        }
+        self.expel_revoked(now, net);
+        now.instant
+    }
+
+    fn frame_limit(&self, conn: ConnId) -> usize {
+        self.node.frame_limit(conn)
+    }
+}
+
+impl Service for Gate {
+    fn on_accepted(&mut self, now: Now, conn: ConnId) {
+        self.node.on_accepted(now, conn);
+    }
+
+    fn restrict(&mut self, conn: ConnId, id: CredentialId) {
+        self.restricted.insert(conn, id);
+    }
+}

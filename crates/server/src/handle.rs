@@ -1,0 +1,45 @@
+//! What other threads may ask of the node's loop.
+
+use std::time::Duration;
+
+use tidelog_node::Node;
+use tokio::sync::oneshot;
+
+use crate::mailbox::Mailbox;
+use crate::node_loop::NodeLoop;
+
+/// A loop that takes longer than this to answer is still opening its folder, or is stuck.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub(crate) enum Command {
+    /// The first hands leadership over and then stops. The second stops at once.
+    Stop,
+    Look(Box<dyn FnOnce(&NodeLoop) + Send>),
+}
+
+/// Lets HTTP routes look at the running node.
+#[derive(Clone, Debug)]
+pub struct NodeHandle(pub(crate) Mailbox<Command>);
+
+impl NodeHandle {
+    /// Runs `look` on the node's loop, which does nothing else meanwhile, so keep it short. `None` if
+    /// the loop does not answer in a few seconds.
+    pub async fn look<T: Send + 'static>(&self, look: impl FnOnce(&Node) -> T + Send + 'static) -> Option<T> {
+        self.look_at_loop(|node_loop| look(node_loop.node())).await
+    }
+
+    pub(crate) async fn look_at_loop<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&NodeLoop) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.0.post(Command::Look(Box::new(move |node_loop| drop(reply.send(look(node_loop))))));
+        tokio::time::timeout(PATIENCE, answer).await.ok()?.ok()
+    }
+}
+
+impl std::fmt::Debug for Command {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if matches!(self, Self::Stop) { "Stop" } else { "Look" })
+    }
+}

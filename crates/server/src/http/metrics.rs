@@ -1,0 +1,97 @@
+//! `/metrics`. The node keeps plain numbers, which are copied when someone asks. None has a label, so
+//! the number of series does not grow with streams, partitions or clients.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tidelog_node::Vitals;
+
+use super::health::SILENT;
+use crate::NodeHandle;
+use crate::net::Traffic;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+struct Figures {
+    vitals: Vitals,
+    traffic: Traffic,
+    connections: usize,
+    busy: Duration,
+}
+
+pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
+    let figures = node.look_at_loop(|node_loop| Figures {
+        vitals: node_loop.node().vitals(),
+        traffic: node_loop.sockets.traffic(),
+        connections: node_loop.sockets.connections(),
+        busy: node_loop.busy,
+    });
+    match figures.await {
+        Some(figures) => ([(header::CONTENT_TYPE, CONTENT_TYPE)], figures.to_text()).into_response(),
+        None => SILENT.into_response(),
+    }
+}
+
+impl Figures {
+    fn to_text(&self) -> String {
+        let (mut registry, mut text) = (Registry::with_prefix("tidelog"), String::new());
+        for (name, help, count) in self.counters() {
+            registry.register(name, help, ConstCounter::new(count));
+        }
+        let busy = ConstCounter::new(self.busy.as_secs_f64());
+        registry.register("loop_busy_seconds", "Time that the node's one loop spent working", busy);
+        for (name, help, level) in self.gauges() {
+            registry.register(name, help, ConstGauge::new(level as i64));
+        }
+        encode(&mut text, &registry).expect("a string takes any write");
+        text
+    }
+
+    fn counters(&self) -> impl IntoIterator<Item = (&str, &str, u64)> {
+        let (node, disk, traffic) = (self.vitals.counters, self.vitals.disk, self.traffic);
+        [
+            ("batches", "Batches taken from this node's own clients", node.batches),
+            ("saved_records", "Records committed in partitions that this node led", node.records_saved),
+            ("saved_bytes", "The size of those records", node.bytes_saved),
+            ("redirects", "Writes refused because their partition had ended", node.redirects),
+            ("busy_refusals", "Writes refused because a queue or the disk was full", node.busy),
+            ("elections_won", "Times that this node became a partition's leader", node.elections_won),
+            ("metadata_requests", "Reports and calls served for the metadata group", node.metadata_requests),
+            ("wal_syncs", "Synced writes to the write-ahead log", disk.wal_syncs),
+            ("wal_written_bytes", "Bytes written to the write-ahead log", disk.wal_bytes),
+            ("file_written_bytes", "Bytes written to any other file", disk.file_bytes),
+            ("scanned_bytes", "Bytes read from files for readers", disk.scanned_bytes),
+            ("delivered_from_files_bytes", "Bytes that readers got from that", disk.delivered_bytes),
+            ("delivered_from_memory_bytes", "Bytes that readers got from memory", disk.recent_bytes),
+            ("network_received_bytes", "Bytes from clients and nodes", traffic.received_bytes),
+            ("network_sent_bytes", "Bytes to clients and nodes", traffic.sent_bytes),
+            ("turned_away_connections", "Connections closed for cause or for room", traffic.turned_away),
+        ]
+    }
+
+    fn gauges(&self) -> impl IntoIterator<Item = (&str, &str, usize)> {
+        let vitals = self.vitals;
+        [
+            ("ready", "Whether this node is in a cluster and not stopping", vitals.is_ready.into()),
+            ("controller", "Whether it leads the metadata group", vitals.is_controller.into()),
+            ("disk_full", "Whether its disk has no room for records", vitals.is_disk_full.into()),
+            ("map_index", "How far its copy of the cluster map has got", vitals.map_index as usize),
+            ("open_replicas", "Its replicas of partitions that are not files yet", vitals.replicas),
+            ("sealed_files", "The sealed partitions that it holds", vitals.sealed_files),
+            ("leading_groups", "The Raft groups that it leads", vitals.leading),
+            ("leaderless_groups", "Its Raft groups that know of no leader", vitals.leaderless),
+            ("recovering_groups", "Its Raft groups that are catching up after a start", vitals.recovering),
+            ("connections", "Its connections, other than HTTP", self.connections),
+            ("clients", "Its connections to clients", vitals.clients),
+            ("peers", "The nodes that it is connected to", vitals.peers),
+            ("subscriptions", "Its readers' subscriptions", vitals.subscriptions),
+            ("buffered_bytes", "Memory held by records on their way to peers or disk", vitals.buffered_bytes),
+        ]
+    }
+}

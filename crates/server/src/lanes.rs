@@ -1,0 +1,59 @@
+//! The threads that wait for the disk, so that the node's loop never does.
+
+use std::io;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+
+use tidelog_storage::{Done, Job, Lane};
+
+use crate::mailbox::Mailbox;
+
+const READ_THREADS: usize = 3;
+
+/// The store bounds the jobs that it has out, so these queues need no bound of their own.
+pub(crate) struct Lanes {
+    wal: Sender<Job>,
+    write: Sender<Job>,
+    read: Sender<Job>,
+    done: Receiver<Done>,
+}
+
+impl Lanes {
+    pub fn start<T>(wakes: &Mailbox<T>) -> io::Result<Self> {
+        let (mailbox, done) = wakes.sibling();
+        Ok(Self {
+            wal: start_lane("wal", 1, &mailbox)?,
+            write: start_lane("write", 1, &mailbox)?,
+            read: start_lane("read", READ_THREADS, &mailbox)?,
+            done,
+        })
+    }
+
+    pub fn submit(&self, job: Job) {
+        let lane = match job.lane() {
+            Lane::Wal => &self.wal,
+            Lane::Write => &self.write,
+            Lane::Read => &self.read,
+        };
+        lane.send(job).expect("a lane runs for as long as it can be sent to");
+    }
+
+    pub fn finished(&self) -> impl Iterator<Item = Done> {
+        self.done.try_iter()
+    }
+}
+
+fn start_lane(name: &str, threads: usize, mailbox: &Mailbox<Done>) -> io::Result<Sender<Job>> {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    let jobs = Arc::new(Mutex::new(jobs));
+    for _ in 0..threads {
+        let (jobs, mailbox) = (jobs.clone(), mailbox.clone());
+        let next_job = move || jobs.lock().ok()?.recv().ok();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            while let Some(job) = next_job() {
+                mailbox.post(job.run());
+            }
+        })?;
+    }
+    Ok(sender)
+}

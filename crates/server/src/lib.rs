@@ -1,0 +1,58 @@
+//! Runs a node for real. It makes no decision about records: it moves bytes, jobs and time.
+//!
+//! | thread | does |
+//! |---|---|
+//! | the caller's | the node's loop: every socket of the protocol's port, and the node itself |
+//! | `wal`, `write`, `read` | the store's jobs |
+//! | `side` | HTTP, signals and name look-ups |
+//!
+//! The others reach the loop only through its mailbox. All of them sleep until there is work.
+
+#![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real world")]
+
+mod clock;
+mod gate;
+mod handle;
+mod http;
+mod lanes;
+mod mailbox;
+mod net;
+mod node_loop;
+mod process;
+mod startup;
+
+use std::path::PathBuf;
+
+use tidelog_protocol::Address;
+use tidelog_security::NodeIdentity;
+
+pub use axum::Router;
+pub use handle::NodeHandle;
+pub use startup::run;
+pub use tidelog_node::Config as NodeConfig;
+
+/// How a node is run.
+#[derive(Debug)]
+pub struct Options {
+    /// The data folder. It is made if need be, and locked.
+    pub dir: PathBuf,
+    /// Where clients and other nodes connect.
+    pub listen: Address,
+    /// Where HTTP is served, if anywhere.
+    pub http: Option<Address>,
+    /// Who may connect.
+    pub security: Security,
+    /// How the node itself behaves.
+    pub node: NodeConfig,
+}
+
+/// Who may connect, to either port.
+#[derive(Debug)]
+pub enum Security {
+    /// Any program on this machine. The node refuses to listen on any other address.
+    LoopbackOnly,
+    /// Anyone who can reach it.
+    None,
+    /// Nodes with a certificate and clients with credentials, all over TLS.
+    Tls(NodeIdentity),
+}

@@ -1,0 +1,105 @@
+//! One connection's socket, buffers and readiness.
+
+use std::io;
+
+use tidelog_protocol::{CredentialId, Instant};
+
+use super::inbox::Inbox;
+use super::outbox::Outbox;
+use super::transport::{ReadBuffers, Transport};
+
+/// A client that leaves this much unread is not listened to until it has caught up.
+const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
+
+/// Who is at the other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Party {
+    /// It has dialled us, and has not greeted us yet.
+    Stranger(Trust),
+    Client,
+    Node,
+}
+
+/// What a stranger has shown so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trust {
+    /// Nothing. Its first frame must be the proof of a credential.
+    None,
+    Credential(CredentialId),
+    /// It has a node's certificate, or security is off.
+    Full,
+}
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    /// `None` while the name that was dialled is being looked up.
+    pub transport: Option<Transport>,
+    pub party: Party,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    /// When it was last read from.
+    pub heard_at: Instant,
+    /// Bytes may be waiting in the socket. No event will say so again.
+    pub readable: bool,
+    /// The socket has room. If not, an event will say when it has.
+    pub writable: bool,
+    /// The other side has closed. No event will say so again, so reading goes on to the end.
+    pub hung_up: bool,
+    pub in_read_queue: bool,
+    pub in_write_queue: bool,
+}
+
+impl Connection {
+    pub fn new(transport: Option<Transport>, party: Party, now: Instant) -> Self {
+        Self {
+            transport,
+            party,
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            heard_at: now,
+            readable: false,
+            writable: party != Party::Node,
+            hung_up: false,
+            in_read_queue: false,
+            in_write_queue: false,
+        }
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.outbox.unsent().len()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.inbox.held_bytes() + self.backlog()
+    }
+
+    pub fn wants_reading(&self) -> bool {
+        let deaf = self.party != Party::Node && self.backlog() > MAX_CLIENT_BACKLOG_BYTES;
+        self.readable && (self.hung_up || !deaf)
+    }
+
+    /// Reads once, up to `limit` bytes.
+    pub fn read<'a>(
+        &mut self,
+        now: Instant,
+        buffers: &'a mut ReadBuffers,
+        limit: usize,
+    ) -> io::Result<&'a [u8]> {
+        let transport = self.transport.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let received = transport.read(buffers, limit)?;
+        (self.readable, self.heard_at) = (received.more || self.hung_up, now);
+        if self.party == Party::Stranger(Trust::None) && transport.is_with_node() {
+            self.party = Party::Stranger(Trust::Full);
+        }
+        Ok(received.bytes)
+    }
+
+    /// Writes once, if there is any point, and says how much the socket took.
+    pub fn write(&mut self) -> io::Result<usize> {
+        let Some(transport) = self.transport.as_mut().filter(|_| self.writable) else { return Ok(0) };
+        let sent = transport.write(self.outbox.unsent())?;
+        self.outbox.advance(sent.bytes);
+        self.writable = !sent.blocked;
+        Ok(sent.bytes)
+    }
+}

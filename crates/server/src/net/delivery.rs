@@ -1,0 +1,74 @@
+//! Takes one connection's frames to the service, once it is known who sends them.
+
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
+use tidelog_protocol::{Now, codec, frame};
+use tidelog_security::Proof;
+
+use super::connection::{Party, Trust};
+use super::inbox::Frames;
+use super::table::Table;
+use super::{Limits, Service};
+
+pub(super) struct Delivery<'a, S> {
+    pub now: Now,
+    pub conn: ConnId,
+    pub service: &'a mut S,
+    pub table: &'a mut Table,
+    pub limits: &'a Limits,
+    pub party: Party,
+}
+
+impl<S: Service> Frames for Delivery<'_, S> {
+    fn limit(&self) -> Option<usize> {
+        self.table.open.contains_key(&self.conn).then(|| match self.party {
+            Party::Stranger(_) => frame::MAX_GREETING_BYTES,
+            Party::Client | Party::Node => self.service.frame_limit(self.conn),
+        })
+    }
+
+    fn take(&mut self, body: &[u8]) {
+        let outcome = match self.party {
+            Party::Stranger(Trust::None) => self.check_proof(body),
+            Party::Stranger(trust) => self.greet(trust, body),
+            Party::Client | Party::Node => {
+                return self.service.on_frame(self.now, self.conn, body, self.table);
+            }
+        };
+        match outcome {
+            Ok(party) => self.party = party,
+            Err(farewell) => self.table.turn_away(self.conn, &farewell),
+        }
+    }
+}
+
+#[allow(clippy::result_large_err, reason = "it happens once to a connection")]
+impl<S: Service> Delivery<'_, S> {
+    fn check_proof(&self, body: &[u8]) -> Result<Party, NodeFrame> {
+        let proven = self
+            .table
+            .keys
+            .as_ref()
+            .and_then(|keys| codec::decode::<Proof>(body).ok()?.verify(&keys.cluster_key));
+        let id =
+            proven.ok_or_else(|| NodeFrame::Denied("these are not credentials of this cluster".into()))?;
+        Ok(Party::Stranger(Trust::Credential(id)))
+    }
+
+    fn greet(&mut self, trust: Trust, body: &[u8]) -> Result<Party, NodeFrame> {
+        let crowded = self.table.open.len() > self.limits.connections_for_clients;
+        let party = match Greeting::accept(body).map_err(|bad| NodeFrame::Goodbye(bad.to_string()))? {
+            Role::Node if trust == Trust::Full => Party::Node,
+            Role::Node => return Err(NodeFrame::Denied("only a node's certificate lets a node in".into())),
+            Role::Client if crowded => {
+                return Err(NodeFrame::Goodbye("this node has no room for more clients".into()));
+            }
+            Role::Client => Party::Client,
+        };
+        self.service.on_frame(self.now, self.conn, body, self.table);
+        if let Trust::Credential(id) = trust {
+            self.service.restrict(self.conn, id);
+        }
+        Ok(party)
+    }
+}

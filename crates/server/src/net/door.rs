@@ -1,0 +1,143 @@
+//! Who is let in, and who is shown out when the node runs short of descriptors or memory.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use tidelog_protocol::Instant;
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::NodeFrame;
+
+use super::connection::Party;
+use super::table::Table;
+
+pub(super) const DOOR: Token = Token(0);
+
+const ACCEPTS_PER_TURN: usize = 128;
+/// How long the backlog is left to wait when no connection can be accepted.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What connections may take up.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// At this many, nobody more is accepted.
+    pub connections: usize,
+    /// At this many connections no more clients are served, which leaves room for nodes.
+    pub connections_for_clients: usize,
+    /// What all clients together may hold in unfinished frames and unread answers.
+    pub client_bytes: usize,
+    /// How long a connection may take over its handshake and greeting.
+    pub greeting_time: Duration,
+}
+
+pub(super) struct Door {
+    listener: TcpListener,
+    pub limits: Limits,
+    /// When to accept next. `NEVER` while the backlog is known to be empty.
+    accept_at: Instant,
+    /// By deadline. Those that have greeted are skipped when they reach the front.
+    strangers: VecDeque<(Instant, ConnId)>,
+    swept_at: Instant,
+    /// The traffic up to the last sweep. Buffers cannot have grown by more than has moved since.
+    swept_bytes: u64,
+}
+
+impl Door {
+    pub fn new(listener: std::net::TcpListener, registry: &Registry, limits: Limits) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, DOOR, Interest::READABLE)?;
+        let start = Instant(0);
+        Ok(Self {
+            listener,
+            limits,
+            accept_at: start,
+            strangers: VecDeque::new(),
+            swept_at: start,
+            swept_bytes: 0,
+        })
+    }
+
+    pub fn on_knock(&mut self, now: Instant) {
+        if self.accept_at == Instant::NEVER {
+            self.accept_at = now;
+        }
+    }
+
+    /// When it next has something to do.
+    pub fn due(&self) -> Instant {
+        self.accept_at.min(self.strangers.front().map_or(Instant::NEVER, |&(deadline, _)| deadline))
+    }
+
+    pub fn admit(&mut self, now: Instant, table: &mut Table, mut on_accepted: impl FnMut(ConnId)) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            if self.accept_at > now {
+                return;
+            }
+            if table.open.len() >= self.limits.connections {
+                self.accept_at = now + ACCEPT_PAUSE;
+                return self.hurry_strangers(now, table);
+            }
+            match self.listener.accept().and_then(|(socket, _)| table.accept(socket, now)) {
+                Ok(conn) => {
+                    self.strangers.push_back((now + self.limits.greeting_time, conn));
+                    on_accepted(conn);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.accept_at = Instant::NEVER,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection just now");
+                    self.accept_at = now + ACCEPT_PAUSE;
+                }
+            }
+        }
+    }
+
+    pub fn show_out(&mut self, now: Instant, table: &mut Table) {
+        self.expire_strangers(now, table);
+        let moved_bytes = table.traffic.received_bytes + table.traffic.sent_bytes;
+        let may_have_grown = moved_bytes - self.swept_bytes > self.limits.client_bytes as u64 / 4;
+        if may_have_grown && now - self.swept_at >= SWEEP_INTERVAL {
+            (self.swept_at, self.swept_bytes) = (now, moved_bytes);
+            self.shed_hoarders(table);
+        }
+    }
+
+    /// With every place taken, silent connections get a tenth of their time, so they cannot keep nodes out.
+    fn hurry_strangers(&mut self, now: Instant, table: &mut Table) {
+        self.expire_strangers(now + self.limits.greeting_time * 9 / 10, table);
+    }
+
+    fn expire_strangers(&mut self, until: Instant, table: &mut Table) {
+        while let Some(&(deadline, conn)) = self.strangers.front() {
+            if table.open.get(&conn).is_some_and(|connection| matches!(connection.party, Party::Stranger(_)))
+            {
+                if deadline > until {
+                    return;
+                }
+                table.turn_away(conn, &NodeFrame::Goodbye("no greeting came in time".into()));
+            }
+            self.strangers.pop_front();
+        }
+    }
+
+    /// Brings clients' buffers back under the limit, beginning with those that have been silent longest.
+    fn shed_hoarders(&self, table: &mut Table) {
+        let clients = table.open.iter().filter(|(_, connection)| connection.party != Party::Node);
+        let mut hoarders: Vec<_> = clients
+            .map(|(&conn, connection)| (connection.heard_at, conn, connection.held_bytes()))
+            .filter(|&(.., held_bytes)| held_bytes > 0)
+            .collect();
+        hoarders.sort_unstable();
+        let mut total_bytes = 0;
+        for &(_, conn, held_bytes) in hoarders.iter().rev() {
+            total_bytes += held_bytes;
+            if total_bytes > self.limits.client_bytes && total_bytes > held_bytes {
+                let reason = "the node is short of memory, and this connection is not keeping up";
+                table.turn_away(conn, &NodeFrame::Goodbye(reason.into()));
+            }
+        }
+    }
+}

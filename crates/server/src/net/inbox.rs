@@ -1,0 +1,96 @@
+//! Cuts a connection's bytes into frames.
+//!
+//! Whole frames are handed on from where they were read. Only a frame that is cut off at the end of a
+//! read is copied, so a connection between frames holds no memory. The copy grows with what arrives,
+//! never with what the header announces.
+
+use tidelog_protocol::frame::{self, BadFrame, HEADER_BYTES};
+
+/// Whoever takes the frames.
+pub(super) trait Frames {
+    /// The longest body to accept next, or `None` if no more are wanted.
+    fn limit(&self) -> Option<usize>;
+
+    fn take(&mut self, body: &[u8]);
+}
+
+/// The beginning of a frame whose end has not arrived.
+#[derive(Debug, Default)]
+pub(super) struct Inbox(Vec<u8>);
+
+impl Inbox {
+    pub fn held_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Hands on every frame that `fresh` completes.
+    pub fn feed(&mut self, mut fresh: &[u8], frames: &mut impl Frames) -> Result<(), BadFrame> {
+        while let Some(limit) = frames.limit().filter(|_| !fresh.is_empty()) {
+            if self.0.is_empty()
+                && let Some(body) = frame::take(&mut fresh, limit)?
+            {
+                frames.take(body);
+                continue;
+            }
+            let (wanted, rest) = fresh.split_at(self.missing_bytes().min(fresh.len()));
+            self.0.extend_from_slice(wanted);
+            fresh = rest;
+            if let Some(body) = frame::take(&mut &self.0[..], limit)? {
+                frames.take(body);
+                self.0 = Vec::new();
+            }
+        }
+        Ok(())
+    }
+
+    /// What the frame lacks, or until its length is known, what its header lacks.
+    fn missing_bytes(&self) -> usize {
+        let body_bytes = self.0.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
+        HEADER_BYTES + body_bytes - self.0.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const LIMIT: usize = 100;
+
+    impl Frames for Vec<Vec<u8>> {
+        fn limit(&self) -> Option<usize> {
+            Some(LIMIT)
+        }
+
+        fn take(&mut self, body: &[u8]) {
+            self.push(body.to_vec());
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn frames_survive_any_cutting(bodies in vec(vec(any::<u8>(), 0..=LIMIT), 0..9), cut in 1..300usize) {
+            let mut stream = Vec::new();
+            bodies.iter().for_each(|body| frame::write_with(&mut stream, |out| out.extend(body)));
+            let (mut inbox, mut taken) = (Inbox::default(), Vec::new());
+            for read in stream.chunks(cut) {
+                inbox.feed(read, &mut taken).unwrap();
+            }
+            prop_assert_eq!(taken, bodies);
+            prop_assert_eq!(inbox.0.capacity(), 0);
+        }
+
+        #[test]
+        fn noise_is_never_held_beyond_the_limit(noise in vec(prop_oneof![Just(0), any::<u8>()], 0..400), cut in 1..50usize) {
+            let mut inbox = Inbox::default();
+            for read in noise.chunks(cut) {
+                if inbox.feed(read, &mut Vec::new()).is_err() {
+                    break;
+                }
+                prop_assert!(inbox.held_bytes() < HEADER_BYTES + LIMIT);
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The node's sockets, all served by one thread.
+//!
+//! System calls are the cost, so a turn makes at most one read and one write for each ready connection,
+//! and none for the others. Every read lands in one shared buffer, and an idle connection holds none.
+//!
+//! A turn is bounded and fair. Every node is heard in every turn. Clients share a budget in rotation, so
+//! a firehose delays a trickle by one slice, and under overload the queue forms in the clients' own
+//! sockets while replication and heartbeats go on.
+
+mod connection;
+mod delivery;
+mod door;
+mod inbox;
+mod listener;
+mod outbox;
+mod resolver;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tls;
+mod transport;
+
+use std::io::{self, ErrorKind};
+use std::net::TcpListener;
+
+use mio::{Events, Poll};
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::NodeFrame;
+use tidelog_protocol::{CredentialId, Instant, Now};
+
+use crate::clock::Clock;
+use crate::mailbox::MAIL;
+use delivery::Delivery;
+use door::{DOOR, Door};
+use table::Table;
+use transport::{ReadBuffers, Transport};
+
+pub(crate) use door::Limits;
+pub(crate) use listener::listen;
+pub(crate) use resolver::{Resolver, resolve};
+pub(crate) use tls::Keys;
+
+const EVENTS_PER_TURN: usize = 2048;
+const NODE_SLICE_BYTES: usize = 2 << 20;
+const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
+/// What a read counts for in that budget however little it brings, and what a step of a handshake does.
+const READ_COST_BYTES: usize = 2 << 10;
+const HANDSHAKE_COST_BYTES: usize = 64 << 10;
+const MIN_CLIENT_SLICE_BYTES: usize = 16 << 10;
+const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
+
+/// What has passed through the sockets.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Traffic {
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    /// Connections that the shell closed: for bad bytes, slowness or want of room.
+    pub turned_away: u64,
+}
+
+/// An endpoint that others dial.
+pub(crate) trait Service: Endpoint {
+    fn on_accepted(&mut self, now: Now, conn: ConnId);
+
+    /// From its greeting on, the client on `conn` may do only what this credential allows.
+    fn restrict(&mut self, conn: ConnId, id: CredentialId);
+}
+
+pub(crate) struct Sockets {
+    poll: Poll,
+    events: Events,
+    door: Door,
+    table: Table,
+    buffers: ReadBuffers,
+    relieved: bool,
+}
+
+impl Sockets {
+    pub fn new(
+        poll: Poll,
+        listener: TcpListener,
+        resolver: Resolver,
+        limits: Limits,
+        keys: Option<Keys>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            door: Door::new(listener, poll.registry(), limits)?,
+            table: Table::new(poll.registry().try_clone()?, resolver, keys),
+            poll,
+            events: Events::with_capacity(EVENTS_PER_TURN),
+            buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
+            relieved: false,
+        })
+    }
+
+    pub fn network(&mut self) -> &mut dyn Network {
+        &mut self.table
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.table.traffic
+    }
+
+    pub fn connections(&self) -> usize {
+        self.table.open.len()
+    }
+
+    /// Sleeps until `due`, unless a socket is ready, mail arrives or the last turn left work.
+    pub fn wait(&mut self, clock: &Clock, due: Instant) -> io::Result<()> {
+        let Table { readable_nodes, readable_clients, failed, .. } = &self.table;
+        let idle = readable_nodes.is_empty() && readable_clients.is_empty() && failed.is_empty();
+        let due = if idle && !self.relieved { due.min(self.door.due()) } else { Instant(0) };
+        match self.poll.poll(&mut self.events, clock.until(due)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Hands the service this turn's share of what has arrived.
+    pub fn receive(&mut self, now: Now, service: &mut impl Service) {
+        for event in &self.events {
+            match event.token() {
+                DOOR => self.door.on_knock(now.instant),
+                MAIL => {}
+                _ => self.table.on_event(event),
+            }
+        }
+        self.table.connect_resolved();
+        self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
+        self.hear_nodes(now, service);
+        self.hear_clients(now, service);
+        self.door.show_out(now.instant, &mut self.table);
+        while let Some(conn) = self.table.failed.pop_first() {
+            service.on_closed(now, conn, &mut self.table);
+        }
+    }
+
+    /// Sends what the turn has produced.
+    pub fn flush(&mut self) {
+        self.relieved = self.table.flush();
+    }
+
+    fn hear_nodes(&mut self, now: Now, service: &mut impl Service) {
+        for _ in 0..self.table.readable_nodes.len() {
+            let Some(conn) = self.table.readable_nodes.pop_front() else { return };
+            self.hear(now, conn, NODE_SLICE_BYTES, service);
+        }
+    }
+
+    fn hear_clients(&mut self, now: Now, service: &mut impl Service) {
+        let waiting = self.table.readable_clients.len();
+        let slice_bytes =
+            (CLIENT_BYTES_PER_TURN / waiting.max(1)).clamp(MIN_CLIENT_SLICE_BYTES, MAX_CLIENT_SLICE_BYTES);
+        let mut spent_bytes = 0;
+        for _ in 0..waiting {
+            let Some(conn) = self.table.readable_clients.pop_front() else { return };
+            spent_bytes += self.hear(now, conn, slice_bytes, service).max(READ_COST_BYTES);
+            if spent_bytes >= CLIENT_BYTES_PER_TURN {
+                return;
+            }
+        }
+    }
+
+    /// Reads once and hands on the frames. Says what that cost, in bytes.
+    fn hear(&mut self, now: Now, conn: ConnId, slice_bytes: usize, service: &mut impl Service) -> usize {
+        let Some(connection) = self.table.open.get_mut(&conn) else { return 0 };
+        let handshaking = connection.transport.as_ref().is_some_and(Transport::is_handshaking);
+        let bytes = match connection.read(now.instant, &mut self.buffers, slice_bytes) {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                self.table.fail(conn, &error);
+                return 0;
+            }
+        };
+        let (mut inbox, party) = (std::mem::take(&mut connection.inbox), connection.party);
+        self.table.traffic.received_bytes += bytes.len() as u64;
+
+        let (table, limits) = (&mut self.table, &self.door.limits);
+        let mut delivery = Delivery { now, conn, service, table, limits, party };
+        let (fed, party) = (inbox.feed(bytes, &mut delivery), delivery.party);
+        if let Err(bad) = fed {
+            self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
+        } else if let Some(connection) = self.table.open.get_mut(&conn) {
+            (connection.inbox, connection.party, connection.in_read_queue) = (inbox, party, false);
+            if connection.readable {
+                self.table.queue_read(conn);
+            }
+        }
+        if handshaking {
+            self.table.queue_write(conn);
+        }
+        bytes.len() + if handshaking { HANDSHAKE_COST_BYTES } else { 0 }
+    }
+}

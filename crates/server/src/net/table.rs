@@ -1,0 +1,188 @@
+//! Every open connection, and which of them are owed a read or a write. This is the real [`Network`].
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Registry, Token};
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::NodeFrame;
+use tidelog_protocol::{Address, FastMap, Instant, frame};
+
+use super::Traffic;
+use super::connection::{Connection, Party, Trust};
+use super::resolver::Resolver;
+use super::tls::Keys;
+use super::transport::Transport;
+
+/// After a write of this size the endpoint gets another turn, as it may have been holding back.
+const RELIEF_BYTES: usize = 64 << 10;
+
+pub(super) struct Table {
+    registry: Registry,
+    resolver: Resolver,
+    pub keys: Option<Keys>,
+    last_id: u64,
+    pub open: FastMap<ConnId, Connection>,
+    /// Nodes have a queue of their own, so that no crowd of clients can delay a heartbeat.
+    pub readable_nodes: VecDeque<ConnId>,
+    pub readable_clients: VecDeque<ConnId>,
+    to_write: Vec<ConnId>,
+    /// Gone, and the endpoint has yet to be told.
+    pub failed: BTreeSet<ConnId>,
+    pub traffic: Traffic,
+}
+
+impl Table {
+    pub fn new(registry: Registry, resolver: Resolver, keys: Option<Keys>) -> Self {
+        Self {
+            registry,
+            resolver,
+            keys,
+            last_id: 0,
+            open: FastMap::default(),
+            readable_nodes: VecDeque::new(),
+            readable_clients: VecDeque::new(),
+            to_write: Vec::new(),
+            failed: BTreeSet::new(),
+            traffic: Traffic::default(),
+        }
+    }
+
+    pub fn accept(&mut self, socket: TcpStream, now: Instant) -> io::Result<ConnId> {
+        let conn = self.next_id();
+        let session = self.keys.as_ref().map(Keys::accept).transpose()?;
+        let trust = if session.is_some() { Trust::None } else { Trust::Full };
+        let transport = Transport::new(socket, session, &self.registry, token(conn))?;
+        self.open.insert(conn, Connection::new(Some(transport), Party::Stranger(trust), now));
+        Ok(conn)
+    }
+
+    pub fn on_event(&mut self, event: &Event) {
+        let conn = ConnId(event.token().0 as u64);
+        let Some(connection) = self.open.get_mut(&conn) else { return };
+        connection.hung_up |= event.is_read_closed() || event.is_error();
+        connection.readable |= event.is_readable() || connection.hung_up;
+        if event.is_writable() && !connection.writable {
+            connection.writable = true;
+            self.queue_write(conn);
+        }
+        self.queue_read(conn);
+    }
+
+    /// Carries on with the dials whose names have been looked up.
+    pub fn connect_resolved(&mut self) {
+        while let Some((conn, found)) = self.resolver.next_answer() {
+            self.connect(conn, found);
+        }
+    }
+
+    pub fn queue_read(&mut self, conn: ConnId) {
+        let Some(connection) = self.open.get_mut(&conn) else { return };
+        if connection.wants_reading() && !std::mem::replace(&mut connection.in_read_queue, true) {
+            match connection.party {
+                Party::Node => self.readable_nodes.push_back(conn),
+                Party::Client | Party::Stranger(_) => self.readable_clients.push_back(conn),
+            }
+        }
+    }
+
+    pub fn queue_write(&mut self, conn: ConnId) -> Option<&mut Connection> {
+        let connection = self.open.get_mut(&conn)?;
+        if !std::mem::replace(&mut connection.in_write_queue, true) {
+            self.to_write.push(conn);
+        }
+        Some(connection)
+    }
+
+    /// Writes once to each connection that has something to send. Says whether a backlog was relieved.
+    pub fn flush(&mut self) -> bool {
+        let mut relieved = false;
+        let mut to_write = std::mem::take(&mut self.to_write);
+        for conn in to_write.drain(..) {
+            let Some(connection) = self.open.get_mut(&conn) else { continue };
+            connection.in_write_queue = false;
+            match connection.write() {
+                Ok(bytes) => {
+                    self.traffic.sent_bytes += bytes as u64;
+                    relieved |= bytes >= RELIEF_BYTES;
+                    if connection.readable {
+                        self.queue_read(conn);
+                    }
+                }
+                Err(error) => self.fail(conn, &error),
+            }
+        }
+        self.to_write = to_write;
+        relieved
+    }
+
+    /// Closes a connection of our own accord, telling a client why.
+    pub fn turn_away(&mut self, conn: ConnId, farewell: &NodeFrame) {
+        let Some(connection) = self.open.get_mut(&conn) else { return };
+        if connection.party != Party::Node {
+            frame::write(farewell, connection.outbox.buffer());
+        }
+        tracing::debug!(conn = conn.0, ?farewell, "turned a connection away");
+        self.traffic.turned_away += 1;
+        self.close(conn);
+        self.failed.insert(conn);
+    }
+
+    pub fn fail(&mut self, conn: ConnId, error: &io::Error) {
+        if self.open.remove(&conn).is_some() {
+            tracing::debug!(conn = conn.0, %error, "a connection has ended");
+            self.failed.insert(conn);
+        }
+    }
+
+    fn connect(&mut self, conn: ConnId, address: io::Result<SocketAddr>) {
+        let Some(connection) = self.open.get_mut(&conn) else { return };
+        let transport = address.and_then(|address| {
+            let session = self.keys.as_ref().map(Keys::dial).transpose()?;
+            Transport::new(TcpStream::connect(address)?, session, &self.registry, token(conn))
+        });
+        match transport {
+            Ok(transport) => connection.transport = Some(transport),
+            Err(error) => self.fail(conn, &error),
+        }
+    }
+
+    fn next_id(&mut self) -> ConnId {
+        self.last_id += 1;
+        ConnId(self.last_id)
+    }
+}
+
+impl Network for Table {
+    fn dial(&mut self, address: &Address) -> ConnId {
+        let conn = self.next_id();
+        self.open.insert(conn, Connection::new(None, Party::Node, Instant(0)));
+        match address.as_str().parse() {
+            Ok(literal) => self.connect(conn, Ok(literal)),
+            Err(_) => self.resolver.look_up(conn, address),
+        }
+        conn
+    }
+
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        self.queue_write(conn).map(|connection| connection.outbox.buffer())
+    }
+
+    fn backlog(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).map_or(0, Connection::backlog)
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.failed.remove(&conn);
+        if let Some(mut connection) = self.open.remove(&conn) {
+            self.traffic.sent_bytes += connection.write().unwrap_or(0) as u64;
+        }
+    }
+}
+
+fn token(conn: ConnId) -> Token {
+    Token(conn.0 as usize)
+}

@@ -1,0 +1,181 @@
+//! The sockets, with an echo in place of a node.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use tidelog_protocol::wire::{Greeting, Role};
+use tidelog_protocol::{codec, frame};
+
+use super::*;
+use crate::mailbox::Mailbox;
+
+const ROOMY: Limits = Limits {
+    connections: 100,
+    connections_for_clients: 100,
+    client_bytes: 64 << 20,
+    greeting_time: Duration::from_secs(60),
+};
+
+/// Sends every frame back, the greeting included. A frame `dial ADDRESS` makes it dial and say hello.
+struct Echo {
+    closed: Sender<ConnId>,
+}
+
+impl Endpoint for Echo {
+    fn on_frame(&mut self, _: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        let (conn, body) = match body.strip_prefix(b"dial ") {
+            Some(address) => (net.dial(&str::from_utf8(address).unwrap().into()), &b"hello"[..]),
+            None => (conn, body),
+        };
+        net.outbox(conn).into_iter().for_each(|outbox| outbox.extend(framed(body)));
+    }
+
+    fn on_closed(&mut self, _: Now, conn: ConnId, _: &mut dyn Network) {
+        let _ = self.closed.send(conn);
+    }
+
+    fn turn(&mut self, _: Now, _: &mut dyn Network) -> Instant {
+        Instant::NEVER
+    }
+
+    fn frame_limit(&self, _: ConnId) -> usize {
+        frame::MAX_REQUEST_BYTES
+    }
+}
+
+impl Service for Echo {
+    fn on_accepted(&mut self, _: Now, _: ConnId) {}
+
+    fn restrict(&mut self, _: ConnId, _: CredentialId) {}
+}
+
+/// Serves until the tests end. Gives its address, and the connections that it is told have closed.
+fn serve(limits: Limits) -> (SocketAddr, Receiver<ConnId>) {
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, (closed, closures)) = (listener.local_addr().unwrap(), channel());
+    std::thread::spawn(move || {
+        let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { closed });
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let resolver =
+            Resolver::new(runtime.handle().clone(), &Mailbox::<()>::new(poll.registry()).unwrap().0);
+        let mut sockets = Sockets::new(poll, listener, resolver, limits, None).unwrap();
+        loop {
+            sockets.wait(&clock, Instant::NEVER).unwrap();
+            sockets.receive(clock.now(), &mut echo);
+            sockets.flush();
+        }
+    });
+    (address, closures)
+}
+
+fn framed(body: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::write_with(&mut bytes, |out| out.extend(body));
+    bytes
+}
+
+fn read_frame(stream: &mut TcpStream) -> Vec<u8> {
+    let mut header = [0; frame::HEADER_BYTES];
+    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    stream.read_exact(&mut header).unwrap();
+    let mut body = vec![0; u32::from_le_bytes(*header.first_chunk().unwrap()) as usize];
+    stream.read_exact(&mut body).unwrap();
+    body
+}
+
+fn goodbye(body: &[u8]) -> String {
+    let Ok(NodeFrame::Goodbye(reason)) = codec::decode(body) else { panic!("not a goodbye: {body:?}") };
+    reason
+}
+
+/// Dials and greets, and gives the first answer.
+fn greet(address: SocketAddr, role: Role) -> (TcpStream, Vec<u8>) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(&framed(&codec::encode(&Greeting::from(role)))).unwrap();
+    let answer = read_frame(&mut stream);
+    (stream, answer)
+}
+
+#[test]
+fn a_firehose_is_echoed_whole_and_a_trickle_is_served_beside_it() {
+    let (address, _) = serve(ROOMY);
+    let (mut firehose, mut trickle) = (greet(address, Role::Client).0, greet(address, Role::Client).0);
+    let body = |n: usize| vec![n as u8; n * 10_007];
+    let mut writer = firehose.try_clone().unwrap();
+    std::thread::spawn(move || (0..120).for_each(|n| writer.write_all(&framed(&body(n))).unwrap()));
+    for n in 0..120 {
+        trickle.write_all(&framed(b"drip")).unwrap();
+        assert_eq!(read_frame(&mut trickle), b"drip");
+        assert!(read_frame(&mut firehose) == body(n), "frame {n} differs");
+    }
+}
+
+#[test]
+fn a_close_that_arrives_with_the_last_bytes_is_noticed() {
+    let (address, closures) = serve(ROOMY);
+    for _ in 0..50 {
+        let mut stream = greet(address, Role::Client).0;
+        stream.write_all(&framed(b"last")).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        closures.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+}
+
+#[test]
+fn bad_first_frames_are_told_why() {
+    let (address, _) = serve(ROOMY);
+    let mut damaged = framed(b"TIDE\x01\x00");
+    damaged[5] ^= 1;
+    for (bytes, reason) in [
+        (vec![0xff; 4], "over the limit"),
+        (damaged, "checksum"),
+        (framed(b"HTTP"), "speaks the tidelog protocol"),
+        (framed(b"TIDE\x63\x00"), "version 99 is unknown"),
+    ] {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(&bytes).unwrap();
+        assert!(goodbye(&read_frame(&mut stream)).contains(reason), "{reason}");
+    }
+}
+
+#[test]
+fn a_node_gets_in_past_a_crowd_of_clients_and_silent_strangers() {
+    let greeting_time = Duration::from_secs(5);
+    let (address, _) = serve(Limits { connections: 4, connections_for_clients: 2, greeting_time, ..ROOMY });
+    let _clients = [greet(address, Role::Client), greet(address, Role::Client)];
+    assert!(goodbye(&greet(address, Role::Client).1).contains("no room"));
+    let mut strangers = [(); 2].map(|()| TcpStream::connect(address).unwrap());
+    assert_eq!(Greeting::accept(&greet(address, Role::Node).1), Ok(Role::Node));
+    assert!(goodbye(&read_frame(&mut strangers[0])).contains("no greeting"));
+}
+
+#[test]
+fn clients_that_hoard_unfinished_frames_are_shed() {
+    let (address, closures) = serve(Limits { client_bytes: 2 << 20, ..ROOMY });
+    let frame = framed(&vec![7; 1 << 20]);
+    let mut hoarders = Vec::new();
+    while closures.recv_timeout(Duration::from_millis(20)).is_err() {
+        assert!(hoarders.len() < 90, "nobody was shed");
+        let mut stream = greet(address, Role::Client).0;
+        let _ = stream.write_all(&frame[..frame.len() - 1]);
+        hoarders.push(stream);
+    }
+    assert!(goodbye(&read_frame(&mut hoarders[0])).contains("short of memory"));
+}
+
+#[test]
+fn dials_reach_names_and_report_failures() {
+    let (address, closures) = serve(ROOMY);
+    let mut client = greet(address, Role::Client).0;
+    let target = TcpListener::bind("127.0.0.1:0").unwrap();
+    let order = format!("dial localhost:{}", target.local_addr().unwrap().port());
+    client.write_all(&framed(order.as_bytes())).unwrap();
+    let mut dialled = target.accept().unwrap().0;
+    assert_eq!(read_frame(&mut dialled), b"hello");
+    for order in ["dial 127.0.0.1:1", "dial no port"] {
+        client.write_all(&framed(order.as_bytes())).unwrap();
+        closures.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+}

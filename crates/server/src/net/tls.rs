@@ -1,0 +1,113 @@
+//! TLS on the port that nodes and clients share.
+
+use std::io::{self, BufRead, Write};
+use std::sync::Arc;
+
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+use tidelog_protocol::frame;
+use tidelog_protocol::wire::NodeFrame;
+use tidelog_security::{ClusterKey, NodeIdentity, node_name};
+
+use super::transport::{Sent, zero_if_blocked};
+
+/// What is encrypted ahead of the socket. The rest waits in the outbox, where it counts as backlog.
+const SEND_AHEAD_BYTES: usize = 256 << 10;
+/// Every TLS connection begins with this byte, and no plain greeting does.
+const HANDSHAKE_RECORD: u8 = 22;
+
+/// What a secured node accepts and dials with.
+pub(crate) struct Keys {
+    acceptor: Arc<ServerConfig>,
+    dialler: Arc<ClientConfig>,
+    pub(super) cluster_key: ClusterKey,
+}
+
+impl Keys {
+    pub fn new(identity: &NodeIdentity) -> Result<Self, tidelog_security::Error> {
+        let cluster_key = identity.cluster_key().clone();
+        Ok(Self { acceptor: identity.acceptor()?, dialler: identity.dialler()?, cluster_key })
+    }
+
+    pub(super) fn accept(&self) -> io::Result<Session> {
+        Ok(Session::new(ServerConnection::new(self.acceptor.clone()).map_err(io::Error::other)?))
+    }
+
+    pub(super) fn dial(&self) -> io::Result<Session> {
+        Ok(Session::new(ClientConnection::new(self.dialler.clone(), node_name()).map_err(io::Error::other)?))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    tls: rustls::Connection,
+    heard: bool,
+}
+
+impl Session {
+    fn new(tls: impl Into<rustls::Connection>) -> Self {
+        let mut tls = tls.into();
+        tls.set_buffer_limit(Some(SEND_AHEAD_BYTES));
+        Self { tls, heard: false }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.is_handshaking()
+    }
+
+    /// Whether the other side has shown a certificate from our authority, which signs only nodes'.
+    pub fn is_with_node(&self) -> bool {
+        !self.is_handshaking() && self.tls.peer_certificates().is_some()
+    }
+
+    /// Takes bytes from the wire, and gives what they complete. Before it fails it tells `socket` why.
+    pub fn decrypt<'a>(
+        &mut self,
+        mut wire: &[u8],
+        out: &'a mut Vec<u8>,
+        socket: &mut impl Write,
+    ) -> io::Result<&'a [u8]> {
+        if wire
+            .first()
+            .is_some_and(|&first| !std::mem::replace(&mut self.heard, true) && first != HANDSHAKE_RECORD)
+        {
+            return Err(refuse_plain_text(socket));
+        }
+        out.clear();
+        while !wire.is_empty() && self.tls.read_tls(&mut wire)? > 0 {
+            if let Err(error) = self.tls.process_new_packets() {
+                let _ = self.tls.write_tls(socket);
+                return Err(io::Error::other(error));
+            }
+            let mut reader = self.tls.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                let length = chunk.len();
+                out.extend_from_slice(chunk);
+                reader.consume(length);
+            }
+        }
+        Ok(out)
+    }
+
+    /// Encrypts and sends until `bytes` are used up, the socket is full, or the handshake has to wait.
+    pub fn send(&mut self, bytes: &[u8], socket: &mut impl Write) -> io::Result<Sent> {
+        let mut taken = 0;
+        loop {
+            taken += self.tls.writer().write(&bytes[taken..])?;
+            if !self.tls.wants_write() {
+                return Ok(Sent { bytes: taken, blocked: false });
+            }
+            if zero_if_blocked(self.tls.write_tls(socket))? == 0 {
+                return Ok(Sent { bytes: taken, blocked: true });
+            }
+        }
+    }
+}
+
+/// A client that was given no credentials would make nothing of a TLS alert, so it is told in its own terms.
+fn refuse_plain_text(socket: &mut impl Write) -> io::Error {
+    let reason = "this cluster is secured: give --credentials, or set TIDELOG_CREDENTIALS";
+    let mut refusal = Vec::new();
+    frame::write(&NodeFrame::Denied(reason.into()), &mut refusal);
+    let _ = socket.write(&refusal);
+    io::Error::other("it does not speak TLS")
+}

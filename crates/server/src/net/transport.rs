@@ -1,0 +1,90 @@
+//! One socket, which never blocks, with or without TLS.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use super::tls::Session;
+
+#[derive(Debug)]
+pub(super) struct Transport {
+    socket: TcpStream,
+    session: Option<Box<Session>>,
+}
+
+/// Where every connection's reads land.
+pub(super) struct ReadBuffers {
+    pub wire: Vec<u8>,
+    pub decrypted: Vec<u8>,
+}
+
+/// What one read gave.
+pub(super) struct Received<'a> {
+    pub bytes: &'a [u8],
+    /// Whether more may be waiting. If not, the next bytes will bring an event.
+    pub more: bool,
+}
+
+/// What one write took.
+pub(super) struct Sent {
+    pub bytes: usize,
+    /// Whether the socket is full. If so, room will bring an event.
+    pub blocked: bool,
+}
+
+impl Transport {
+    /// Registers the socket once and for good. Events are edge-triggered, so an idle one brings none.
+    pub fn new(
+        mut socket: TcpStream,
+        session: Option<Session>,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Self { socket, session: session.map(Box::new) })
+    }
+
+    /// One system call. A read of less than `limit` has emptied the socket, which saves the second call
+    /// that would only say so. The end of the stream is an error.
+    pub fn read<'a>(&mut self, buffers: &'a mut ReadBuffers, limit: usize) -> io::Result<Received<'a>> {
+        let count = match self.socket.read(&mut buffers.wire[..limit]) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            result => zero_if_blocked(result)?,
+        };
+        let bytes = match &mut self.session {
+            None => &buffers.wire[..count],
+            Some(session) => {
+                session.decrypt(&buffers.wire[..count], &mut buffers.decrypted, &mut self.socket)?
+            }
+        };
+        Ok(Received { bytes, more: count == limit })
+    }
+
+    /// One system call, or with TLS a few.
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<Sent> {
+        if let Some(session) = &mut self.session {
+            return session.send(bytes, &mut self.socket);
+        }
+        let count = if bytes.is_empty() { 0 } else { zero_if_blocked(self.socket.write(bytes))? };
+        Ok(Sent { bytes: count, blocked: count < bytes.len() })
+    }
+
+    /// Whether the other side has shown a node's certificate.
+    pub fn is_with_node(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_with_node())
+    }
+
+    /// Whether a read may leave it with something to write, and cost far more than its bytes suggest.
+    pub fn is_handshaking(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_handshaking())
+    }
+}
+
+pub(super) fn zero_if_blocked(result: io::Result<usize>) -> io::Result<usize> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
+}

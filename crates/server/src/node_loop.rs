@@ -1,0 +1,79 @@
+//! The loop: wait, hand the node all that has happened, give it one turn, and carry out what it wants.
+
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidelog_node::Node;
+use tidelog_protocol::net::Endpoint;
+use tidelog_protocol::{Instant, Now};
+
+use crate::clock::Clock;
+use crate::gate::Gate;
+use crate::handle::Command;
+use crate::lanes::Lanes;
+use crate::net::Sockets;
+
+/// How long a stopping node tries to hand its leadership over.
+const HANDOVER_TIME: Duration = Duration::from_secs(3);
+
+pub(crate) struct NodeLoop {
+    pub clock: Clock,
+    pub sockets: Sockets,
+    pub lanes: Lanes,
+    pub commands: Receiver<Command>,
+    pub gate: Gate,
+    /// `NEVER` until it is told to stop.
+    pub stop_by: Instant,
+    /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
+    pub busy: Duration,
+}
+
+impl NodeLoop {
+    pub fn node(&self) -> &Node {
+        &self.gate.node
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop_by != Instant::NEVER
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let (mut due, mut jobs) = (Instant(0), Vec::new());
+        loop {
+            self.sockets.wait(&self.clock, due.min(self.stop_by)).context("cannot wait for sockets")?;
+            let now = self.clock.now();
+            for done in self.lanes.finished() {
+                self.gate.node.on_job_done(now, done)?;
+            }
+            self.sockets.receive(now, &mut self.gate);
+            self.obey(now);
+            due = self.gate.turn(now, self.sockets.network());
+
+            // The disk goes first, so that it works while the sockets are written.
+            self.gate.node.take_jobs(&mut jobs);
+            jobs.drain(..).for_each(|job| self.lanes.submit(job));
+            self.sockets.flush();
+            self.busy += self.clock.instant() - now.instant;
+
+            if self.is_stopping() && (self.node().may_stop() || now.instant >= self.stop_by) {
+                tracing::info!(handed_over = self.node().may_stop(), "stopped");
+                return Ok(());
+            }
+        }
+    }
+
+    fn obey(&mut self, now: Now) {
+        while let Ok(command) = self.commands.try_recv() {
+            match command {
+                Command::Look(look) => look(self),
+                Command::Stop if self.is_stopping() => self.stop_by = now.instant,
+                Command::Stop => {
+                    tracing::info!("stopping");
+                    self.stop_by = now.instant + HANDOVER_TIME;
+                    self.gate.node.begin_shutdown(now);
+                }
+            }
+        }
+    }
+}

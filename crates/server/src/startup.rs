@@ -1,0 +1,125 @@
+//! From options to a running node. The folder and the ports are claimed before anything is written.
+
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rand::SeedableRng;
+use tidelog_node::Node;
+use tidelog_protocol::{Address, Instant, Random};
+use tidelog_storage::{OpenError, RealDisk};
+
+use crate::clock::Clock;
+use crate::gate::Gate;
+use crate::lanes::Lanes;
+use crate::mailbox::Mailbox;
+use crate::net::{self, Keys, Limits, Resolver, Sockets};
+use crate::node_loop::NodeLoop;
+use crate::{NodeHandle, Options, Router, Security, http, process};
+
+/// A process that has just been killed takes a moment to let go of its folder and its ports.
+const PREDECESSOR_TIME: Duration = Duration::from_secs(1);
+/// What connections must leave for the store's files and for HTTP.
+const RESERVED_DESCRIPTORS: usize = 600 + http::MAX_CONNECTIONS;
+/// What clients must leave for other nodes.
+const NODE_CONNECTIONS: usize = 512;
+const GREETING_TIME: Duration = Duration::from_secs(10);
+
+/// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
+/// over: a panic on any thread aborts it.
+///
+/// `routes` are served beside `/metrics`. Under [`Security::Tls`] a request reaches them only with a
+/// valid credential, which it carries as an extension of type [`tidelog_protocol::Credential`].
+pub fn run(options: Options, routes: impl FnOnce(&NodeHandle) -> Router) -> Result<()> {
+    let Options { dir, listen, http, security, node: config } = options;
+    process::abort_on_panic();
+    let limits = limits(process::raise_descriptor_limit(), config.memory_bytes);
+    let identity = if let Security::Tls(identity) = &security { Some(identity) } else { None };
+    let keys = identity.map(Keys::new).transpose()?;
+    let listener = claim_port(&listen, "--listen", &security)?;
+    let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;
+    let disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
+        .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
+
+    let poll = mio::Poll::new()?;
+    let (mailbox, commands) = Mailbox::new(poll.registry())?;
+    let side = start_side_thread()?;
+    side.block_on(async { process::forward_signals(&mailbox) })?;
+    if let Some(listener) = http_listener {
+        let handle = NodeHandle(mailbox.clone());
+        side.block_on(async { http::start(listener, identity, routes(&handle), handle) })?;
+    }
+
+    let (clock, advertise) = (Clock::new(), config.advertise.clone());
+    let node = Node::start(config, Arc::new(disk), Random::from_os_rng(), clock.now())
+        .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
+    let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
+    tracing::info!(version, %listen, %advertise, http, tls = keys.is_some(), dir = %dir.display(), "started");
+    let node_loop = NodeLoop {
+        clock,
+        sockets: Sockets::new(poll, listener, Resolver::new(side, &mailbox), limits, keys)?,
+        lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
+        commands,
+        gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
+        stop_by: Instant::NEVER,
+        busy: Duration::ZERO,
+    };
+    node_loop.run()
+}
+
+fn limits(descriptors: usize, memory_bytes: usize) -> Limits {
+    if descriptors < 4 * RESERVED_DESCRIPTORS {
+        tracing::warn!(descriptors, "few files may be open at once: raise `ulimit -n` or LimitNOFILE");
+    }
+    let connections = descriptors.saturating_sub(RESERVED_DESCRIPTORS).max(descriptors / 4);
+    Limits {
+        connections,
+        connections_for_clients: connections - NODE_CONNECTIONS.min(connections / 4),
+        client_bytes: memory_bytes / 4,
+        greeting_time: GREETING_TIME,
+    }
+}
+
+fn claim_port(address: &Address, flag: &str, security: &Security) -> Result<TcpListener> {
+    let found = net::resolve(address.as_str()).with_context(|| format!("cannot look up {flag} {address}"))?;
+    ensure!(
+        found.ip().is_loopback() || !matches!(security, Security::LoopbackOnly),
+        "other machines could reach {flag} {address}: give --identity (see `tidelog certs --help`), \
+         or --insecure if you trust everyone on the network"
+    );
+    patiently(|| net::listen(found), |error| error.kind() == ErrorKind::AddrInUse).map_err(
+        |error| match error.kind() {
+            ErrorKind::AddrInUse => {
+                anyhow!(
+                    "the address {address} is already in use: stop what listens there, or give another {flag}"
+                )
+            }
+            _ => anyhow!("cannot listen on {flag} {address}: {error}"),
+        },
+    )
+}
+
+/// Tries again for as long as the error could be a dying predecessor's doing.
+fn patiently<T, E>(mut claim: impl FnMut() -> Result<T, E>, is_taken: impl Fn(&E) -> bool) -> Result<T, E> {
+    let began = std::time::Instant::now();
+    loop {
+        match claim() {
+            Err(error) if is_taken(&error) && began.elapsed() < PREDECESSOR_TIME => {
+                std::thread::sleep(PREDECESSOR_TIME / 50);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn start_side_thread() -> Result<tokio::runtime::Handle> {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(16).build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name("side".into())
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
+}
