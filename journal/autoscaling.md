@@ -1,0 +1,49 @@
+# Autoscaling: steer the count by the total, choose partitions by their share
+
+## The problem
+The count must stay within a factor of two of rate / `partition_rate` through a fifteenfold ramp of one minute, and
+must not flap when a partition carries 8 records a second. These pull apart. At the foot of the ramp the load doubles
+in 4.3 s, so the estimate may lag by little more than 3 s. But 3 s at 8 records a second is 24 records, give or take 5.
+
+## What we built
+The two needs rest on different evidence, so they are estimated apart.
+
+- **How many** follows the stream's total. It is a sum over all partitions, so it is quick and steady at once.
+- **Which** follows each partition's share of the total. A ramp does not change shares, so each can be averaged over
+  200 records, however long that takes.
+- The count has a dead band of 20% for starting or turning round, and none for carrying on the same way ("momentum").
+- Every threshold must be passed by three standard deviations of Poisson noise.
+
+## What we compared
+All in the closed-loop model (`cargo test -p tidelog-control --test closed_loop`): the real controller and map, with
+modelled nodes and Poisson traffic. One seed each. Each row is the chosen design with one thing changed.
+
+*Day* is 20,000 to 300,000 records a second and back, at 1,200 a partition. Its errors are the worst ratio at any
+half second. About 466 reshards would follow it exactly. *Noise* counts reshards in nine steady loads of ten minutes
+each, at 8 a partition.
+
+| design | worst error up | down | peak / night count | day's reshards | noise |
+|---|---|---|---|---|---|
+| **chosen** | 1.53 | 1.38 | 248 / 17 | 463 | 1 |
+| thresholds on each partition (split over 1.4, merge pairs under 1.1), 1 s average | 1.65 | 1.92 | 255 / 21 | 949 | 6,371 |
+| the same, 10 s average | 2.74 | 4.38 | 250 / 23 | 937 | 274 |
+| no momentum | 1.53 | 2.52 | 214 / 20 | 392 | 3 |
+| no allowance for noise | 1.49 | 1.36 | 251 / 17 | 469 | 8 |
+| children inherit no estimates | 1.53 | 1.39 | 248 / 16 | 504 | 1 |
+| split at the middle of the range, not the median | 1.53 | 1.38 | 256 / 17 | 479 | 0 |
+
+Neither window made plain thresholds both follow and keep still. We did not tune their thresholds further.
+
+## Wrong guesses
+- We expected the median to matter much more. When 30% of the load moved onto 0.01% of the hash space, both kinds of
+  split had coped 10 s later: the median in 61 reshards, the middle in 78. With an even load the middle is the
+  better cut, since a sample of 128 hashes misses the true median by about 4%. We kept the median because the middle
+  needs one more round for each halving of the hot range's width.
+- We expected the cap on a hot key's weight to be what stops endless splitting. With one key at 90% of the load,
+  removing it gave 4 partitions instead of 3. What stops the splitting is the rule that each child must get at least
+  0.3 of a partition's worth. The cap stays, so that the count which the stream steers for is one that it can reach.
+- The model showed that rebalancing, not autoscaling, was what moved after a three-second stall. See
+  [placement-and-repair.md](placement-and-repair.md).
+
+## What it does not do
+It does not predict. A load that is mostly one key gets fewer partitions than rate / `partition_rate`, on purpose.

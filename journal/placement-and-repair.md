@@ -1,0 +1,43 @@
+# Placement and repair: small policies over one survey
+
+## The problem
+Partitions must leave dead, wiped, full, slow and draining nodes with no operator, and a restart must set off nothing.
+The controller can be replaced at any moment, and every report may be late, lost or doubled.
+
+## Decisions
+**The controller remembers nothing that matters.** A move of a sealed file is two changes in the map: add a holder,
+and later drop one. The map refuses a drop that would go below the partition's count, and the controller asks for it
+only once the full count of others have reported the file. A new controller finds the moves by their spare holder.
+
+**Which incarnation is newer?** Ids are random, so they cannot say. We first meant to keep a list of superseded ids and
+ignore them for ever. Two cases broke that on paper. A late first report from an incarnation that never registered
+would supersede the live one for good. And a node that is wiped, and then restored from a backup, would never be let
+back in. Now a replaced incarnation or boot comes back if it has seen the map entry that replaced it, which a late
+report cannot have.
+
+**Refusals go through the log.** A request may be duplicated between nodes. If "partition is busy" were answered from
+memory, the duplicate could split the partition after the client had been told no.
+
+**"Healthy" waits for the next round of reports**, at most 0.8 s. Otherwise a script that kills a node and then waits
+for health is told "healthy" at once. Above about 40 nodes reports are rarer than that, and health may be up to 2.4 s old.
+
+**Three timers.** After 2 s of silence a node gets nothing new. After 10 s more its open partitions roll and its votes
+move, which is cheap. After 30 s its sealed files are copied, which is not. A superseded incarnation waits for none of
+them. Silence counts only while this controller was listening. These values are judgement, not measurement.
+
+**Retention goes by the median of the nodes' clocks**, from the moment of the seal. One clock that is a year fast, the
+controller's own included, deletes nothing.
+
+**Placement is a plain scan** for the fittest node, in the least used zone, with the least load. The model's day of
+1,000 nodes and 4,096 partitions, 170 simulated seconds, runs in about 6 s, model included, so we built no heap.
+
+## What the closed-loop model found
+- Rebalancing chased dips. After a three-second stall, rates came back node by node, and three partitions rolled for
+  nothing. A node must now be light for 3 s.
+- With one line at 75% of the mean, a new node was filled to just over it, and noise later took it under again: one
+  needless roll in 300 s. Filling now starts under 70% and goes on to 90%.
+- A stream made straight after `init` landed on the founders, because they had all reported and the others had not yet
+  joined. A new controller now listens for one and a half report intervals first.
+
+In the model, a wiped node of three gets 4,824 sealed files back in 6 s. That measures the controller's pacing (512
+files on their way to a node at once), not any disk.
