@@ -103,6 +103,14 @@ impl Admin {
         Ok(description)
     }
 
+    /// The last `key_seq` saved for `key`, counting every record acknowledged before this call. A van that
+    /// has lost its place can go on from here.
+    pub async fn last_key_seq(&self, stream: &str, key: impl AsRef<[u8]>) -> Result<Option<u64>, Error> {
+        let request = Request::LastKeySeq { stream: stream.into(), key: key.as_ref().to_vec().into() };
+        let Response::LastKeySeq(last) = self.call(request).await? else { return Err(Error::Protocol) };
+        Ok(last)
+    }
+
     /// Makes a stream of so many equal partitions.
     pub async fn create_stream(
         &self,

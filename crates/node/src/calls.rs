@@ -2,9 +2,9 @@
 
 use rand::seq::IteratorRandom;
 use tidelog_control::Map;
-use tidelog_protocol::Member;
 use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
-use tidelog_replica::{Errand, Task};
+use tidelog_protocol::{Member, PartitionId};
+use tidelog_replica::{Errand, Question, Task};
 
 use crate::Node;
 use crate::message::Petition;
@@ -29,12 +29,13 @@ impl Node {
             Request::Found(founding) => self.found(founding),
             _ if self.base.links.founding.is_none() => Err(Refusal::NoCluster),
             Request::Members => Ok(Response::Members(self.some_members())),
-            Request::End(partition) => {
-                return self.route(Errand {
-                    caller: call.caller,
-                    hops: 0,
-                    task: Task::End(call.id, partition),
-                });
+            Request::End(partition) => return self.ask(call, partition, Question::End),
+            Request::LastKeySeq { ref stream, ref key } => {
+                let map = self.map.map();
+                return match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
+                    Some(partition) => self.ask(call, partition.id, Question::LastKeySeq(key.clone())),
+                    None => self.petition(0, Petition::Call(call, request)),
+                };
             }
             Request::Group(_) => Err(Refusal::Unavailable("consumer groups are not served".into())),
             Request::Admin(_) => return self.petition(0, Petition::Call(call, request)),
@@ -46,6 +47,10 @@ impl Node {
             }
         };
         self.answer(call.caller, NodeFrame::Reply(call.id, reply));
+    }
+
+    fn ask(&mut self, call: Call, partition: PartitionId, question: Question) {
+        self.route(Errand { caller: call.caller, hops: 0, task: Task::Ask(call.id, partition, question) });
     }
 
     pub(crate) fn member(&self) -> Member {
@@ -78,6 +83,10 @@ pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
                 stream.and_then(|stream| Some(Response::Resolve(stream.clone(), map.routes(stream.id, 0)?)));
             or_missing(resolved, Refusal::UnknownStream(name.clone()))
         }
+        Request::LastKeySeq { stream, .. } => Lookup::Missing(match map.stream_named(stream) {
+            Some(_) => Refusal::Unavailable(format!("this node has yet to hear of stream `{stream}`")),
+            None => Refusal::UnknownStream(stream.clone()),
+        }),
         Request::Lineage { from, after } => {
             let page = map.lineage(from, *after, LINEAGE_PAGE).map(Response::Lineage);
             or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))

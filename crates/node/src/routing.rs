@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Batch, Caller, End, NodeFrame, Receipt, Refusal, Response, Routes, Verdict};
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Partition, marks};
-use tidelog_replica::{Errand, Task};
+use tidelog_replica::{Errand, Question, Task};
 
 use crate::Node;
 use crate::message::{MAX_HOPS, PeerMessage};
@@ -100,7 +100,11 @@ impl Node {
         let id = errand.partition();
         let batch = match errand.task {
             Task::Write(batch) => batch,
-            Task::End(call, _) => {
+            // Asked again, it will find the child.
+            Task::Ask(_, _, Question::LastKeySeq(_)) => {
+                return self.answer(errand.caller, errand.unavailable());
+            }
+            Task::Ask(call, _, Question::End) => {
                 let end = self.succession(id).map(|(_, succession)| Response::End(End::Sealed(succession)));
                 let end = end.ok_or_else(|| Refusal::NotFound(format!("partition {id} no longer exists")));
                 return self.answer(errand.caller, NodeFrame::Reply(call, end));

@@ -33,6 +33,9 @@ pub struct StreamSettings {
     pub retention: Retention,
     /// A partition rolls once it holds this much.
     pub roll_bytes: u64,
+    /// A key's `key_seq` may be forgotten once it has had no record for this long. A resend that comes
+    /// later than that is stored again. By default, keys are never forgotten.
+    pub key_expiry: Option<Duration>,
     /// Labels for people and tools.
     pub tags: BTreeMap<String, String>,
 }
@@ -40,7 +43,7 @@ pub struct StreamSettings {
 impl Default for StreamSettings {
     fn default() -> Self {
         let (retention, tags) = Default::default();
-        Self { replicas: 3, autoscale: None, retention, roll_bytes: 1 << 30, tags }
+        Self { replicas: 3, autoscale: None, retention, roll_bytes: 1 << 30, key_expiry: None, tags }
     }
 }
 

@@ -11,6 +11,7 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{Batch, Caller, NodeFrame, Receipt, Skip, Verdict};
 use tidelog_protocol::{BlockWriter, FastMap, Offset, ProducerId, Records, codec, marks};
 
+use crate::keys::Span;
 use crate::state::{Command, State};
 use crate::{Effect, Load, Spec};
 
@@ -19,6 +20,8 @@ use crate::{Effect, Load, Spec};
 pub(crate) struct Appender {
     /// The next number of each session that has entries in flight.
     ahead: FastMap<ProducerId, u64>,
+    /// The same for keys, each with the offset of its last record in flight.
+    keys_ahead: FastMap<Bytes, (Span, Offset)>,
     /// One past the last record in flight.
     next_offset: Offset,
     in_flight: VecDeque<InFlight>,
@@ -35,6 +38,7 @@ struct InFlight {
 pub(crate) struct Draft {
     block: BlockWriter,
     sessions: Vec<(ProducerId, u64)>,
+    has_key_seqs: bool,
     receipts: Vec<(Caller, Receipt)>,
 }
 
@@ -42,7 +46,12 @@ impl Appender {
     /// Begins an entry with room for `bytes` of records.
     pub fn draft(&mut self, state: &State, bytes: usize) -> Draft {
         self.next_offset = self.next_offset.max(state.next_offset);
-        Draft { block: BlockWriter::new(self.next_offset, bytes), sessions: Vec::new(), receipts: Vec::new() }
+        Draft {
+            block: BlockWriter::new(self.next_offset, bytes),
+            sessions: Vec::new(),
+            has_key_seqs: false,
+            receipts: Vec::new(),
+        }
     }
 
     /// Adds whatever is new in `batch` to the draft. A refusal is returned, as it need not wait.
@@ -72,6 +81,11 @@ impl Appender {
             if record.filler {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
+            } else if let Some(key_seq) = record.key_seq
+                && let Err(skip) = self.admit(batch.records.slice_ref(record.key), key_seq, draft, state)
+            {
+                marks::reached("key table turned a record away");
+                skipped.push((seq, skip));
             } else {
                 draft.block.push(encoded);
                 self.load.add(record.hash, encoded.len(), around.random);
@@ -87,14 +101,22 @@ impl Appender {
         Ok(())
     }
 
+    /// Judges a `key_seq` that would be the draft's next record.
+    fn admit(&mut self, key: Bytes, key_seq: u64, draft: &mut Draft, state: &State) -> Result<(), Skip> {
+        let known = self.keys_ahead.get(&key).map(|(span, _)| *span).or_else(|| state.keys.get(&key));
+        self.keys_ahead.insert(key, (Span::admit(known, key_seq)?, draft.block.next_offset()));
+        draft.has_key_seqs = true;
+        Ok(())
+    }
+
     /// Puts the draft in the log. If it holds only repeats, its receipts wait for the originals.
     pub fn propose(&mut self, draft: Draft, group: &mut Group, around: &Surroundings<'_>) {
-        let Draft { block, sessions, receipts } = draft;
+        let Draft { block, sessions, has_key_seqs, receipts } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
         let index = if has_records || !sessions.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
-            group.propose(&codec::encode(&Command::Append(sessions)), block)
+            group.propose(&codec::encode(&Command::Append { sessions, has_key_seqs }), block)
         } else if marks::rule("repeat-waits-for-the-original") {
             self.in_flight.back().map_or(0, |last| last.index)
         } else {
@@ -104,8 +126,9 @@ impl Appender {
     }
 
     /// Sends the receipts of the entries up to `applied`.
-    pub fn acknowledge(&mut self, applied: u64, effects: &mut Vec<Effect>) {
+    pub fn acknowledge(&mut self, applied: u64, state: &State, effects: &mut Vec<Effect>) {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
+            self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
             for (caller, receipt) in entry.receipts {
                 if let Verdict::Committed { next_seq, .. } = receipt.verdict
                     && self.ahead.get(&receipt.session.producer) == Some(&next_seq)
@@ -138,6 +161,9 @@ fn check(batch: &Batch, spec: &Spec) -> Result<(), &'static str> {
         }
         if !record.explicit_hash && record.hash != spec.hash.hash(record.key) {
             return Err("a record's hash is not the hash of its key");
+        }
+        if record.explicit_hash && record.key_seq.is_some() {
+            return Err("a record with an explicit hash cannot have a key_seq");
         }
         if !spec.range.contains(record.hash) {
             return Err("a record's hash is outside the partition's range");

@@ -23,8 +23,17 @@ pub struct Errand {
 pub enum Task {
     /// Append these records.
     Write(Batch),
-    /// Say where the partition ends.
-    End(CallId, PartitionId),
+    /// Answer this, with all that was committed before it was asked.
+    Ask(CallId, PartitionId, Question),
+}
+
+/// What only a confirmed leader of an open partition may say.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Where the partition ends.
+    End,
+    /// The last `key_seq` saved for this key.
+    LastKeySeq(Bytes),
 }
 
 impl Errand {
@@ -32,7 +41,7 @@ impl Errand {
     pub fn partition(&self) -> PartitionId {
         match &self.task {
             Task::Write(batch) => batch.session.partition,
-            Task::End(_, partition) => *partition,
+            Task::Ask(_, partition, _) => *partition,
         }
     }
 
@@ -54,7 +63,7 @@ impl Errand {
     fn turned_away(&self, verdict: Verdict, why: &str) -> NodeFrame {
         match &self.task {
             Task::Write(batch) => NodeFrame::Receipt(Receipt { session: batch.session, verdict }),
-            Task::End(id, partition) => {
+            Task::Ask(id, partition, _) => {
                 NodeFrame::Reply(*id, Err(Refusal::Unavailable(format!("partition {partition} {why}"))))
             }
         }

@@ -9,12 +9,13 @@
 mod appender;
 mod errand;
 mod feeds;
+mod keys;
 mod load;
 mod replica;
 mod reshard;
 mod state;
 
-pub use errand::{Effect, Errand, Task};
+pub use errand::{Effect, Errand, Question, Task};
 pub use feeds::{Feeds, Supply};
 pub use load::Load;
 pub use replica::{Outlook, Replica, Spec, Tuning};

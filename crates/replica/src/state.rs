@@ -3,33 +3,44 @@
 //! Commands about reshards are judged here, when they are *applied*. Judging them when they are proposed
 //! would let a `Seal` and an `Abort` of the same intent both stand.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::marks;
 use tidelog_protocol::{
     Block, Decision, Digest, Ending, FastMap, Intent, IntentId, LogPosition, Offset, ProducerId, Timestamp,
 };
 
+use crate::keys::KeyTable;
+use crate::reshard::{Piece, Source};
+
 /// An entry of a partition's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// The entry's block holds records, which bring these sessions up to these next numbers.
-    Append(Vec<(ProducerId, u64)>),
-    /// A child starts taking writes, at this offset.
-    Open(Offset),
+    Append { sessions: Vec<(ProducerId, u64)>, has_key_seqs: bool },
+    /// A reserved child takes in some of a parent's key table.
+    Inherit(Piece),
+    /// A child starts taking writes, at this offset, if the last piece from each parent leaves no gap.
+    Open(Offset, Vec<Piece>),
     /// The partner in a merge stops taking writes, until it hears the decision.
     Freeze(Intent),
-    /// The commit point of a reshard, in the decider's log. In a merge, it carries the partner's ending.
-    Seal(Intent, Option<Ending>),
+    /// The commit point of a reshard, in the decider's log. In a merge, it carries the partner's ending and
+    /// last piece, so that the child can open even if the partner is then lost.
+    Seal(Intent, Option<(Ending, Piece)>),
     /// The partner has heard that the decider sealed, with these endings.
     Concur(IntentId, Vec<Ending>),
     /// In the decider's log, the other way to decide. In the partner's, the thaw that follows from it.
     Abort(IntentId),
+    /// Forgets the `key_seq` of keys that have had no record since then.
+    ExpireKeys(Timestamp),
 }
 
 /// Where a partition is in its life.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     /// Its replicas exist, and it may never open.
+    #[default]
     Reserved,
     /// It takes writes.
     Open,
@@ -39,7 +50,7 @@ pub enum Phase {
     Sealed(Intent, Vec<Ending>),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub phase: Phase,
     /// No intent up to this one can seal or freeze the partition any more.
@@ -51,26 +62,33 @@ pub(crate) struct State {
     last_saved_at: Timestamp,
     /// Each session's next number. Nothing is ever removed: the partition rolls instead.
     pub producers: FastMap<ProducerId, u64>,
+    pub keys: KeyTable,
+    /// How far it has got in each stream of its parents' keys.
+    inherited: BTreeMap<Source, u64>,
+    /// Kept by a merge's decider, for the child.
+    pub partners_last_piece: Option<Piece>,
 }
 
 impl State {
     pub fn new(phase: Phase) -> Self {
-        let (intent_floor, start, next_offset, digest, bytes, last_saved_at, producers) = Default::default();
-        Self { phase, intent_floor, start, next_offset, digest, bytes, last_saved_at, producers }
+        Self { phase, ..Self::default() }
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
         match command {
-            Command::Append(sessions) => self.append(sessions, block),
-            Command::Open(start) if self.phase == Phase::Reserved => {
+            Command::Append { sessions, has_key_seqs } => self.append(sessions, has_key_seqs, block),
+            Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
+            Command::Open(start, last_pieces) if last_pieces.iter().all(|piece| self.may_inherit(piece)) => {
+                last_pieces.iter().for_each(|piece| self.inherit(piece));
                 (self.phase, self.start, self.next_offset) = (Phase::Open, start, start);
             }
             Command::Freeze(intent) if self.may_stop_for(intent.id) => {
                 self.phase = Phase::Frozen(intent, self.ending(position));
             }
             Command::Seal(intent, partner) if self.may_stop_for(intent.id) => {
-                let endings = std::iter::once(self.ending(position)).chain(partner).collect();
-                self.phase = Phase::Sealed(intent, endings);
+                let (partners_ending, piece) = partner.unzip();
+                let endings = std::iter::once(self.ending(position)).chain(partners_ending).collect();
+                (self.phase, self.partners_last_piece) = (Phase::Sealed(intent, endings), piece);
             }
             Command::Concur(id, endings) => {
                 if let Phase::Frozen(intent, _) = &self.phase
@@ -80,13 +98,14 @@ impl State {
                 }
             }
             Command::Abort(id) => self.abort(id),
-            Command::Open(_) | Command::Freeze(_) | Command::Seal(..) => {
+            Command::ExpireKeys(time) => self.keys.expire(time),
+            Command::Inherit(_) | Command::Open(..) | Command::Freeze(_) | Command::Seal(..) => {
                 marks::reached("late command ignored")
             }
         }
     }
 
-    fn append(&mut self, sessions: Vec<(ProducerId, u64)>, block: &[u8]) {
+    fn append(&mut self, sessions: Vec<(ProducerId, u64)>, has_key_seqs: bool, block: &[u8]) {
         assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
         self.producers.extend(sessions);
         if let Ok(header) = Block::parse(block) {
@@ -95,7 +114,25 @@ impl State {
             self.last_saved_at = header.saved_at;
             self.digest = self.digest.then(block);
             self.bytes += block.len() as u64;
+            if has_key_seqs {
+                self.keys.add(&header);
+            }
         }
+    }
+
+    pub fn inherited(&self, source: Source) -> u64 {
+        self.inherited.get(&source).copied().unwrap_or(0)
+    }
+
+    pub fn may_inherit(&self, piece: &Piece) -> bool {
+        self.phase == Phase::Reserved && piece.from <= self.inherited(piece.source)
+    }
+
+    fn inherit(&mut self, piece: &Piece) {
+        if marks::rule("children-inherit-the-key-table") {
+            self.keys.inherit(&piece.rows);
+        }
+        self.inherited.insert(piece.source, piece.to.max(self.inherited(piece.source)));
     }
 
     fn abort(&mut self, id: IntentId) {

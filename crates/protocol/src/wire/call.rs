@@ -1,5 +1,6 @@
 //! Questions and their answers.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, LineagePage, Routes};
@@ -50,6 +51,13 @@ pub enum Request {
     },
     /// Where this partition ends, from a leader that a majority has just confirmed.
     End(PartitionId),
+    /// The last `key_seq` saved for a key, from a leader that a majority has just confirmed.
+    LastKeySeq {
+        /// The stream's name.
+        stream: String,
+        /// The key.
+        key: Bytes,
+    },
     /// Something for the controller.
     Admin(AdminRequest),
     /// Founds a cluster. It is answered with [`AdminResponse::Done`].
@@ -73,6 +81,8 @@ pub enum Response {
     Lineage(LineagePage),
     /// The end.
     End(End),
+    /// The number, unless the key has never had one or has expired.
+    LastKeySeq(Option<u64>),
     /// The controller's answer.
     Admin(AdminResponse),
     /// The node that was asked.

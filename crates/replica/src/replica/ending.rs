@@ -39,6 +39,8 @@ impl Replica {
     pub fn dissolve(&self, partition: &Partition, store: &mut Store) -> bool {
         let matches = partition.ending.is_some_and(|ending| ending.digest == self.state.digest);
         let producers = || self.state.producers.iter().map(|(id, count)| (*id, *count)).collect();
-        self.is_final() && matches && store.seal(partition, producers(), Bytes::new())
+        self.is_final()
+            && matches
+            && store.seal(partition, producers(), Bytes::copy_from_slice(self.state.keys.encoded()))
     }
 }

@@ -43,15 +43,21 @@ pub struct Tuning {
     pub snapshot_after_bytes: u64,
     /// The least time between two pushes to a partition's readers.
     pub push_interval: Duration,
+    /// How much of a key table is sent to a child at a time.
+    pub piece_bytes: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { snapshot_after_bytes: 4 << 20, push_interval: Duration::from_millis(5) }
+        Self {
+            snapshot_after_bytes: 4 << 20,
+            push_interval: Duration::from_millis(5),
+            piece_bytes: 512 << 10,
+        }
     }
 }
 
-/// What the node's map says about the reshards of a partition.
+/// What the node's map says about a partition just now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outlook<'a> {
     /// The pending intent that it is a parent in.
@@ -60,6 +66,8 @@ pub struct Outlook<'a> {
     pub freeze_is_void: bool,
     /// The map shows the partition as sealed, so nothing is left to drive.
     pub is_published: bool,
+    /// How long its stream remembers the `key_seq` of a key that has no new records.
+    pub key_expiry: Option<Duration>,
 }
 
 /// What a leader keeps for one term.
@@ -67,7 +75,7 @@ struct Lead {
     term: u64,
     appender: Appender,
     resharding: Resharding,
-    /// Questions about the end, which wait for a majority to confirm this leader.
+    /// Questions that wait for a majority to confirm this leader.
     confirming: VecDeque<(Round, Errand)>,
 }
 
@@ -111,9 +119,12 @@ impl Replica {
         outlook: Outlook<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let Self { spec, state, group, lead: Some(lead), .. } = self else { return };
+        let Self { spec, tuning, state, group, lead: Some(lead), .. } = self else { return };
         if group.leading_term() == Some(lead.term) {
-            lead.resharding.on_signal(signal, &mut Turn { now, id: spec.id, state, outlook, group, effects });
+            lead.resharding.on_signal(
+                signal,
+                &mut Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects },
+            );
         }
     }
 
@@ -125,10 +136,14 @@ impl Replica {
         effects: &mut Vec<Effect>,
     ) {
         self.commit(around, effects);
-        if let Self { spec, state, group, lead: Some(lead), .. } = self {
+        if let Self { spec, tuning, state, group, lead: Some(lead), .. } = self {
             let now = around.now.instant;
-            lead.resharding.advance(&mut Turn { now, id: spec.id, state, outlook, group, effects });
+            lead.resharding.advance(
+                around.now.wall,
+                &mut Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects },
+            );
         }
+        self.state.keys.note_changes(self.lead.as_ref().is_some_and(|lead| lead.resharding.is_bequeathing()));
         self.serve_waiting(around, effects);
         if self.lead.is_some() {
             self.commit(around, effects);
@@ -145,7 +160,7 @@ impl Replica {
             Committed::Snapshot(bytes) => *state = codec::decode(bytes).expect(UNREADABLE),
             Committed::Entry { position, command, block } => {
                 let command = codec::decode(command).expect(UNREADABLE);
-                phase_may_have_changed |= !matches!(command, Command::Append(_));
+                phase_may_have_changed |= !matches!(command, Command::Append { .. });
                 state.apply(position, command, block);
                 effects.extend((!block.is_empty()).then(|| Effect::Committed(block.clone())));
             }
@@ -156,7 +171,7 @@ impl Replica {
         }
         self.follow_leadership(effects);
         if let Some(lead) = &mut self.lead {
-            lead.appender.acknowledge(self.group.applied().index, effects);
+            lead.appender.acknowledge(self.group.applied().index, &self.state, effects);
         }
         self.answer_confirmed(around.now.instant, effects);
     }

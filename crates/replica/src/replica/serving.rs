@@ -7,7 +7,7 @@ use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
 
 use super::Replica;
-use crate::{Effect, Errand, Phase, Task};
+use crate::{Effect, Errand, Phase, Question, Task};
 
 /// How long an errand waits for an election or a reshard before it is turned away.
 const HOLD_TIME: Duration = Duration::from_millis(1000);
@@ -39,10 +39,15 @@ impl Replica {
         while let Some(lead) = &mut self.lead
             && let Some((_, errand)) = lead.confirming.pop_front_if(|asked| is_settled(asked, &self.group))
         {
-            match errand.task {
-                Task::End(id, _) if self.may_tell_end() => {
-                    let end = Response::End(End::Open(self.state.next_offset));
-                    effects.push(Effect::Answer(errand.caller, NodeFrame::Reply(id, Ok(end))));
+            match &errand.task {
+                Task::Ask(id, _, question) if self.may_tell_end() => {
+                    let response = match question {
+                        Question::End => Response::End(End::Open(self.state.next_offset)),
+                        Question::LastKeySeq(key) => {
+                            Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
+                        }
+                    };
+                    effects.push(Effect::Answer(errand.caller, NodeFrame::Reply(*id, Ok(response))));
                 }
                 _ if self.is_final() => effects.push(Effect::Redirect(errand)),
                 _ => effects.extend(self.submit(now, errand).map(|it| Effect::Answer(it.caller, it.busy()))),
@@ -87,7 +92,7 @@ impl Replica {
     fn begin_confirming(&mut self) {
         while self.may_tell_end()
             && let Some(lead) = &mut self.lead
-            && let Some((_, errand)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::End(..)))
+            && let Some((_, errand)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
         {
             self.waiting_bytes -= errand.bytes();
             lead.confirming.push_back((self.group.confirm_leadership(), errand));

@@ -1,33 +1,52 @@
-//! A reserved child waits to be told that its parents are sealed. It never drops itself.
+//! A reserved child takes in its parents' keys, and waits to hear that they are sealed. It never drops itself.
 
-use tidelog_protocol::{Decision, Intent, Offset};
+use tidelog_protocol::{Intent, Offset};
 
-use super::{Signal, Turn};
+use super::{Piece, Signal, Source, Turn};
 use crate::state::{Command, Phase};
 
 #[derive(Default)]
 pub(super) struct AsChild {
-    /// The intent that wants this partition open, and at which offset.
-    opening: Option<(Intent, Offset)>,
+    /// The intent that reserved this partition, once a parent has called.
+    intent: Option<Intent>,
+    /// The latest piece from each parent, until it has been answered.
+    pieces: Vec<Piece>,
+    /// Where to open, and each parent's last piece.
+    opening: Option<(Offset, Vec<Piece>)>,
 }
 
 impl AsChild {
     pub fn on_prepare(intent: &Intent, turn: &mut Turn<'_>) {
-        turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.id));
+        turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.spec.id));
     }
 
-    pub fn on_decided(&mut self, intent: Intent, decision: &Decision) {
-        if let Decision::Sealed(endings) = decision {
-            self.opening = endings.iter().map(|ending| ending.offset).max().map(|start| (intent, start));
-        }
+    pub fn on_bequeath(&mut self, intent: Intent, piece: Piece) {
+        self.intent = Some(intent);
+        self.pieces.retain(|earlier| earlier.source.0 != piece.source.0);
+        self.pieces.push(piece);
+    }
+
+    pub fn on_open(&mut self, intent: Intent, start: Offset, last_pieces: Vec<Piece>) {
+        (self.intent, self.opening) = (Some(intent), Some((start, last_pieces)));
     }
 
     pub fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Command> {
-        if turn.state.phase == Phase::Reserved {
-            return self.opening.as_ref().map(|(_, start)| Command::Open(*start));
+        let (intent, state) = (self.intent.as_ref()?, turn.state);
+        if state.phase != Phase::Reserved {
+            turn.signal(intent, intent.decider, Signal::Opened(intent.id, turn.spec.id));
+            *self = Self::default();
+            return None;
         }
-        let (intent, _) = self.opening.take()?;
-        turn.signal(&intent, intent.decider, Signal::Opened(intent.id, turn.id));
-        None
+        for piece in self.pieces.extract_if(.., |piece| state.inherited(piece.source) >= piece.to) {
+            let (source @ Source(parent, _), reached) = (piece.source, state.inherited(piece.source));
+            turn.signal(intent, parent, Signal::Inherited { child: turn.spec.id, source, reached });
+        }
+        // Whatever would be ignored when applied is not worth proposing, again and again.
+        self.pieces.retain(|piece| state.may_inherit(piece));
+        self.opening.take_if(|(_, pieces)| !pieces.iter().all(|piece| state.may_inherit(piece)));
+        match &self.opening {
+            Some((start, last_pieces)) => Some(Command::Open(*start, last_pieces.clone())),
+            None => self.pieces.first().cloned().map(Command::Inherit),
+        }
     }
 }

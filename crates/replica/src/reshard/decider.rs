@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, PartitionId, marks};
 
-use super::{REPEAT_EVERY, Signal, Turn};
+use super::{Bequest, Piece, REPEAT_EVERY, Signal, Turn};
 use crate::Effect;
-use crate::state::{Command, Phase};
+use crate::state::Command;
 
 /// How long the others have to get ready. Writes flow meanwhile, so it can be generous.
 const PREPARING_TIME: Duration = Duration::from_millis(2500);
+/// It is longer by a second for each so much of the key table.
+const BEQUEST_BYTES_PER_S: usize = 8 << 20;
 /// The children's replicas hear of the intent at about the same time as the decider, so the first
 /// `Prepare` usually finds no leader yet. It is repeated sooner at first.
 const FIRST_REPEAT: Duration = Duration::from_millis(5);
@@ -29,7 +31,7 @@ struct Attempt {
     step: Step,
     repeat_at: Instant,
     prepared: Vec<PartitionId>,
-    partner_ending: Option<Ending>,
+    frozen_partner: Option<(Ending, Piece)>,
     opened: Vec<PartitionId>,
 }
 
@@ -53,9 +55,9 @@ impl AsDecider {
         }
     }
 
-    pub fn on_frozen(&mut self, intent: IntentId, ending: Ending) {
+    pub fn on_frozen(&mut self, intent: IntentId, frozen: (Ending, Piece)) {
         if let Some(attempt) = self.attempt_at(intent) {
-            attempt.partner_ending = Some(ending);
+            attempt.frozen_partner = Some(frozen);
         }
     }
 
@@ -66,23 +68,19 @@ impl AsDecider {
     }
 
     pub fn on_demand(&mut self, intent: Intent, turn: &mut Turn<'_>) {
-        if intent.decider == turn.id {
+        if intent.decider == turn.spec.id {
             self.demanded = Some(intent);
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Command> {
+    pub fn advance(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) -> Option<Command> {
         let abort = self.answer_demand(turn);
-        // Once sealed, the log is enough to go on with, however far behind this node's map may be.
-        let intent = match &turn.state.phase {
-            Phase::Sealed(intent, _) if !turn.outlook.is_published => Some(intent),
-            _ => turn.outlook.intent,
-        };
-        let intent = intent.filter(|intent| intent.decider == turn.id);
-        self.attempt.take_if(|attempt| intent.is_none_or(|intent| intent.id != attempt.intent.id));
-        let Some(intent) = intent else { return abort };
-        let attempt = self.attempt.get_or_insert_with(|| Attempt::begin(intent, turn));
-        abort.or(attempt.advance(turn))
+        let bequest = bequest.filter(|bequest| bequest.intent().decider == turn.spec.id);
+        self.attempt
+            .take_if(|attempt| bequest.is_none_or(|bequest| bequest.intent().id != attempt.intent.id));
+        let Some(bequest) = bequest else { return abort };
+        let attempt = self.attempt.get_or_insert_with(|| Attempt::begin(bequest.intent(), turn));
+        abort.or(attempt.advance(bequest, turn))
     }
 
     /// The answer needs nothing but the log, so it can be given for an intent that the map never showed.
@@ -91,7 +89,7 @@ impl AsDecider {
         let Some(decision) = turn.state.decision(id) else { return Some(Command::Abort(id)) };
         let intent = self.demanded.take()?;
         if let Some(partner) = intent.partner {
-            turn.signal(&intent, partner, Signal::Decided(intent.clone(), decision.clone()));
+            turn.signal(&intent, partner, Signal::Decided(id, decision.clone()));
         }
         if decision == Decision::Aborted {
             turn.effects.push(Effect::Outcome(id, decision));
@@ -112,7 +110,7 @@ impl Attempt {
             step: Step::Preparing,
             repeat_at: turn.now,
             prepared: Vec::new(),
-            partner_ending: None,
+            frozen_partner: None,
             opened: Vec::new(),
         };
         if turn.state.decision(intent.id).is_some() {
@@ -122,19 +120,20 @@ impl Attempt {
         attempt
     }
 
-    fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Command> {
+    fn advance(&mut self, bequest: &Bequest, turn: &mut Turn<'_>) -> Option<Command> {
         let decision = turn.state.decision(self.intent.id);
-        let step = self.step_for(decision.as_ref());
+        let step =
+            self.step_for(decision.as_ref(), self.step != Step::Preparing || bequest.is_nearly_done(turn));
         if step != self.step {
             (self.step, self.repeat_at) = (step, turn.now);
             self.log_step(decision.as_ref());
         }
         if turn.now >= self.repeat_at {
-            self.repeat_at = turn.now + self.send_signals(decision, turn);
+            self.repeat_at = turn.now + self.send_signals(decision, bequest, turn);
         }
         match step {
-            Step::Sealing => Some(Command::Seal(self.intent.clone(), self.partner_ending)),
-            Step::Preparing | Step::Freezing if turn.now - self.began >= PREPARING_TIME => {
+            Step::Sealing => Some(Command::Seal(self.intent.clone(), self.frozen_partner.clone())),
+            Step::Preparing | Step::Freezing if turn.now - self.began >= time_to_prepare(turn) => {
                 marks::reached("decider gave up on an intent");
                 Some(Command::Abort(self.intent.id))
             }
@@ -142,21 +141,22 @@ impl Attempt {
         }
     }
 
-    fn step_for(&self, decision: Option<&Decision>) -> Step {
+    fn step_for(&self, decision: Option<&Decision>, has_bequeathed: bool) -> Step {
         let unopened = self.children().any(|child| !self.opened.contains(&child));
         match decision {
             Some(Decision::Sealed(_)) if unopened && marks::rule("children-open-before-publishing") => {
                 Step::Opening
             }
             Some(_) => Step::Reporting,
+            None if !has_bequeathed => Step::Preparing,
             None if self.others().any(|other| !self.prepared.contains(&other)) => Step::Preparing,
-            None if self.intent.partner.is_some() && self.partner_ending.is_none() => Step::Freezing,
+            None if self.intent.partner.is_some() && self.frozen_partner.is_none() => Step::Freezing,
             None => Step::Sealing,
         }
     }
 
     /// Asks for what this step is waiting for, and says how long to wait before asking again.
-    fn send_signals(&self, decision: Option<Decision>, turn: &mut Turn<'_>) -> Duration {
+    fn send_signals(&self, decision: Option<Decision>, bequest: &Bequest, turn: &mut Turn<'_>) -> Duration {
         let intent = &self.intent;
         match (self.step, decision) {
             (Step::Preparing, _) => {
@@ -172,8 +172,11 @@ impl Attempt {
                     .for_each(|to| turn.signal(intent, to, Signal::Freeze(intent.clone())));
             }
             (_, Some(decision)) => {
-                for other in self.others().filter(|other| !self.opened.contains(other)) {
-                    turn.signal(intent, other, Signal::Decided(intent.clone(), decision.clone()));
+                if let Some(partner) = intent.partner {
+                    turn.signal(intent, partner, Signal::Decided(intent.id, decision.clone()));
+                }
+                if let Decision::Sealed(endings) = &decision {
+                    self.open_children(endings, bequest, turn);
                 }
                 if self.step == Step::Reporting {
                     turn.effects.push(Effect::Outcome(intent.id, decision));
@@ -183,6 +186,16 @@ impl Attempt {
             (_, None) => {}
         }
         REPEAT_EVERY
+    }
+
+    fn open_children(&self, endings: &[Ending], bequest: &Bequest, turn: &mut Turn<'_>) {
+        let start = endings.iter().map(|ending| ending.offset).max().unwrap_or_default();
+        for child in self.children().filter(|child| !self.opened.contains(child)) {
+            if let Some(piece) = bequest.last_piece(child, turn) {
+                let pieces = std::iter::once(piece).chain(turn.state.partners_last_piece.clone()).collect();
+                turn.signal(&self.intent, child, Signal::Open(self.intent.clone(), start, pieces));
+            }
+        }
     }
 
     fn children(&self) -> impl Iterator<Item = PartitionId> {
@@ -207,4 +220,8 @@ impl Attempt {
     fn log(&self, step: &str) {
         tracing::info!(intent = %self.intent.id, partition = %self.intent.decider, step = %step, "reshard");
     }
+}
+
+fn time_to_prepare(turn: &Turn<'_>) -> Duration {
+    PREPARING_TIME + Duration::from_secs((turn.state.keys.encoded().len() / BEQUEST_BYTES_PER_S) as u64)
 }

@@ -6,6 +6,7 @@
 //! All that matters is in the logs. What is here is a leader's notes, and its successor starts without
 //! them, so every signal may be lost or repeated. `docs/resharding.md` tells the whole story.
 
+mod bequest;
 mod child;
 mod decider;
 mod partner;
@@ -15,13 +16,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Group;
-use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, PartitionId, codec};
+use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, Offset, PartitionId, Timestamp, codec};
 
+use self::bequest::Bequest;
+pub use self::bequest::{Piece, Source};
 use self::child::AsChild;
 use self::decider::AsDecider;
 use self::partner::AsPartner;
 use crate::state::{Command, State};
-use crate::{Effect, Outlook};
+use crate::{Effect, Outlook, Phase, Spec, Tuning};
 
 /// How often a signal is repeated until it has had its effect.
 const REPEAT_EVERY: Duration = Duration::from_millis(50);
@@ -33,14 +36,27 @@ pub enum Signal {
     Prepare(Intent),
     /// The answer.
     Prepared(IntentId, PartitionId),
+    /// From a parent to a child: some of its key table.
+    Bequeath(Intent, Piece),
+    /// The answer, once it is committed.
+    Inherited {
+        /// Who answers.
+        child: PartitionId,
+        /// Whose stream it is.
+        source: Source,
+        /// How far it has got.
+        reached: u64,
+    },
     /// To the partner: "Stop, and tell me where."
     Freeze(Intent),
     /// The answer, once it is committed.
-    Frozen(IntentId, Ending),
+    Frozen(IntentId, Ending, Piece),
     /// To the decider, from whoever has waited too long: "Abort, unless you have decided."
     Decide(Intent),
-    /// To the children and the partner: the committed decision.
-    Decided(Intent, Decision),
+    /// To the partner: the committed decision.
+    Decided(IntentId, Decision),
+    /// To a child, once the seal is committed: where it starts, and each parent's last piece.
+    Open(Intent, Offset, Vec<Piece>),
     /// A child's answer, once it takes writes.
     Opened(IntentId, PartitionId),
 }
@@ -48,7 +64,9 @@ pub enum Signal {
 /// What the roles work with.
 pub(crate) struct Turn<'a> {
     pub now: Instant,
-    pub id: PartitionId,
+    pub spec: &'a Spec,
+    pub tuning: &'a Tuning,
+    pub term: u64,
     pub state: &'a State,
     pub outlook: Outlook<'a>,
     pub group: &'a mut Group,
@@ -69,6 +87,9 @@ pub(crate) struct Resharding {
     decider: AsDecider,
     partner: AsPartner,
     child: AsChild,
+    bequest: Option<Bequest>,
+    /// When to look for expired keys again.
+    sweep_at: Timestamp,
     /// The index of the last command proposed. One is in flight at a time.
     proposed: u64,
 }
@@ -76,24 +97,36 @@ pub(crate) struct Resharding {
 impl Resharding {
     pub fn on_signal(&mut self, signal: Signal, turn: &mut Turn<'_>) {
         match signal {
-            Signal::Prepare(intent) if intent.partner == Some(turn.id) => {
-                AsPartner::on_prepare(&intent, turn)
+            Signal::Prepare(intent) if intent.partner == Some(turn.spec.id) => {
+                self.partner.on_prepare(intent.id)
             }
             Signal::Prepare(intent) => AsChild::on_prepare(&intent, turn),
             Signal::Freeze(intent) => self.partner.on_freeze(intent),
-            Signal::Decided(intent, decision) if intent.partner == Some(turn.id) => {
-                self.partner.on_decided(intent.id, decision);
+            Signal::Decided(intent, decision) => self.partner.on_decided(intent, decision),
+            Signal::Bequeath(intent, piece) => self.child.on_bequeath(intent, piece),
+            Signal::Inherited { child, source, reached } => {
+                self.bequest.iter_mut().for_each(|bequest| bequest.on_inherited(child, source, reached));
             }
-            Signal::Decided(intent, decision) => self.child.on_decided(intent, &decision),
+            Signal::Open(intent, start, last_pieces) => self.child.on_open(intent, start, last_pieces),
             Signal::Prepared(intent, from) => self.decider.on_prepared(intent, from),
-            Signal::Frozen(intent, ending) => self.decider.on_frozen(intent, ending),
-            Signal::Opened(intent, child) => self.decider.on_opened(intent, child),
+            Signal::Frozen(intent, ending, piece) => self.decider.on_frozen(intent, (ending, piece)),
+            Signal::Opened(intent, child) => {
+                self.decider.on_opened(intent, child);
+                self.bequest.iter_mut().for_each(|bequest| bequest.on_opened(child));
+            }
             Signal::Decide(intent) => self.decider.on_demand(intent, turn),
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn<'_>) {
-        let wanted = [self.child.advance(turn), self.partner.advance(turn), self.decider.advance(turn)];
+    pub fn advance(&mut self, wall: Timestamp, turn: &mut Turn<'_>) {
+        self.mind_bequest(turn);
+        let bequest = self.bequest.as_ref();
+        let wanted = [
+            self.child.advance(turn),
+            self.partner.advance(bequest, turn),
+            self.decider.advance(bequest, turn),
+            self.expiry(wall, turn),
+        ];
         if let Some(command) = wanted.into_iter().flatten().next()
             && turn.group.can_propose()
             && !self.holds_writes(turn.group)
@@ -102,12 +135,45 @@ impl Resharding {
         }
     }
 
+    /// A parent bequeaths for as long as it is in an intent.
+    fn mind_bequest(&mut self, turn: &mut Turn<'_>) {
+        // Once sealed, the log is enough to go on with, however far behind this node's map may be.
+        let intent = match &turn.state.phase {
+            Phase::Sealed(intent, _) => {
+                Some(intent).filter(|it| it.decider == turn.spec.id && !turn.outlook.is_published)
+            }
+            Phase::Reserved => None,
+            Phase::Open | Phase::Frozen(..) => turn.outlook.intent,
+        };
+        self.bequest.take_if(|bequest| intent.is_none_or(|intent| intent.id != bequest.intent().id));
+        // The command in flight may be an expiry, which moves every row.
+        if self.bequest.is_none() && !self.holds_writes(turn.group) {
+            self.bequest = intent.map(|intent| Bequest::begin(intent, turn));
+        }
+        self.bequest.iter_mut().for_each(|bequest| bequest.advance(turn));
+    }
+
+    pub fn is_bequeathing(&self) -> bool {
+        self.bequest.is_some()
+    }
+
+    /// Keys expire here, and not in the write path, because that must never happen during a bequest.
+    fn expiry(&mut self, wall: Timestamp, turn: &Turn<'_>) -> Option<Command> {
+        let is_undisturbed = turn.outlook.intent.is_none() && turn.state.phase == Phase::Open;
+        let age_ms =
+            turn.outlook.key_expiry.filter(|_| is_undisturbed && wall >= self.sweep_at)?.as_millis() as u64;
+        self.sweep_at = Timestamp(wall.0.saturating_add((age_ms / 8).max(1000)));
+        let time = Timestamp(wall.0.saturating_sub(age_ms));
+        turn.state.keys.has_rows_older_than(time).then_some(Command::ExpireKeys(time))
+    }
+
     /// Whether a command is in flight. It may be a seal, so nothing may be appended behind it.
     pub fn holds_writes(&self, group: &Group) -> bool {
         self.proposed > group.applied().index
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.decider.wake_at().min(self.partner.wake_at())
+        let bequest = self.bequest.as_ref().map_or(Instant::NEVER, Bequest::wake_at);
+        self.decider.wake_at().min(self.partner.wake_at()).min(bequest)
     }
 }

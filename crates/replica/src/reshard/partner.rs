@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, marks};
 
-use super::{REPEAT_EVERY, Signal, Turn};
+use super::{Bequest, REPEAT_EVERY, Signal, Turn};
 use crate::state::{Command, Phase};
 
 /// How long it stays frozen before it presses the decider.
@@ -12,6 +12,7 @@ const PATIENCE: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct AsPartner {
+    asked_to_prepare: Option<IntentId>,
     asked_to_freeze: Option<Intent>,
     decision: Option<(IntentId, Decision)>,
     /// The intent that it is frozen for, and when to press for a decision.
@@ -19,11 +20,8 @@ pub(super) struct AsPartner {
 }
 
 impl AsPartner {
-    /// It is ready once its own map shows the intent, for then it knows where to send its answers.
-    pub fn on_prepare(intent: &Intent, turn: &mut Turn<'_>) {
-        if turn.outlook.intent.is_some_and(|known| known.id == intent.id) {
-            turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.id));
-        }
+    pub fn on_prepare(&mut self, intent: IntentId) {
+        self.asked_to_prepare = Some(intent);
     }
 
     pub fn on_freeze(&mut self, intent: Intent) {
@@ -34,13 +32,22 @@ impl AsPartner {
         self.decision = Some((intent, decision));
     }
 
-    pub fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Command> {
+    pub fn advance(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) -> Option<Command> {
         let state = turn.state;
+        // There is a bequest once its own map shows the intent, and then it knows where to send its answers.
+        if let Some(intent) = bequest.filter(|bequest| bequest.is_nearly_done(turn)).map(Bequest::intent)
+            && self.asked_to_prepare.take_if(|id| *id == intent.id).is_some()
+        {
+            turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.spec.id));
+        }
         let asked = self.asked_to_freeze.take_if(|intent| !state.may_stop_for(intent.id));
         self.press.take_if(|_| !matches!(state.phase, Phase::Frozen(..)));
         if let Phase::Frozen(intent, ending) = &state.phase {
-            if asked.is_some_and(|asked| asked.id == intent.id) {
-                turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending));
+            if asked.is_some_and(|asked| asked.id == intent.id)
+                && let Some(piece) =
+                    bequest.zip(intent.children.first()).and_then(|(it, child)| it.last_piece(child.id, turn))
+            {
+                turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
             }
             if turn.outlook.freeze_is_void && marks::rule("frozen-parent-asks-the-map") {
                 marks::reached("frozen parent learnt of the abort from the map");

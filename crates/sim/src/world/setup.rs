@@ -67,6 +67,7 @@ impl Setup {
             kept_entries: random.magnitude(1, 32),
             ..Options::TINY
         };
+        config.tuning.piece_bytes = random.magnitude(64, 64 << 10) as usize;
         config.tuning.snapshot_after_bytes = random.magnitude(512, 1 << 20);
         config.strict_recovery = random.chance(0.1);
         let control = &mut config.control;

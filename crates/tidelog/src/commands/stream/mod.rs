@@ -1,4 +1,4 @@
-//! `tidelog stream create | list | describe | configure | delete`
+//! `tidelog stream create | list | describe | last-key-seq | configure | delete`
 
 mod describe;
 mod settings;
@@ -42,6 +42,8 @@ enum Action {
         #[arg(long)]
         lineage: bool,
     },
+    /// Show the last key_seq saved for a key
+    LastKeySeq { stream: String, key: String },
     /// Change some of a stream's settings, and keep the rest
     Configure {
         stream: String,
@@ -85,6 +87,13 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
         }
         Action::Describe { stream, lineage } => {
             describe::print(admin.describe(&stream, lineage).await?, session.json)
+        }
+        Action::LastKeySeq { stream, key } => {
+            let last = admin.last_key_seq(&stream, &key).await?;
+            session.answer(
+                json!({"key": key, "key_seq": last}),
+                last.map_or("None is saved.".into(), |it| it.to_string()),
+            )
         }
         Action::Configure { stream, settings } => {
             let present = admin.describe(&stream, false).await?.stream.settings;

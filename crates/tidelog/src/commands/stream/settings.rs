@@ -39,6 +39,10 @@ pub struct Settings {
     /// Roll a partition once it holds this much [default: 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     roll_bytes: Option<u64>,
+    /// Forget the key_seq of a key that has been silent this long, or `off`. A later resend is then stored
+    /// again [default: off]
+    #[arg(long, value_name = "TIME", value_parser = or_off(units::duration))]
+    key_expiry: Option<OrOff<Duration>>,
 }
 
 impl Settings {
@@ -48,6 +52,7 @@ impl Settings {
         settings.retention.age = self.retention.unwrap_or(settings.retention.age);
         settings.retention.bytes = self.retention_bytes.unwrap_or(settings.retention.bytes);
         settings.roll_bytes = self.roll_bytes.unwrap_or(settings.roll_bytes);
+        settings.key_expiry = self.key_expiry.unwrap_or(settings.key_expiry);
         Ok(settings)
     }
 
@@ -81,7 +86,7 @@ fn bounds(text: &str) -> Parsed<(u32, u32)> {
 }
 
 pub fn for_scripts(stream: &Stream) -> Value {
-    let StreamSettings { replicas, autoscale, retention, roll_bytes, tags } = &stream.settings;
+    let StreamSettings { replicas, autoscale, retention, roll_bytes, key_expiry, tags } = &stream.settings;
     json!({
         "name": stream.name,
         "hash": match stream.hash {
@@ -93,6 +98,7 @@ pub fn for_scripts(stream: &Stream) -> Value {
         "autoscale": autoscale,
         "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
         "roll_bytes": roll_bytes,
+        "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
         "tags": tags,
     })
 }

@@ -1,0 +1,247 @@
+//! The first and last `key_seq` saved for each key, by which a resent record is recognised.
+//!
+//! A fleet has millions of keys and every replica holds its share, so the rows lie end to end in one
+//! buffer and the index holds only their places. A key costs its own length and about 35 bytes.
+//!
+//! ```text
+//! first: 8 bytes | last: 8 bytes | second at which it was last saved: 4 bytes | length: 2 bytes | key
+//! ```
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use hashbrown::HashTable;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::wire::Skip;
+use tidelog_protocol::{Block, Timestamp};
+
+const HEADER_BYTES: usize = 22;
+
+/// The numbers saved for one key. Every number from the first to the last has been.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Span {
+    /// The span once `key_seq` is stored, or why it must not be. A key's first record may have any number.
+    pub fn admit(known: Option<Self>, key_seq: u64) -> Result<Self, Skip> {
+        match known {
+            None => Ok(Self { first: key_seq, last: key_seq }),
+            Some(span) if span.last.checked_add(1) == Some(key_seq) => Ok(Self { last: key_seq, ..span }),
+            Some(span) if (span.first..=span.last).contains(&key_seq) => Err(Skip::AlreadySaved),
+            Some(span) => Err(Skip::OutOfSequence { expected: span.last.saturating_add(1) }),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub key: &'a [u8],
+    span: Span,
+    saved_in_second: u32,
+}
+
+impl<'a> Row<'a> {
+    fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
+        let span = Span { first: header.get_u64_le(), last: header.get_u64_le() };
+        Some(Self {
+            span,
+            saved_in_second: header.get_u32_le(),
+            key: rest.get(..header.get_u16_le().into())?,
+        })
+    }
+
+    pub fn write(&self, mut out: impl BufMut) {
+        out.put_u64_le(self.span.first);
+        out.put_u64_le(self.span.last);
+        out.put_u32_le(self.saved_in_second);
+        out.put_u16_le(self.key.len() as u16);
+        out.put_slice(self.key);
+    }
+
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.key.len()
+    }
+}
+
+/// The rows in `bytes`.
+fn rows(mut bytes: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    std::iter::from_fn(move || Row::parse(bytes).inspect(|row| bytes = &bytes[row.bytes()..]))
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct KeyTable {
+    rows: Vec<u8>,
+    index: HashTable<u32>,
+    /// The latest second in any row. Stamps never go back, whatever the leaders' clocks do.
+    clock: u32,
+    /// While a leader is copying the table to children, the place of each row that has changed since.
+    changes: Option<Vec<u32>>,
+}
+
+impl KeyTable {
+    pub fn get(&self, key: &[u8]) -> Option<Span> {
+        Some(row_at(&self.rows, self.place_of(key)?).span)
+    }
+
+    /// Takes in a committed block, all of whose `key_seq` records the leader has admitted.
+    pub fn add(&mut self, block: &Block<'_>) {
+        let saved_in_second = self.clock.max(second_of(block.saved_at));
+        for (key, key_seq) in block.iter().filter_map(|(_, record, _)| Some((record.key, record.key_seq?))) {
+            let first = self.get(key).map_or(key_seq, |known| known.first);
+            self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second });
+        }
+    }
+
+    /// Takes in rows from a parent. Of two rows for a key the later wins, so order does not matter.
+    pub fn inherit(&mut self, encoded: &[u8]) {
+        rows(encoded).for_each(|row| self.put(row));
+    }
+
+    fn put(&mut self, row: Row<'_>) {
+        self.clock = self.clock.max(row.saved_in_second);
+        let place = self.place_of(row.key).unwrap_or_else(|| self.insert(row));
+        let known = row_at(&self.rows, place);
+        if (row.saved_in_second, row.span.last) > (known.saved_in_second, known.span.last) {
+            row.write(&mut self.rows[place as usize..]);
+        }
+        self.changes.iter_mut().for_each(|changes| changes.push(place));
+    }
+
+    fn insert(&mut self, row: Row<'_>) -> u32 {
+        let place = u32::try_from(self.rows.len()).expect("a partition's keys fit in 4 GiB");
+        // Doubling would waste up to half of what is often a node's largest allocation.
+        if self.rows.capacity() - self.rows.len() < row.bytes() {
+            self.rows.reserve_exact(self.rows.len() / 8 + 16 * row.bytes());
+        }
+        row.write(&mut self.rows);
+        self.index.insert_unique(scatter(row.key), place, |place| scatter(row_at(&self.rows, *place).key));
+        place
+    }
+
+    fn place_of(&self, key: &[u8]) -> Option<u32> {
+        self.index.find(scatter(key), |place| row_at(&self.rows, *place).key == key).copied()
+    }
+
+    /// Forgets the keys that have had no record since `time`.
+    pub fn expire(&mut self, time: Timestamp) {
+        let old = std::mem::replace(self, Self { clock: self.clock.max(second_of(time)), ..Self::default() });
+        rows(&old.rows).filter(|row| row.saved_in_second >= second_of(time)).for_each(|row| self.put(row));
+    }
+
+    pub fn has_rows_older_than(&self, time: Timestamp) -> bool {
+        rows(&self.rows).any(|row| row.saved_in_second < second_of(time))
+    }
+
+    /// Starts or stops noting which rows change.
+    pub fn note_changes(&mut self, wanted: bool) {
+        self.changes = wanted.then(|| self.changes.take().unwrap_or_default());
+    }
+
+    /// The places of the rows that have changed, in order, with repeats.
+    pub fn changes(&self) -> &[u32] {
+        self.changes.as_deref().unwrap_or_default()
+    }
+
+    pub fn row_at(&self, place: u32) -> Row<'_> {
+        row_at(&self.rows, place)
+    }
+
+    /// The rows between two places.
+    pub fn rows_in(&self, places: Range<usize>) -> impl Iterator<Item = Row<'_>> {
+        rows(&self.rows[places])
+    }
+
+    pub fn encoded(&self) -> &[u8] {
+        &self.rows
+    }
+}
+
+fn row_at(rows: &[u8], place: u32) -> Row<'_> {
+    Row::parse(&rows[place as usize..]).expect("the index holds the places of rows")
+}
+
+/// The stream's own hash would not do: within one partition its top bits are all alike.
+fn scatter(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, 1)
+}
+
+fn second_of(time: Timestamp) -> u32 {
+    (time.0 / 1000).try_into().unwrap_or(u32::MAX)
+}
+
+impl Serialize for KeyTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.rows)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = Self::default();
+        table.inherit(&Bytes::deserialize(deserializer)?);
+        Ok(table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{BlockWriter, KeyHash, Record, codec};
+
+    use super::*;
+
+    fn save(table: &mut KeyTable, second: u64, key: &str, key_seq: u64) {
+        let (mut block, mut encoded) = (BlockWriter::new(0, 0), Vec::new());
+        Record { key_seq: Some(key_seq), ..Record::new(KeyHash(0), key.as_bytes(), b"") }
+            .encode_into(&mut encoded);
+        block.push(&encoded);
+        table.add(&Block::parse(&block.finish(Timestamp(second * 1000))).unwrap());
+    }
+
+    #[test]
+    fn only_the_next_number_is_admitted() {
+        let span = Some(Span { first: 5, last: 7 });
+        assert_eq!(Span::admit(span, 8), Ok(Span { first: 5, last: 8 }));
+        assert_eq!(Span::admit(span, 5), Err(Skip::AlreadySaved));
+        assert_eq!(Span::admit(span, 4), Err(Skip::OutOfSequence { expected: 8 }));
+        assert_eq!(Span::admit(span, 9), Err(Skip::OutOfSequence { expected: 8 }));
+    }
+
+    #[test]
+    fn an_older_copy_of_a_row_changes_nothing() {
+        let mut table = KeyTable::default();
+        save(&mut table, 10, "van-7", 5);
+        let older = table.encoded().to_vec();
+        save(&mut table, 3, "van-7", 6);
+        table.inherit(&older);
+        let restored: KeyTable = codec::decode(&codec::encode(&table)).unwrap();
+        assert_eq!(restored.get(b"van-7"), Some(Span { first: 5, last: 6 }));
+    }
+
+    #[test]
+    fn an_expired_key_starts_afresh() {
+        let mut table = KeyTable::default();
+        save(&mut table, 10, "van-7", 100);
+        save(&mut table, 20, "van-8", 1);
+        table.expire(Timestamp(15_000));
+        save(&mut table, 21, "van-7", 3);
+        assert_eq!(table.get(b"van-7"), Some(Span { first: 3, last: 3 }));
+        assert_eq!(table.get(b"van-8"), Some(Span { first: 1, last: 1 }));
+    }
+
+    #[test]
+    fn a_key_costs_under_64_bytes_at_every_size() {
+        let (mut table, mut worst) = (KeyTable::default(), 0);
+        for count in 1..=500_000 {
+            save(&mut table, 0, &format!("van-{count:012}"), 0);
+            if count > 1000 {
+                worst = worst.max((table.rows.capacity() + table.index.allocation_size()).div_ceil(count));
+            }
+        }
+        println!("at worst {worst} bytes for a key of 16");
+        assert!(worst <= 64);
+    }
+}
