@@ -37,7 +37,7 @@ impl Node {
                     None => self.petition(0, Petition::Call(call, request)),
                 };
             }
-            Request::Group(_) => Err(Refusal::Unavailable("consumer groups are not served".into())),
+            Request::Group(request) => return self.ask_coordinator(0, call, request),
             Request::Admin(_) => return self.petition(0, Petition::Call(call, request)),
             Request::Locate(_) | Request::Resolve(_) | Request::Lineage { .. } => {
                 match look_up(self.map.map(), &request) {

@@ -7,6 +7,7 @@ use tidelog_protocol::{LogId, NodeId, codec};
 use tidelog_storage::Store;
 
 use crate::Node;
+use crate::ledgers::Ledgers;
 use crate::message::Hello;
 use crate::metadata::Metadata;
 
@@ -63,6 +64,7 @@ impl Node {
             // Asked while the log is still empty, so that a disk from before the founding is demoted.
             base.suspicion.trust(LogId::Metadata, 0, map, &mut base.store);
             Replicated::<Metadata>::found(LogId::Metadata, &voters, &mut base.store);
+            Ledgers::found(&voters, map, base);
         }
         base.store.set_note(FOUNDING_NOTE, codec::encode(&founding).into());
         base.links.founding = Some(founding);

@@ -12,6 +12,7 @@ mod calls;
 mod clients;
 mod config;
 mod founding;
+mod ledgers;
 mod links;
 mod map_copy;
 mod message;

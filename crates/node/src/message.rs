@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
-use tidelog_protocol::wire::{Call, Caller, Founding, NodeFrame, Request};
+use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Request};
 use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, codec};
 use tidelog_replica::{Errand, Signal};
 use tidelog_storage::Mark;
@@ -53,6 +53,10 @@ pub(crate) enum PeerMessage {
     Signal(PartitionId, Signal),
     /// On its way to the leader of the metadata group, after so many hops.
     Petition(u8, Box<Petition>),
+    /// On its way to a coordinator of consumer groups, after so many hops.
+    GroupCall(u8, Call, Box<GroupRequest>),
+    /// "I know of nobody who leads this ledger: try another of its voters."
+    NoCoordinator(u32),
     /// From the controller: hand this leadership to that node.
     HandOver(LogId, NodeId),
     /// "Send me what follows this index of the map."

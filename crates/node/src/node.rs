@@ -11,6 +11,7 @@ use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
 use crate::base::Base;
 use crate::clients::Clients;
+use crate::ledgers::Ledgers;
 use crate::links::Links;
 use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
@@ -38,6 +39,7 @@ pub struct Node {
     pub(crate) router: Router,
     pub(crate) clients: Clients,
     pub(crate) metadata: MetadataHost,
+    pub(crate) ledgers: Ledgers,
     pub(crate) reporter: Reporter,
     pub(crate) counters: Counters,
     /// What storage and the links held at the end of the last turn.
@@ -83,6 +85,7 @@ impl Node {
             router: Router::default(),
             clients: Clients::default(),
             metadata: MetadataHost::new(snapshot_after_bytes),
+            ledgers: Ledgers::new(snapshot_after_bytes),
             reporter: Reporter::new(now.instant),
             counters: Counters::default(),
             buffered_bytes: 0,
@@ -134,7 +137,11 @@ impl Node {
 
     /// Every Raft group with a replica here.
     pub(crate) fn groups(&self) -> impl Iterator<Item = &Group> {
-        self.partitions.active().map(|replica| &replica.group).chain(self.metadata.seat.group())
+        self.partitions
+            .active()
+            .map(|replica| &replica.group)
+            .chain(self.metadata.seat.group())
+            .chain(self.ledgers.groups())
     }
 
     /// Acts on one group, which is then advanced in the next turn.
@@ -142,7 +149,8 @@ impl Node {
         let group = match id {
             LogId::Partition(id) => self.partitions.touch(id).map(|replica| &mut replica.group),
             LogId::Metadata => self.metadata.seat.group_mut(),
-            LogId::Ledger(_) | LogId::Map => None,
+            LogId::Ledger(shard) => self.ledgers.group_mut(shard),
+            LogId::Map => None,
         };
         if let Some(group) = group {
             act(group, &mut self.base.around());
@@ -161,6 +169,7 @@ impl Node {
     pub(crate) fn reconcile_seats(&mut self) {
         let map = self.map.map();
         self.metadata.seat.reconcile(map.voters(), map, &mut self.base);
+        self.ledgers.reconcile(map, &mut self.base);
     }
 
     fn follow_store(&mut self, net: &mut dyn Network) {
@@ -242,6 +251,7 @@ impl Endpoint for Node {
         let mut wake_at = self.tick_at.min(self.turn_reporter(net)).min(self.turn_metadata());
         self.follow_map();
         self.turn_partitions();
+        wake_at = wake_at.min(self.turn_ledgers());
         wake_at = wake_at.min(self.turn_feeds(net));
         let place = (self.base.me, self.metadata.is_in_office());
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));

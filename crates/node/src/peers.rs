@@ -60,6 +60,8 @@ impl Node {
             PeerMessage::Leads(log) => self.on_leader_known(log, from),
             PeerMessage::Signal(partition, signal) => self.on_signal(partition, signal),
             PeerMessage::Petition(hops, petition) => self.petition(hops, *petition),
+            PeerMessage::GroupCall(hops, call, request) => self.ask_coordinator(hops, call, *request),
+            PeerMessage::NoCoordinator(shard) => self.on_no_coordinator(shard, from),
             PeerMessage::HandOver(log, to) => {
                 self.with_group(log, |group, around| _ = group.hand_over(Some(to), around))
             }

@@ -7,7 +7,7 @@ use super::{Entry, Lineage, Map};
 use crate::{Applied, Change, Edit, NewStream, Registration};
 
 /// How many Raft groups share the consumer groups' state.
-const LEDGER_SHARDS: usize = 4;
+pub const LEDGER_SHARDS: u32 = 4;
 
 impl Map {
     /// Applies the change that committed at `index`.

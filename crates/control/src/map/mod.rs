@@ -25,6 +25,7 @@ use tidelog_protocol::{
 
 pub(crate) use answers::Answer;
 use answers::Answers;
+pub use apply::LEDGER_SHARDS;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use roster::NodeInfo;
