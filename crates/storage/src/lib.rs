@@ -29,7 +29,8 @@ pub use error::{Fatal, OpenError, Unreadable};
 pub use job::{Done, Job, Lane};
 pub use log::Log;
 pub use options::Options;
-pub use store::{Counters, Event, Mark, Store};
+pub use segment::{Part, Progress, Repair};
+pub use store::{Counters, Event, Mark, ScrubCursor, Store, Upkeep};
 
 /// The version of everything that this crate writes.
 const FORMAT_VERSION: u32 = 1;

@@ -4,6 +4,7 @@
 //! [`Store::written`](crate::Store::written) said after it.
 
 mod content;
+mod damage;
 mod snapshot;
 mod state;
 mod tail;

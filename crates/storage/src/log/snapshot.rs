@@ -52,7 +52,7 @@ impl StoredSnapshot {
             Place::Inline(state) => state.clone(),
             Place::File { number, copies } => copies.iter().find_map(|copy| {
                 let state = disk.read(FileName::Snapshot(*number), copy.at, copy.bytes as usize).ok()?;
-                (Region::of(copy.at, &state) == *copy).then(|| state.into())
+                copy.holds(&state).then(|| state.into())
             })?,
         };
         Some(Snapshot { position: self.position, state })

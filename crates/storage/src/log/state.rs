@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, PartitionId, marks};
 
+use super::damage::Damage;
 use super::{Content, StoredSnapshot};
 use crate::cache::Cache;
-use crate::segment::{Closing, Region, SegmentFile};
+use crate::segment::{Closing, SegmentFile};
 use crate::wal::{Op, Queue};
 use crate::{Disk, Entry, FileName, Options, Snapshot, Unreadable};
 
@@ -25,8 +26,7 @@ pub struct Shared {
     pub attention: RefCell<BTreeSet<LogId>>,
     /// Files to delete, each once a write is durable that no longer needs it.
     pub doomed: RefCell<VecDeque<(u64, FileName)>>,
-    /// Partitions in whose files a read has failed, and where if that is known.
-    pub damage: RefCell<Vec<(PartitionId, Option<Region>)>>,
+    pub damage: RefCell<Damage>,
     pub memory_bytes: Cell<usize>,
     pub carried_bytes: Cell<usize>,
     /// A follower that is catching up asks for the same chunk many times in a row.
@@ -162,7 +162,9 @@ impl State {
         }
         marks::reached("storage: entries read back from a chunk");
         let Ok(entries) = chunk.read_entries(&SegmentFile::open(&shared.disk, partition)) else {
-            shared.damage.borrow_mut().extend((!self.removed).then_some((partition, Some(chunk.region))));
+            if !self.removed {
+                shared.damage.borrow_mut().note(partition, chunk.region.at);
+            }
             return Err(Unreadable);
         };
         let weight = chunk.region.bytes as usize + size_of_val(&*entries);

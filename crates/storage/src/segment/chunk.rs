@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp};
 
+use super::splice::splice;
 use super::{Region, SegmentFile};
 use crate::{Entry, Unreadable, piece};
 
@@ -127,6 +128,26 @@ impl Chunk {
             Ok(Entry { index: before + 1, term: row.term, command, block })
         };
         (before..self.last_index).zip(rows).map(entry).collect()
+    }
+
+    /// Takes from another replica's bytes of this chunk each piece that is damaged in ours.
+    pub fn splice_pieces(&self, file: &SegmentFile, ours: &mut [u8], theirs: &[u8]) {
+        let take = |ours: &mut [u8], within: Range<usize>| {
+            let seed = file.seed(self.region.at + within.start as u64);
+            let (ours, theirs) = (ours.get_mut(within.clone())?, theirs.get(within)?);
+            if !splice(ours, theirs, |bytes| piece::open(bytes, seed).is_ok()) {
+                // Ours may be missing altogether, and a third replica's may mend theirs.
+                ours.copy_from_slice(theirs);
+            }
+            piece::open(ours, seed).ok().map(<[u8]>::to_vec)
+        };
+        let mut at = self.index_bytes as usize;
+        let index = take(ours, 0..at).and_then(|body| codec::decode::<Index>(&body).ok());
+        for (_, bytes) in index.iter().flat_map(|index| &index.buckets) {
+            take(ours, at..at + *bytes as usize);
+            at += *bytes as usize;
+        }
+        take(ours, at..theirs.len());
     }
 
     pub fn read_index(&self, file: &SegmentFile) -> Result<Index, Unreadable> {

@@ -23,6 +23,10 @@ impl Region {
         Self { at, bytes: bytes.len() as u32, checksum: xxh3_64(bytes) }
     }
 
+    pub fn holds(&self, bytes: &[u8]) -> bool {
+        Self::of(self.at, bytes) == *self
+    }
+
     pub fn end(&self) -> u64 {
         self.at.saturating_add(self.bytes.into())
     }

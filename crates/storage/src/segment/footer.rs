@@ -14,6 +14,10 @@ use crate::{FORMAT_VERSION, Unreadable, piece};
 
 const MAGIC: &[u8; 8] = b"tidelog\n";
 const TRAILER_BYTES: usize = 16;
+/// Twice the footer of a partition of 1 GiB.
+const USUAL_MAX_BYTES: u64 = 256 << 10;
+/// A footer can be checked before it is known where it goes.
+const ANYWHERE: u64 = u64::MAX;
 
 /// Part of a producer table, in order: how many of each producer's numbers the partition decided.
 pub type ProducerCounts = Vec<(ProducerId, u64)>;
@@ -39,7 +43,7 @@ impl Footer {
     pub fn encode_into(&self, file: &SegmentFile, out: &mut Vec<u8>) {
         let start = out.len();
         codec::encode_into(self, out);
-        piece::close(out, start, file.seed(self.at()));
+        piece::close(out, start, file.seed(ANYWHERE));
         out.put_u32_le((out.len() - start) as u32);
         out.put_u32_le(FORMAT_VERSION);
         out.put_slice(MAGIC);
@@ -47,13 +51,32 @@ impl Footer {
 
     pub fn read(file: &SegmentFile) -> Result<Self, Unreadable> {
         let size = file.disk.size(file.name).map_err(|_| Unreadable)?;
+        let (at, end) = Self::read_by_trailer(file, size)?;
+        Some(Self::parse(file, &end)?).filter(|footer| footer.at() == at).ok_or(Unreadable)
+    }
+
+    /// The footer and the trailer, or if they are damaged, enough of the end of the file to hold them.
+    pub fn read_end(file: &SegmentFile) -> Result<Vec<u8>, Unreadable> {
+        let size = file.disk.size(file.name).map_err(|_| Unreadable)?;
+        match Self::read_by_trailer(file, size) {
+            Ok((_, end)) if Self::parse(file, &end).is_ok() => Ok(end),
+            _ => file.read(size.saturating_sub(USUAL_MAX_BYTES), size.min(USUAL_MAX_BYTES) as usize),
+        }
+    }
+
+    /// The footer that `end` ends with.
+    pub fn parse(file: &SegmentFile, end: &[u8]) -> Result<Self, Malformed> {
+        let (rest, trailer) = end.split_last_chunk::<TRAILER_BYTES>().ok_or(Malformed)?;
+        let start = rest.len().checked_sub(Self::size_in(trailer)? as usize).ok_or(Malformed)?;
+        let footer: Self = codec::decode(piece::open(&rest[start..], file.seed(ANYWHERE))?)?;
+        (footer.id == file.partition && footer.is_tiled()).then_some(footer).ok_or(Malformed)
+    }
+
+    fn read_by_trailer(file: &SegmentFile, size: u64) -> Result<(u64, Vec<u8>), Unreadable> {
         let trailer_at = size.checked_sub(TRAILER_BYTES as u64).ok_or(Unreadable)?;
         let bytes = Self::size_in(&file.read(trailer_at, TRAILER_BYTES)?)?;
         let at = trailer_at.checked_sub(bytes.into()).ok_or(Unreadable)?;
-        let footer: Self = codec::decode(&file.read_piece(at, bytes)?)?;
-        (footer.id == file.partition && footer.at() == at && footer.is_tiled())
-            .then_some(footer)
-            .ok_or(Unreadable)
+        Ok((at, file.read(at, (size - at) as usize)?))
     }
 
     fn size_in(mut trailer: &[u8]) -> Result<u32, Malformed> {
@@ -73,7 +96,7 @@ impl Footer {
     }
 
     /// Whether the regions lie end to end from the start of the file.
-    pub fn is_tiled(&self) -> bool {
+    fn is_tiled(&self) -> bool {
         self.regions().try_fold(0, |at, region| (region.at == at).then(|| region.end())).is_some()
     }
 

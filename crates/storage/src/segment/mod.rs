@@ -11,10 +11,13 @@ mod chunk;
 mod file;
 mod footer;
 mod records;
+mod repair;
+mod splice;
 mod write;
 
 pub use chunk::Chunk;
 pub use file::{Region, SegmentFile};
 pub use footer::{Footer, ProducerCounts};
 pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
+pub use repair::{Part, Progress, Repair};
 pub use write::{Appending, Closing, append, seal};

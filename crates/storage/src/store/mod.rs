@@ -4,6 +4,7 @@ mod basics;
 mod flush;
 mod open;
 mod reads;
+mod repairs;
 mod replay;
 mod room;
 mod segments;
@@ -17,6 +18,7 @@ use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 
 use self::basics::Boot;
 use self::reads::Shelf;
+pub use self::repairs::{ScrubCursor, Upkeep};
 use self::room::Room;
 use crate::error::WriteError;
 use crate::log::{Image, Shared};
@@ -48,6 +50,8 @@ pub enum Event {
     Sealed(PartitionId),
     /// Part of the partition's file cannot be read, and should be mended from another replica.
     Damaged(PartitionId),
+    /// For whoever mends and scrubs files.
+    Upkeep(Upkeep),
 }
 
 /// Totals since the store was opened.
@@ -210,6 +214,7 @@ impl Store {
         self.drop_log(id);
         if let LogId::Partition(partition) = id {
             self.shelf.forget(partition);
+            self.shared.damage.borrow_mut().take_place(partition);
             if self.sealed.remove(&partition) || was_sealing {
                 self.delete(FileName::Sealed(partition));
             }
@@ -234,13 +239,12 @@ impl Store {
 
     /// Whether [`next_event`](Self::next_event) has something.
     pub fn has_events(&self) -> bool {
-        !self.events.is_empty() || !self.shared.damage.borrow().is_empty()
+        !self.events.is_empty() || !self.shared.damage.borrow().is_reported()
     }
 
     /// The next piece of news.
     pub fn next_event(&mut self) -> Option<Event> {
-        let damaged =
-            || self.shared.damage.borrow_mut().pop().map(|(partition, _)| Event::Damaged(partition));
+        let damaged = || self.shared.damage.borrow_mut().take_unreported().map(Event::Damaged);
         self.events.pop_front().or_else(damaged)
     }
 

@@ -110,7 +110,7 @@ impl Store {
             if let (Some(partition), Some(last)) = (state.partition(), state.content.outline.chunks.last())
                 && disk.size(FileName::Segment(partition)).unwrap_or(0) < last.region.end()
             {
-                self.shared.damage.borrow_mut().push((partition, None));
+                self.shared.damage.borrow_mut().note(partition, 0);
             }
             state.ask_for_attention(&self.shared);
         }

@@ -7,7 +7,7 @@ use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec}
 
 use super::{Event, Store};
 use crate::cache::Cache;
-use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, Query, Region, Scanned, SegmentFile};
+use crate::segment::{self, Chunk, Footer, MAX_CHUNKS_A_READ, ProducerCounts, Query, Scanned, SegmentFile};
 use crate::{Lane, Options, Unreadable};
 
 /// What is kept in memory of sealed files.
@@ -37,7 +37,10 @@ impl Shelf {
     }
 
     /// A job's way to the footer: the one in memory, or else the one on disk.
-    fn footer_of(&mut self, file: &SegmentFile) -> impl FnOnce() -> Result<Arc<Footer>, Unreadable> + use<> {
+    pub fn footer_of(
+        &mut self,
+        file: &SegmentFile,
+    ) -> impl FnOnce() -> Result<Arc<Footer>, Unreadable> + use<> {
         let (cached, file) = (self.footers.get(file.partition), file.clone());
         move || cached.map_or_else(|| Footer::read(&file).map(Arc::new), Ok)
     }
@@ -71,8 +74,7 @@ impl Store {
         }
         let chunks: Vec<_> =
             query.remaining(&content.outline.chunks).iter().take(MAX_CHUNKS_A_READ).copied().collect();
-        let (file, suspect) =
-            (SegmentFile::open(&self.shared.disk, partition), chunks.first().map(|c| c.region));
+        let (file, suspect) = (SegmentFile::open(&self.shared.disk, partition), start_of(&chunks));
         let work = move || segment::read_page(&file, &chunks, 0, query);
         self.spawn(Lane::Read, work, move |store, result| {
             store.on_read(ticket, partition, result.map_err(|_| suspect));
@@ -88,8 +90,8 @@ impl Store {
             Ok((segment::read_page(&file, &footer.chunks, footer.ending.offset, query), footer))
         };
         self.spawn(Lane::Read, work, move |store, result: Result<_, Unreadable>| {
-            let result = result.map_err(|_| None).and_then(|(scanned, footer)| {
-                let suspect = query.remaining(&footer.chunks).first().map(|chunk| chunk.region);
+            let result = result.or(Err(0)).and_then(|(scanned, footer)| {
+                let suspect = start_of(query.remaining(&footer.chunks));
                 store.shelf.keep_footer(footer);
                 scanned.map_err(|_| suspect)
             });
@@ -98,20 +100,19 @@ impl Store {
         });
     }
 
-    fn on_read(&mut self, ticket: u64, partition: PartitionId, result: Result<Scanned, Option<Region>>) {
-        let result =
-            result.map_err(|region| self.on_damage(partition, region)).map(|Scanned { page, bytes }| {
-                self.counters.scanned_bytes += bytes;
-                self.counters.delivered_bytes += page.bytes.len() as u64;
-                page
-            });
+    fn on_read(&mut self, ticket: u64, partition: PartitionId, result: Result<Scanned, u64>) {
+        let result = result.map_err(|at| self.on_damage(partition, at)).map(|Scanned { page, bytes }| {
+            self.counters.scanned_bytes += bytes;
+            self.counters.delivered_bytes += page.bytes.len() as u64;
+            page
+        });
         self.events.push_back(Event::Read { ticket, result });
     }
 
     /// Reports a failed read, unless the file was simply removed in the meantime.
-    fn on_damage(&mut self, partition: PartitionId, region: Option<Region>) -> Unreadable {
+    pub(super) fn on_damage(&mut self, partition: PartitionId, at: u64) -> Unreadable {
         if self.has_sealed(partition) || self.has_log(LogId::Partition(partition)) {
-            self.shared.damage.borrow_mut().push((partition, region));
+            self.shared.damage.borrow_mut().note(partition, at);
         }
         Unreadable
     }
@@ -162,7 +163,7 @@ impl Store {
             self.events.push_back(Event::Counted { ticket, result });
         }
         let Ok((pieces, footer)) = read else {
-            self.on_damage(partition, None);
+            self.on_damage(partition, 0);
             return;
         };
         self.shelf.keep_footer(footer);
@@ -171,10 +172,14 @@ impl Store {
                 Ok(counts) => {
                     self.shelf.counts.insert((partition, at), counts.clone(), size_of_val(&counts[..]))
                 }
-                Err(Unreadable) => drop(self.on_damage(partition, None)),
+                Err(Unreadable) => _ = self.on_damage(partition, at),
             }
         }
     }
+}
+
+fn start_of(chunks: &[Chunk]) -> u64 {
+    chunks.first().map_or(0, |chunk| chunk.region.at)
 }
 
 fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)]) -> Pieces {

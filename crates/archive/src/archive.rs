@@ -1,0 +1,132 @@
+//! The face that a node sees.
+
+use std::time::Duration;
+
+use tidelog_protocol::{Instant, NodeId, Partition, PartitionId, Random};
+use tidelog_storage::{Event, Store, Upkeep};
+
+use crate::lender::Lender;
+use crate::message::{Message, Outbox};
+use crate::puller::Puller;
+use crate::scrubber::Scrubber;
+
+const TICK: Duration = Duration::from_secs(1);
+
+/// How much of a node its archive may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// How fast this node copies from others.
+    pub bytes_per_s: u64,
+    /// How fast it checks its own files.
+    pub scrub_bytes_per_s: u64,
+    /// How much it checks at full speed after a start.
+    pub scrub_burst_bytes: u64,
+    /// The pause between one round of checking and the next.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            bytes_per_s: 64 << 20,
+            scrub_bytes_per_s: 2 << 20,
+            scrub_burst_bytes: 512 << 20,
+            scrub_rest: Duration::from_secs(20),
+        }
+    }
+}
+
+/// One node's archive. Give it a [`turn`](Self::turn) after any other call.
+pub struct Archive {
+    me: NodeId,
+    puller: Puller,
+    lender: Lender,
+    scrubber: Scrubber,
+    next_tick_at: Instant,
+    outbox: Outbox,
+}
+
+impl Archive {
+    /// An archive that wants nothing yet.
+    pub fn new(me: NodeId, options: Options, random: Random) -> Self {
+        Self {
+            me,
+            puller: Puller::new(options.bytes_per_s, random),
+            lender: Lender::default(),
+            scrubber: Scrubber::new(&options),
+            next_tick_at: Instant(0),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// Makes this node's file of the partition whole, from `sources`: it is copied if the partition has ended
+    /// and the file is not here, and mended if it is damaged. Calling again replaces the sources.
+    ///
+    /// A copy ends with [`Event::Sealed`], and takes the place of any log that the partition has here.
+    pub fn want(&mut self, partition: &Partition, sources: impl IntoIterator<Item = NodeId>) {
+        self.puller.want(partition, sources.into_iter().filter(|source| *source != self.me).collect());
+    }
+
+    /// Stops caring for a file that this node should no longer hold.
+    pub fn forget(&mut self, partition: PartitionId) {
+        self.puller.forget(partition);
+    }
+
+    /// A partition whose file is damaged. Answer with [`want`](Self::want) or [`forget`](Self::forget).
+    pub fn next_damaged(&mut self) -> Option<PartitionId> {
+        self.puller.next_unsourced()
+    }
+
+    /// Whether the partition's file is known to be damaged.
+    pub fn is_damaged(&self, partition: PartitionId) -> bool {
+        self.puller.is_damaged(partition)
+    }
+
+    /// The files that are damaged, and then those that are wanted and not here yet.
+    pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
+        self.puller.lacking()
+    }
+
+    /// Handles a message from another node's archive.
+    pub fn on_message(&mut self, _now: Instant, from: NodeId, message: Message, store: &mut Store) {
+        match message {
+            Message::Ask(partition, part) => {
+                self.lender.on_ask(from, partition, part, store, &mut self.outbox)
+            }
+            Message::Give(partition, part, bytes) => {
+                if let Some(transfer) = self.puller.transfer(partition) {
+                    transfer.on_give(part, bytes, store);
+                }
+            }
+            Message::Decline(partition, part) => {
+                if let Some(transfer) = self.puller.transfer(partition) {
+                    transfer.on_decline(from, part);
+                }
+            }
+        }
+    }
+
+    /// Handles news from the store. It must be shown all but the answers to reads and counts.
+    pub fn on_event(&mut self, now: Instant, event: Event, _store: &mut Store) {
+        match event {
+            Event::Damaged(partition) => self.puller.on_damaged(partition),
+            Event::Sealed(partition) => self.puller.on_sealed(partition),
+            Event::Upkeep(Upkeep::Advanced(repair, progress)) => self.puller.on_step(now, repair, progress),
+            Event::Upkeep(Upkeep::Lent { ticket, result }) => {
+                self.lender.on_read(ticket, result, &mut self.outbox)
+            }
+            Event::Upkeep(Upkeep::Scrubbed { bytes, next }) => self.scrubber.on_step(now, bytes, next),
+            Event::Read { .. } | Event::Counted { .. } => {}
+        }
+    }
+
+    /// Does what is due, the store's [`tick`](Store::tick) included, and says when more will be.
+    pub fn turn(&mut self, now: Instant, store: &mut Store, out: &mut Vec<(NodeId, Message)>) -> Instant {
+        if now >= self.next_tick_at {
+            store.tick();
+            self.next_tick_at = now + TICK;
+        }
+        out.append(&mut self.outbox);
+        self.puller.turn(now, store, out).min(self.scrubber.turn(now, store)).min(self.next_tick_at)
+    }
+}

@@ -1,0 +1,201 @@
+//! The files that need copying or mending, and which few of them are being worked on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidelog_protocol::{Instant, NodeId, Partition, PartitionId, Random, marks};
+use tidelog_storage::{Progress, Repair, Store};
+
+use crate::message::Outbox;
+use crate::pace::Pace;
+use crate::transfer::Transfer;
+
+const MAX_TRANSFERS: usize = 4;
+/// A file's syncs cost about as much as this many bytes do.
+const LEAST_BYTES_A_FILE: u64 = 128 << 10;
+/// Checking our own bytes takes no network and no writing.
+const CHECKING_DISCOUNT: u64 = 8;
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LAST_RETRY: Duration = Duration::from_secs(3);
+/// A holder that has not answered is asked last for this long, so that a dead one does not delay each file.
+const SHUNNED_FOR: Duration = Duration::from_secs(10);
+
+struct Wish {
+    partition: Partition,
+    sources: Vec<NodeId>,
+    failures: u32,
+}
+
+pub struct Puller {
+    wishes: BTreeMap<PartitionId, Wish>,
+    /// The wishes that have no transfer, by when they may get one. Entries may outlive their wishes.
+    queue: BTreeSet<(Instant, PartitionId)>,
+    transfers: BTreeMap<PartitionId, Transfer>,
+    damaged: BTreeSet<PartitionId>,
+    /// Damaged files whose holders we would like to be told.
+    unsourced: BTreeSet<PartitionId>,
+    /// Files that may have been copied in part.
+    begun: BTreeSet<PartitionId>,
+    unwanted: Vec<PartitionId>,
+    shunned: BTreeMap<NodeId, Instant>,
+    pace: Pace,
+    random: Random,
+}
+
+impl Puller {
+    pub fn new(bytes_per_s: u64, random: Random) -> Self {
+        let (wishes, queue, transfers, damaged, unsourced, begun, unwanted, shunned) = Default::default();
+        let pace = Pace::new(bytes_per_s, bytes_per_s / 20);
+        Self { wishes, queue, transfers, damaged, unsourced, begun, unwanted, shunned, pace, random }
+    }
+
+    pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>) {
+        let failures = self.wishes.get(&partition.id).map(|wish| wish.failures);
+        let wish = Wish { partition: partition.clone(), sources, failures: failures.unwrap_or(0) };
+        self.wishes.insert(partition.id, wish);
+        if failures.is_none() {
+            self.queue.insert((Instant(0), partition.id));
+        }
+    }
+
+    pub fn forget(&mut self, id: PartitionId) {
+        self.wishes.remove(&id);
+        self.damaged.remove(&id);
+        self.unsourced.remove(&id);
+        // A repair that is away keeps its place until it is back, so that a file never has two.
+        if self.transfers.get(&id).is_some_and(|transfer| !transfer.is_away()) {
+            self.transfers.remove(&id);
+        }
+        self.unwanted.extend(self.begun.take(&id));
+    }
+
+    pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
+        let absent = self
+            .wishes
+            .iter()
+            .filter(|(id, wish)| wish.partition.ending.is_some() && !self.damaged.contains(id));
+        self.damaged.iter().copied().chain(absent.map(|(id, _)| *id))
+    }
+
+    pub fn is_damaged(&self, id: PartitionId) -> bool {
+        self.damaged.contains(&id)
+    }
+
+    pub fn next_unsourced(&mut self) -> Option<PartitionId> {
+        self.unsourced.pop_first()
+    }
+
+    pub fn transfer(&mut self, id: PartitionId) -> Option<&mut Transfer> {
+        self.transfers.get_mut(&id).filter(|_| self.wishes.contains_key(&id))
+    }
+
+    pub fn on_damaged(&mut self, id: PartitionId) {
+        if self.damaged.insert(id) {
+            tracing::warn!(partition = %id, "a file is damaged, and will be mended from another replica");
+        }
+        if !self.wishes.contains_key(&id) {
+            self.unsourced.insert(id);
+        }
+    }
+
+    /// A log that was damaged makes a sealed file that is.
+    pub fn on_sealed(&mut self, id: PartitionId) {
+        if !self.damaged.contains(&id) {
+            self.forget(id);
+        }
+    }
+
+    pub fn on_step(&mut self, now: Instant, repair: Box<Repair>, progress: Progress) {
+        let id = repair.partition();
+        let need = if let Progress::Needs(part) = progress { Some(part) } else { None };
+        match (progress, self.transfer(id)) {
+            (Progress::Needs(_) | Progress::Paused, Some(transfer)) => {
+                let checked_bytes = transfer.on_step(repair, need);
+                self.pace.spend(now, checked_bytes / CHECKING_DISCOUNT);
+            }
+            (Progress::Finished, _) => {
+                marks::reached(if self.damaged.contains(&id) {
+                    "archive: file mended"
+                } else {
+                    "archive: file copied"
+                });
+                tracing::debug!(partition = %id, "a file is whole");
+                self.transfers.remove(&id);
+                self.damaged.remove(&id);
+                self.unsourced.remove(&id);
+                // If it was a segment, the partition may have ended since, and its sealed file be wanted.
+                self.queue.insert((Instant(0), id));
+            }
+            _ => self.retry_later(now, id),
+        }
+    }
+
+    pub fn turn(&mut self, now: Instant, store: &mut Store, out: &mut Outbox) -> Instant {
+        // A repair trusts the part of a copy that it has checked, so that must not go from under it.
+        self.unwanted
+            .extract_if(.., |id| !self.transfers.contains_key(id))
+            .for_each(|id| store.discard_copy(id));
+        self.give_up_waiting(now);
+        self.start_transfers(now, store);
+        for transfer in self.transfers.values_mut() {
+            if transfer.due_at(self.pace.ready_at()) <= now {
+                self.pace.spend(now, transfer.proceed(now, store, out));
+            }
+        }
+        let ready_at = self.pace.ready_at();
+        let next_start = self.queue.first().filter(|_| self.transfers.len() < MAX_TRANSFERS);
+        let transfers_due = self.transfers.values().map(|transfer| transfer.due_at(ready_at));
+        transfers_due.chain(next_start.map(|(at, _)| ready_at.max(*at))).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn give_up_waiting(&mut self, now: Instant) {
+        for silent in self.transfers.values_mut().filter_map(|transfer| transfer.expire(now)) {
+            self.shunned.retain(|_, until| *until > now);
+            self.shunned.insert(silent, now + SHUNNED_FOR);
+        }
+        while let Some((id, _)) = self.transfers.iter().find(|(_, transfer)| transfer.is_stuck()) {
+            self.retry_later(now, *id);
+        }
+    }
+
+    fn start_transfers(&mut self, now: Instant, store: &mut Store) {
+        while self.transfers.len() < MAX_TRANSFERS
+            && let Some((_, id)) =
+                self.queue.first().copied().filter(|(at, _)| self.pace.ready_at().max(*at) <= now)
+        {
+            self.queue.pop_first();
+            let Some(wish) = self.wishes.get(&id).filter(|_| !self.transfers.contains_key(&id)) else {
+                continue;
+            };
+            let is_copy = wish.partition.ending.is_some() && !store.has_sealed(id);
+            if is_copy && store.is_full() {
+                self.queue.insert((now + LAST_RETRY, id));
+                continue;
+            }
+            let repair = (is_copy || self.damaged.contains(&id)).then(|| store.plan_repair(&wish.partition));
+            let Some(repair) = repair.flatten() else {
+                self.forget(id);
+                continue;
+            };
+            let mut sources = wish.sources.clone();
+            sources.shuffle(&mut self.random);
+            sources.sort_by_key(|source| self.shunned.get(source).is_some_and(|until| *until > now));
+            self.transfers.insert(id, Transfer::new(repair, sources));
+            self.begun.extend(is_copy.then_some(id));
+            self.pace.spend(now, LEAST_BYTES_A_FILE);
+        }
+    }
+
+    fn retry_later(&mut self, now: Instant, id: PartitionId) {
+        self.transfers.remove(&id);
+        let Some(wish) = self.wishes.get_mut(&id) else { return };
+        marks::reached("archive: repair put off");
+        let wait = LAST_RETRY.min(FIRST_RETRY * (1 << wish.failures.min(16)));
+        wish.failures = wish.failures.saturating_add(1);
+        self.queue.insert((now + wait.mul_f64(self.random.random_range(0.5..1.0)), id));
+        // Its holders may have changed.
+        self.unsourced.extend(self.damaged.get(&id));
+    }
+}

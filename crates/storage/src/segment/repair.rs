@@ -1,0 +1,254 @@
+//! Bringing a partition's file up to what it should be, with bytes from other replicas.
+//!
+//! Copying is mending a file that has nothing in it yet. Either way the regions are checked in turn, those
+//! that fail are asked for, and nothing is written until it matches the checksum that the footer or the log
+//! has for it. So whoever answers need not be trusted, or even be intact.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Digest, Ending, PartitionId, marks};
+
+use super::splice::splice;
+use super::{Chunk, Footer, Region, SegmentFile};
+use crate::error::WriteError;
+use crate::{FileName, Unreadable};
+
+/// No answer is larger than this. It has room for a chunk that ends with the largest entry.
+const MAX_PART_BYTES: usize = 64 << 20;
+/// A copy is synced as it goes, so that no one sync holds up other writes for long.
+const SYNC_BYTES: usize = 8 << 20;
+
+/// Some of a partition's file. It is the same on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// The end of a sealed file.
+    Footer,
+    /// A run of bytes.
+    Bytes {
+        /// Where it starts.
+        at: u64,
+        /// Its length.
+        bytes: u32,
+    },
+}
+
+/// How one step of a repair ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// It cannot go on without this from another replica.
+    Needs(Part),
+    /// It has more to check.
+    Paused,
+    /// The file is whole and durable.
+    Finished,
+    /// It has come to nothing: the file has changed hands, the disk is full, or the copy proved wrong.
+    Failed,
+}
+
+/// A repair between two steps.
+pub struct Repair {
+    pub(crate) file: SegmentFile,
+    ending: Option<Ending>,
+    /// Where damage is known to be, so that it is mended first.
+    start_at: u64,
+    window_bytes: usize,
+    pub(crate) footer: Option<Footer>,
+    /// The regions still to check. `None` until the footer is known.
+    unchecked: Option<VecDeque<(Region, Option<Chunk>)>>,
+    /// The best bytes yet of the first few of those, or of the footer.
+    draft: Vec<u8>,
+    digest: Digest,
+    unsynced_bytes: usize,
+    checked_bytes: u64,
+}
+
+impl std::fmt::Debug for Repair {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "repair of {}", self.file.name)
+    }
+}
+
+impl Part {
+    /// The bytes as they are here, damaged or not.
+    pub(crate) fn read(self, file: &SegmentFile) -> Result<Vec<u8>, Unreadable> {
+        match self {
+            Self::Footer => Footer::read_end(file),
+            Self::Bytes { at, bytes } => file.read(at, MAX_PART_BYTES.min(bytes as usize)),
+        }
+    }
+}
+
+impl Repair {
+    pub(crate) fn new(file: SegmentFile, ending: Option<Ending>, start_at: u64, window_bytes: usize) -> Self {
+        let (footer, unchecked, draft, digest, unsynced_bytes, checked_bytes) = Default::default();
+        Self {
+            file,
+            ending,
+            start_at,
+            window_bytes,
+            footer,
+            unchecked,
+            draft,
+            digest,
+            unsynced_bytes,
+            checked_bytes,
+        }
+    }
+
+    /// Whose file it is.
+    pub fn partition(&self) -> PartitionId {
+        self.file.partition
+    }
+
+    /// How much has been found or made good so far.
+    pub fn checked_bytes(&self) -> u64 {
+        self.checked_bytes
+    }
+
+    pub(crate) fn is_copy(&self) -> bool {
+        matches!(self.file.name, FileName::Incoming(_))
+    }
+
+    /// Says what the file should hold.
+    pub(crate) fn expect(&mut self, chunks: &[Chunk], tables: impl Iterator<Item = Region>) {
+        let chunks = chunks.iter().map(|chunk| (chunk.region, Some(*chunk)));
+        let mut unchecked: VecDeque<_> = chunks.chain(tables.map(|region| (region, None))).collect();
+        unchecked.rotate_left(unchecked.partition_point(|(region, _)| region.at < self.start_at));
+        self.unchecked = Some(unchecked);
+    }
+
+    /// Does a bounded amount of work. `answer` is to the last step's need.
+    pub(crate) fn step(&mut self, mut answer: Option<&[u8]>) -> Result<Progress, WriteError> {
+        if self.unchecked.is_none() {
+            let Some(footer) = self.find_footer(answer.take())? else {
+                return Ok(Progress::Needs(Part::Footer));
+            };
+            self.expect(&footer.chunks, footer.regions().skip(footer.chunks.len()));
+            self.footer = Some(footer);
+        }
+        let mut unchecked = self.unchecked.take().unwrap_or_default();
+        let progress = self.check_window(&mut unchecked, answer);
+        self.unchecked = Some(unchecked);
+        progress
+    }
+
+    fn find_footer(&mut self, answer: Option<&[u8]>) -> Result<Option<Footer>, WriteError> {
+        let (file, ending) = (&self.file, self.ending);
+        let is_right = |footer: &Footer| ending.is_none_or(|ending| footer.ending == ending);
+        let parse = |end: &[u8]| Footer::parse(file, end).ok().filter(is_right);
+        let Some(theirs) = answer else {
+            self.draft = Footer::read_end(file).unwrap_or_default();
+            let intact = Footer::read(file).ok().filter(is_right);
+            return Ok(intact.inspect(|_| self.draft.clear()));
+        };
+        // The two end at the same place, but where damage hides a footer's size they start at different ones.
+        let (mut ours, mut theirs) = (std::mem::take(&mut self.draft), theirs.to_vec());
+        let shared = ours.len().min(theirs.len());
+        let (our_start, their_start) = (ours.len() - shared, theirs.len() - shared);
+        let footer = parse(&theirs).or_else(|| {
+            splice(&mut ours[our_start..], &theirs[their_start..], |end| parse(end).is_some());
+            parse(&ours)
+        });
+        let Some(footer) = footer else {
+            self.draft = theirs;
+            return Ok(None);
+        };
+        theirs.clear();
+        footer.encode_into(file, &mut theirs);
+        file.disk.resize(file.name, footer.at() + theirs.len() as u64)?;
+        file.disk.write(file.name, footer.at(), &theirs)?;
+        Ok(Some(footer))
+    }
+
+    /// Checks the next few regions, which lie end to end, and stops at the first that cannot be made good.
+    fn check_window(
+        &mut self,
+        unchecked: &mut VecDeque<(Region, Option<Chunk>)>,
+        answer: Option<&[u8]>,
+    ) -> Result<Progress, WriteError> {
+        if let Some((first, _)) = unchecked.front().filter(|_| self.draft.is_empty()) {
+            let mut end = first.end();
+            for (next, _) in unchecked.iter().skip(1) {
+                if next.at != end || next.end() - first.at > self.window_bytes as u64 {
+                    break;
+                }
+                end = next.end();
+            }
+            let bytes = MAX_PART_BYTES.min((end - first.at) as usize);
+            self.draft = self.file.read(first.at, bytes).unwrap_or_default();
+            self.draft.resize(bytes, 0);
+        }
+        let (mut draft, mut done) = (std::mem::take(&mut self.draft), 0);
+        while let Some((region, chunk)) = unchecked.front().copied().filter(|_| done < draft.len()) {
+            let within = done..done + region.bytes as usize;
+            let Some(ours) = draft.get_mut(within.clone()) else { return Ok(Progress::Failed) };
+            if !self.make_good(region, chunk, ours, answer.and_then(|theirs| theirs.get(within.clone())))? {
+                self.draft = draft.split_off(done);
+                return Ok(Progress::Needs(Part::Bytes { at: region.at, bytes: self.draft.len() as u32 }));
+            }
+            if let Some(chunk) = chunk.filter(|_| self.is_copy()) {
+                let Ok(entries) = chunk.decode(&self.file, ours) else { return self.reject() };
+                let blocks = entries.iter().map(|entry| &entry.block).filter(|block| !block.is_empty());
+                self.digest = blocks.fold(self.digest, |digest, block| digest.then(block));
+            }
+            self.checked_bytes += u64::from(region.bytes);
+            done = within.end;
+            unchecked.pop_front();
+        }
+        if unchecked.is_empty() { self.finish() } else { Ok(Progress::Paused) }
+    }
+
+    fn make_good(
+        &mut self,
+        region: Region,
+        chunk: Option<Chunk>,
+        ours: &mut [u8],
+        theirs: Option<&[u8]>,
+    ) -> Result<bool, WriteError> {
+        let (file, is_good) = (&self.file, |bytes: &[u8]| region.holds(bytes));
+        if is_good(ours) {
+            return Ok(true);
+        }
+        let Some(theirs) = theirs else { return Ok(false) };
+        if let Some(chunk) = chunk.filter(|_| !is_good(theirs)) {
+            chunk.splice_pieces(file, ours, theirs);
+        } else if ours.iter().all(|byte| *byte == 0) {
+            // Anything is better than nothing, and the next replica's damage may be elsewhere.
+            ours.copy_from_slice(theirs);
+        }
+        if !splice(ours, theirs, is_good) {
+            marks::reached("storage: a replica's bytes did not mend ours");
+            return Ok(false);
+        }
+        file.disk.write(file.name, region.at, ours)?;
+        self.unsynced_bytes += ours.len();
+        if self.unsynced_bytes >= SYNC_BYTES {
+            file.disk.sync(file.name)?;
+            file.disk.evict(file.name, 0..region.end());
+            self.unsynced_bytes = 0;
+        }
+        Ok(true)
+    }
+
+    fn finish(&mut self) -> Result<Progress, WriteError> {
+        let SegmentFile { disk, partition, name } = &self.file;
+        if self.is_copy() && self.ending.is_none_or(|ending| ending.digest != self.digest) {
+            return self.reject();
+        }
+        disk.sync(*name)?;
+        disk.evict(*name, 0..self.footer.as_ref().map_or(0, Footer::at));
+        if self.is_copy() {
+            disk.rename(*name, FileName::Sealed(*partition))?;
+        }
+        disk.sync_folder()?;
+        Ok(Progress::Finished)
+    }
+
+    /// The copy matches its own checksums, and yet it is not what the partition's log held.
+    fn reject(&self) -> Result<Progress, WriteError> {
+        tracing::error!(partition = %self.file.partition, "another node's sealed file does not match its digest");
+        self.file.disk.remove(self.file.name)?;
+        Ok(Progress::Failed)
+    }
+}
