@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use tidelog_protocol::{Instant, NodeId, Partition, PartitionId, Random};
-use tidelog_storage::{Event, Store, Upkeep};
+use tidelog_storage::{Store, Upkeep};
 
 use crate::lender::Lender;
 use crate::message::{Message, Outbox};
 use crate::puller::Puller;
 use crate::scrubber::Scrubber;
-
-const TICK: Duration = Duration::from_secs(1);
 
 /// How much of a node its archive may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +40,7 @@ pub struct Archive {
     puller: Puller,
     lender: Lender,
     scrubber: Scrubber,
-    next_tick_at: Instant,
+
     outbox: Outbox,
 }
 
@@ -54,17 +52,20 @@ impl Archive {
             puller: Puller::new(options.bytes_per_s, random),
             lender: Lender::default(),
             scrubber: Scrubber::new(&options),
-            next_tick_at: Instant(0),
+
             outbox: Vec::new(),
         }
     }
 
-    /// Makes this node's file of the partition whole, from `sources`: it is copied if the partition has ended
-    /// and the file is not here, and mended if it is damaged. Calling again replaces the sources.
+    /// Makes this node's file of the partition whole, from its other replicas: it is copied if the partition has ended
+    /// and the file is not here, and mended if it is damaged. Calling again replaces the list of them.
     ///
-    /// A copy ends with [`Event::Sealed`], and takes the place of any log that the partition has here.
-    pub fn want(&mut self, partition: &Partition, sources: impl IntoIterator<Item = NodeId>) {
-        self.puller.want(partition, sources.into_iter().filter(|source| *source != self.me).collect());
+    /// A copy ends with [`Event::Sealed`](tidelog_storage::Event::Sealed), and takes the place of any log that the partition has here.
+    pub fn want(&mut self, partition: &Partition) {
+        self.puller.want(
+            partition,
+            partition.replicas.iter().copied().filter(|source| *source != self.me).collect(),
+        );
     }
 
     /// Stops caring for a file that this node should no longer hold.
@@ -77,18 +78,13 @@ impl Archive {
         self.puller.next_unsourced()
     }
 
-    /// Whether the partition's file is known to be damaged.
-    pub fn is_damaged(&self, partition: PartitionId) -> bool {
-        self.puller.is_damaged(partition)
-    }
-
     /// The files that are damaged, and then those that are wanted and not here yet.
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
         self.puller.lacking()
     }
 
     /// Handles a message from another node's archive.
-    pub fn on_message(&mut self, _now: Instant, from: NodeId, message: Message, store: &mut Store) {
+    pub fn on_message(&mut self, from: NodeId, message: Message, store: &mut Store) {
         match message {
             Message::Ask(partition, part) => {
                 self.lender.on_ask(from, partition, part, store, &mut self.outbox)
@@ -106,27 +102,28 @@ impl Archive {
         }
     }
 
-    /// Handles news from the store. It must be shown all but the answers to reads and counts.
-    pub fn on_event(&mut self, now: Instant, event: Event, _store: &mut Store) {
-        match event {
-            Event::Damaged(partition) => self.puller.on_damaged(partition),
-            Event::Sealed(partition) => self.puller.on_sealed(partition),
-            Event::Upkeep(Upkeep::Advanced(repair, progress)) => self.puller.on_step(now, repair, progress),
-            Event::Upkeep(Upkeep::Lent { ticket, result }) => {
-                self.lender.on_read(ticket, result, &mut self.outbox)
-            }
-            Event::Upkeep(Upkeep::Scrubbed { bytes, next }) => self.scrubber.on_step(now, bytes, next),
-            Event::Read { .. } | Event::Counted { .. } => {}
+    /// The store has the partition's sealed file.
+    pub fn on_sealed(&mut self, partition: PartitionId) {
+        self.puller.on_sealed(partition);
+    }
+
+    /// The store has found the partition's file damaged.
+    pub fn on_damaged(&mut self, partition: PartitionId) {
+        self.puller.on_damaged(partition);
+    }
+
+    /// The store has done something that the archive asked for.
+    pub fn on_upkeep(&mut self, now: Instant, upkeep: Upkeep) {
+        match upkeep {
+            Upkeep::Advanced(repair, progress) => self.puller.on_step(now, repair, progress),
+            Upkeep::Lent { ticket, result } => self.lender.on_read(ticket, result, &mut self.outbox),
+            Upkeep::Scrubbed { bytes, next } => self.scrubber.on_step(now, bytes, next),
         }
     }
 
-    /// Does what is due, the store's [`tick`](Store::tick) included, and says when more will be.
+    /// Does what is due, and says when more will be.
     pub fn turn(&mut self, now: Instant, store: &mut Store, out: &mut Vec<(NodeId, Message)>) -> Instant {
-        if now >= self.next_tick_at {
-            store.tick();
-            self.next_tick_at = now + TICK;
-        }
         out.append(&mut self.outbox);
-        self.puller.turn(now, store, out).min(self.scrubber.turn(now, store)).min(self.next_tick_at)
+        self.puller.turn(now, store, out).min(self.scrubber.turn(now, store))
     }
 }

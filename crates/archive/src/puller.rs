@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidelog_protocol::{Instant, NodeId, Partition, PartitionId, Random, marks};
+use tidelog_protocol::{Ending, Instant, NodeId, Partition, PartitionId, Random, marks};
 use tidelog_storage::{Progress, Repair, Store};
 
 use crate::message::Outbox;
@@ -23,7 +23,7 @@ const LAST_RETRY: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
 struct Wish {
-    partition: Partition,
+    ending: Option<Ending>,
     sources: Vec<NodeId>,
     failures: u32,
 }
@@ -53,7 +53,7 @@ impl Puller {
 
     pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>) {
         let failures = self.wishes.get(&partition.id).map(|wish| wish.failures);
-        let wish = Wish { partition: partition.clone(), sources, failures: failures.unwrap_or(0) };
+        let wish = Wish { ending: partition.ending, sources, failures: failures.unwrap_or(0) };
         self.wishes.insert(partition.id, wish);
         if failures.is_none() {
             self.queue.insert((Instant(0), partition.id));
@@ -72,15 +72,9 @@ impl Puller {
     }
 
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
-        let absent = self
-            .wishes
-            .iter()
-            .filter(|(id, wish)| wish.partition.ending.is_some() && !self.damaged.contains(id));
+        let absent =
+            self.wishes.iter().filter(|(id, wish)| wish.ending.is_some() && !self.damaged.contains(id));
         self.damaged.iter().copied().chain(absent.map(|(id, _)| *id))
-    }
-
-    pub fn is_damaged(&self, id: PartitionId) -> bool {
-        self.damaged.contains(&id)
     }
 
     pub fn next_unsourced(&mut self) -> Option<PartitionId> {
@@ -169,12 +163,15 @@ impl Puller {
             let Some(wish) = self.wishes.get(&id).filter(|_| !self.transfers.contains_key(&id)) else {
                 continue;
             };
-            let is_copy = wish.partition.ending.is_some() && !store.has_sealed(id);
+            // If every replica's log is damaged, none can make the sealed file until its segment is mended.
+            let mends_first = self.damaged.contains(&id) && !store.has_sealed(id) && wish.failures % 2 == 1;
+            let ending = wish.ending.filter(|_| !mends_first);
+            let is_copy = ending.is_some() && !store.has_sealed(id);
             if is_copy && store.is_full() {
-                self.queue.insert((now + LAST_RETRY, id));
+                self.retry_later(now, id);
                 continue;
             }
-            let repair = (is_copy || self.damaged.contains(&id)).then(|| store.plan_repair(&wish.partition));
+            let repair = (is_copy || self.damaged.contains(&id)).then(|| store.plan_repair(id, ending));
             let Some(repair) = repair.flatten() else {
                 self.forget(id);
                 continue;

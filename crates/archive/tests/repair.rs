@@ -14,7 +14,7 @@ use tidelog_archive::{Archive, Message};
 use tidelog_protocol::{
     Digest, HashRange, Instant, LogId, NodeId, Partition, PartitionId, ProducerId, Random,
 };
-use tidelog_storage::{Disk, Entry, FileName, MemoryDisk, Options, Store};
+use tidelog_storage::{Disk, Entry, Event, FileName, MemoryDisk, Options, Store, Upkeep};
 
 const ID: PartitionId = PartitionId(7);
 const SEALED: FileName = FileName::Sealed(ID);
@@ -82,7 +82,7 @@ impl Cluster {
     }
 
     fn want(&mut self, node: usize) {
-        self.nodes[node].archive.want(&self.partition, self.partition.replicas.clone());
+        self.nodes[node].archive.want(&self.partition);
         self.nodes[node].due_at = self.now;
     }
 
@@ -94,7 +94,7 @@ impl Cluster {
                 if let Some(node) =
                     self.nodes.iter_mut().find(|node| node.store.node() == to && !node.cut_off)
                 {
-                    node.archive.on_message(self.now, from, message, &mut node.store);
+                    node.archive.on_message(from, message, &mut node.store);
                 }
             }
             (0..self.nodes.len()).for_each(|node| self.turn(node));
@@ -109,11 +109,17 @@ impl Cluster {
     fn turn(&mut self, node: usize) {
         let (Node { store, archive, due_at, .. }, mut out) = (&mut self.nodes[node], Vec::new());
         while archive.next_damaged().is_some() {
-            archive.want(&self.partition, self.partition.replicas.clone());
+            archive.want(&self.partition);
         }
+        store.tick();
         *due_at = archive.turn(self.now, store, &mut out);
         for event in events(store) {
-            archive.on_event(self.now, event, store);
+            match event {
+                Event::Sealed(partition) => archive.on_sealed(partition),
+                Event::Damaged(partition) => archive.on_damaged(partition),
+                Event::Upkeep(upkeep) => archive.on_upkeep(self.now, upkeep),
+                Event::Read { .. } | Event::Counted { .. } => unreachable!("nobody has asked"),
+            }
             *due_at = self.now;
         }
         for (to, message) in out {
@@ -222,19 +228,13 @@ fn a_copy_can_be_made_of_two_damaged_holders() {
         cluster.stagger_damage(SEALED, 200);
         // The holders do not look at their files, so they cannot mend each other first.
         for node in &mut cluster.nodes[..2] {
-            node.archive.on_event(cluster.now, scrubbed_for_ever(), &mut node.store);
+            node.archive
+                .on_upkeep(cluster.now, Upkeep::Scrubbed { bytes: 1 << 40, next: Default::default() });
         }
         cluster.want(2);
         cluster.run(A_WHILE);
         assert!(cluster.nodes[2].file(SEALED) == expected && cluster.nodes[0].file(SEALED) != expected);
     }
-}
-
-fn scrubbed_for_ever() -> tidelog_storage::Event {
-    tidelog_storage::Event::Upkeep(tidelog_storage::Upkeep::Scrubbed {
-        bytes: 1 << 40,
-        next: Default::default(),
-    })
 }
 
 #[test]

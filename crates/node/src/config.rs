@@ -24,6 +24,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// How it stores.
     pub storage: tidelog_storage::Options,
+    /// How fast it copies and checks files.
+    pub archive: tidelog_archive::Options,
     /// How it controls the cluster, when it leads the metadata group.
     pub control: Policy,
 }
@@ -40,6 +42,7 @@ impl Config {
             memory_bytes: 512 << 20,
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),
+            archive: tidelog_archive::Options::default(),
             control: Policy::default(),
         }
     }

@@ -63,6 +63,8 @@ pub(crate) enum PeerMessage {
     WantMap(u64),
     /// Some of the map.
     Map(MapUpdate),
+    /// About copying or mending a partition's file.
+    Archive(tidelog_archive::Message),
 }
 
 /// Business for the leader of the metadata group.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::SeedableRng;
+use tidelog_archive::Archive;
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame};
@@ -35,6 +37,7 @@ pub struct Node {
     pub(crate) base: Base,
     pub(crate) map: MapCopy,
     pub(crate) partitions: Partitions,
+    pub(crate) archive: Archive,
     pub(crate) feeds: Feeds,
     pub(crate) router: Router,
     pub(crate) clients: Clients,
@@ -68,6 +71,7 @@ impl Node {
         let (me, leader_hints) = (store.node(), Default::default());
         let mut node = Self {
             synced: store.durable(),
+            archive: Archive::new(me, config.archive, Random::from_rng(&mut random)),
             base: Base {
                 me,
                 now,
@@ -182,8 +186,12 @@ impl Node {
                     self.feeds.on_read(self.base.now.instant, ticket, result.ok(), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok()),
-                Event::Sealed(partition) => self.on_sealed(partition),
-                Event::Damaged(_) => {}
+                Event::Sealed(partition) => {
+                    self.archive.on_sealed(partition);
+                    self.on_sealed(partition);
+                }
+                Event::Damaged(partition) => self.archive.on_damaged(partition),
+                Event::Upkeep(upkeep) => self.archive.on_upkeep(self.base.now.instant, upkeep),
             }
         }
         if std::mem::replace(&mut self.was_reluctant, self.base.is_reluctant()) != self.was_reluctant {
@@ -252,7 +260,7 @@ impl Endpoint for Node {
         self.follow_map();
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
-        wake_at = wake_at.min(self.turn_feeds(net));
+        wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive());
         let place = (self.base.me, self.metadata.is_in_office());
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 

@@ -68,6 +68,7 @@ impl Node {
             PeerMessage::WantMap(after) => {
                 self.base.links.post(from, PeerMessage::Map(self.map.update_after(after)))
             }
+            PeerMessage::Archive(message) => self.archive.on_message(from, message, &mut self.base.store),
             PeerMessage::Map(update) => {
                 self.map.on_update(update);
                 self.follow_map();

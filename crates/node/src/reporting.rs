@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tidelog_control::{PartitionReport, Report};
+use tidelog_control::{MAX_LACKING, PartitionReport, Report};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::{Instant, LogId};
 use tidelog_replica::Phase;
@@ -87,6 +87,8 @@ impl Node {
     }
 
     fn report(&mut self) -> Report {
+        // What it lacks must be as of the index that it gives.
+        self.follow_map();
         let now = self.base.now;
         let interval = now.instant - std::mem::replace(&mut self.reporter.reported_at, now.instant);
         let open =
@@ -117,8 +119,8 @@ impl Node {
             disk_full: self.base.store.is_full(),
             stopping: self.base.stopping,
             led,
-            lacking: Vec::new(),
-            lacking_count: 0,
+            lacking: self.lacking().take(MAX_LACKING).collect(),
+            lacking_count: self.lacking().count(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
             slow_peers: Vec::new(),
             groups_led: seats_led.map(|group| (group.id(), group.members().voters.clone())).collect(),

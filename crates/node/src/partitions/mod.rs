@@ -3,6 +3,7 @@
 //! A node may have thousands, so only those that something has happened to are advanced.
 
 mod effects;
+mod files;
 mod reconcile;
 mod supply;
 

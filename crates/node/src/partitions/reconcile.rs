@@ -127,10 +127,6 @@ impl Node {
         }
     }
 
-    fn fetch_file(&mut self, id: PartitionId) {
-        let _ = id;
-    }
-
     /// The sealed file is in place.
     pub(crate) fn on_sealed(&mut self, id: PartitionId) {
         self.unhost(id);
@@ -140,6 +136,7 @@ impl Node {
     fn discard(&mut self, id: PartitionId) {
         self.unhost(id);
         self.base.leader_hints.remove(&LogId::Partition(id));
+        self.archive.forget(id);
         self.base.store.remove(LogId::Partition(id));
     }
 

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{LogId, Partition, PartitionId};
+use tidelog_protocol::{Ending, LogId, PartitionId};
 
 use super::{Event, Store};
 use crate::segment::{Part, Progress, Region, Repair, SegmentFile};
@@ -53,17 +53,17 @@ impl Store {
         });
     }
 
-    /// Plans to mend the partition's sealed file if that is here, else to copy it if the partition has
-    /// ended, else to mend its segment if there is one.
-    pub fn plan_repair(&mut self, partition: &Partition) -> Option<Box<Repair>> {
-        let (id, window_bytes) = (partition.id, self.window_bytes());
+    /// Plans to mend the partition's sealed file if that is here, else to copy it if its `ending` is
+    /// given, else to mend its segment if there is one.
+    pub fn plan_repair(&mut self, id: PartitionId, ending: Option<Ending>) -> Option<Box<Repair>> {
+        let window_bytes = self.window_bytes();
         let damaged_at = self.shared.damage.borrow_mut().take_place(id);
-        if !self.has_sealed(id) && partition.ending.is_some() {
+        if !self.has_sealed(id) && ending.is_some() {
             let file =
                 SegmentFile { name: FileName::Incoming(id), ..SegmentFile::sealed(&self.shared.disk, id) };
-            return Some(Box::new(Repair::new(file, partition.ending, 0, window_bytes)));
+            return Some(Box::new(Repair::new(file, ending, 0, window_bytes)));
         }
-        let mut repair = Box::new(Repair::new(self.file_of(id)?, partition.ending, damaged_at, window_bytes));
+        let mut repair = Box::new(Repair::new(self.file_of(id)?, ending, damaged_at, window_bytes));
         if !self.has_sealed(id) {
             repair
                 .expect(&self.logs[&LogId::Partition(id)].state().content.outline.chunks, std::iter::empty());

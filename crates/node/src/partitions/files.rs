@@ -1,0 +1,43 @@
+//! Telling the archive, from the map, which files to fetch and from whom.
+
+use tidelog_control::Standing;
+use tidelog_protocol::{Instant, PartitionId};
+
+use crate::Node;
+use crate::message::PeerMessage;
+
+impl Node {
+    /// Has the partition's file copied or mended from its other replicas.
+    pub(super) fn fetch_file(&mut self, id: PartitionId) {
+        let partition = match self.map.map().standing(id) {
+            Standing::Open(partition) | Standing::Sealed(partition) => Some(partition.clone()),
+            Standing::Reserved(intent, _) => intent.offspring(0).find(|child| child.id == id),
+            Standing::Unborn | Standing::Gone => None,
+        };
+        match partition {
+            Some(partition) => self.archive.want(&partition),
+            None => self.archive.forget(id),
+        }
+    }
+
+    pub(crate) fn turn_archive(&mut self) -> Instant {
+        while let Some(id) = self.archive.next_damaged() {
+            self.fetch_file(id);
+        }
+        let mut messages = Vec::new();
+        let wake_at = self.archive.turn(self.base.now.instant, &mut self.base.store, &mut messages);
+        for (to, message) in messages {
+            self.base.links.post(to, PeerMessage::Archive(message));
+        }
+        wake_at
+    }
+
+    /// The partitions whose records this node should hold and does not. The controller takes any other to be
+    /// safe here, and may let another holder delete it.
+    pub(crate) fn lacking(&self) -> impl Iterator<Item = PartitionId> {
+        let lingering =
+            self.partitions.hosted.iter().filter(|(_, hosted)| hosted.dissolve_at != Instant::NEVER);
+        let short = lingering.filter(|(_, hosted)| !hosted.replica.is_final()).map(|(id, _)| *id);
+        self.archive.lacking().chain(short)
+    }
+}
