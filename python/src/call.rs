@@ -1,0 +1,111 @@
+//! A Rust future that Python drives.
+//!
+//! The future is polled only by the Python thread that waits for it. So no Rust thread ever needs the
+//! interpreter, which makes exit safe, and a wait that is interrupted or cancelled has taken nothing.
+
+#![allow(clippy::disallowed_methods, reason = "timeouts here are the caller's, on the real clock")]
+
+use std::pin::Pin;
+use std::sync::{LazyLock, Mutex};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::doorbell::Doorbell;
+use crate::errors;
+
+/// How long Ctrl-C may go unnoticed.
+const SIGNAL_CHECK: Duration = Duration::from_millis(50);
+
+/// Runs the connections in the background. It is kept with the id of the process that has its threads.
+static RUNTIME: LazyLock<(Runtime, u32)> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("tidelog").enable_all().build();
+    (runtime.expect("could not start tidelog's threads"), std::process::id())
+});
+
+fn runtime() -> PyResult<&'static Runtime> {
+    let (runtime, owner) = &*RUNTIME;
+    if *owner != std::process::id() {
+        return Err(PyRuntimeError::new_err(
+            "tidelog was in use before this process forked: start workers with multiprocessing's 'spawn'",
+        ));
+    }
+    Ok(runtime)
+}
+
+/// A result, waiting for the interpreter so that it can become a Python object.
+type Finished = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
+type Work = Pin<Box<dyn Future<Output = Finished> + Send>>;
+
+/// An operation that does nothing until it is waited for, once.
+#[pyclass(frozen, generic)]
+pub struct Call(Mutex<Option<Work>>);
+
+impl Call {
+    pub fn new<T>(work: impl Future<Output = PyResult<T>> + Send + 'static) -> Self
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+    {
+        Self(Mutex::new(Some(Box::pin(async move {
+            let result = work.await;
+            Box::new(move |py: Python<'_>| result?.into_py_any(py)) as Finished
+        }))))
+    }
+
+    fn swap(&self, work: Option<Work>) -> Option<Work> {
+        std::mem::replace(&mut self.0.lock().expect("nothing panics under this lock"), work)
+    }
+
+    fn take(&self) -> PyResult<Work> {
+        self.swap(None).ok_or_else(|| PyRuntimeError::new_err("this call is over"))
+    }
+}
+
+fn poll_once(work: &mut Work, waker: &Waker) -> PyResult<Poll<Finished>> {
+    let _inside = runtime()?.enter();
+    Ok(work.as_mut().poll(&mut Context::from_waker(waker)))
+}
+
+#[pymethods]
+impl Call {
+    /// Blocks this thread and lets the others run. A signal or the timeout cancels the call.
+    #[pyo3(signature = (timeout=None))]
+    fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Py<PyAny>> {
+        let (mut work, timeout) = (self.take()?, timeout.map(errors::duration).transpose()?);
+        if let Poll::Ready(finished) = poll_once(&mut work, Waker::noop())? {
+            return finished(py);
+        }
+        let (runtime, began) = (runtime()?, Instant::now());
+        loop {
+            let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
+            if left.is_zero() {
+                return Err(errors::Timeout::new_err("nothing came before the timeout"));
+            }
+            let slice = async { tokio::time::timeout(left.min(SIGNAL_CHECK), &mut work).await };
+            match py.detach(|| runtime.block_on(slice)) {
+                Ok(finished) => return finished(py),
+                Err(_) => py.check_signals()?,
+            }
+        }
+    }
+
+    /// Gives the result in a tuple. Or it gives `None`, and `doorbell` will ring with `ticket`.
+    fn poll(&self, py: Python<'_>, doorbell: &Doorbell, ticket: u64) -> PyResult<Option<(Py<PyAny>,)>> {
+        let mut work = self.take()?;
+        match poll_once(&mut work, &doorbell.waker(ticket))? {
+            Poll::Ready(finished) => Ok(Some((finished(py)?,))),
+            Poll::Pending => {
+                self.swap(Some(work));
+                Ok(None)
+            }
+        }
+    }
+
+    fn cancel(&self) {
+        self.swap(None);
+    }
+}

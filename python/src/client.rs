@@ -1,0 +1,87 @@
+//! The way into a cluster.
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tidelog_client::protocol::{HashRange, KeyHash, StreamSettings};
+use tidelog_client::{ClientOptions, Error, GroupOptions, ReaderOptions, Start};
+
+use crate::call::Call;
+use crate::errors::{self, raise};
+use crate::producer::Producer;
+use crate::reader::{Member, Reader, parse_checkpoint};
+
+#[pyclass(frozen)]
+pub struct Client(tidelog_client::Client);
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(cluster: &str, timeout: f64, buffer_bytes: usize) -> PyResult<Self> {
+        let mut options = ClientOptions::default();
+        (options.call_timeout, options.pool.buffer_bytes) = (errors::duration(timeout)?, buffer_bytes);
+        tidelog_client::Client::with_options(cluster, options).map(Self).map_err(raise)
+    }
+
+    fn create_stream(&self, name: String, partitions: u32, replicas: u8) -> Call {
+        let (client, settings) = (self.0.clone(), StreamSettings { replicas, ..StreamSettings::default() });
+        Call::new(async move {
+            client.admin().create_stream(&name, partitions, Default::default(), settings).await.map_err(raise)
+        })
+    }
+
+    fn delete_stream(&self, name: String) -> Call {
+        let client = self.0.clone();
+        Call::new(async move { client.admin().delete_stream(&name).await.map_err(raise) })
+    }
+
+    fn producer(&self, stream: String) -> Call {
+        let client = self.0.clone();
+        Call::new(async move { client.producer(&stream).await.map(Producer::new).map_err(raise) })
+    }
+
+    fn reader(&self, stream: String, start: &str, hashes: (u64, u64), until_end: bool) -> PyResult<Call> {
+        let range = HashRange::try_from((KeyHash(hashes.0), KeyHash(hashes.1)));
+        let range = range.map_err(|bad| PyValueError::new_err(bad.to_string()))?;
+        let options = ReaderOptions { range, start: parse_start(start)?, until_end, ..Default::default() };
+        let client = self.0.clone();
+        Ok(Call::new(async move { in_time(&client, client.reader(&stream, options)).await.map(Reader::new) }))
+    }
+
+    fn join(
+        &self,
+        stream: String,
+        group: String,
+        start: &str,
+        until_end: bool,
+        auto_commit: bool,
+    ) -> PyResult<Call> {
+        let label = format!("python {}", std::process::id());
+        let options =
+            GroupOptions { start: parse_start(start)?, until_end, auto_commit, label, ..Default::default() };
+        let client = self.0.clone();
+        Ok(Call::new(async move {
+            in_time(&client, client.join(&stream, &group, options)).await.map(Member::new)
+        }))
+    }
+}
+
+fn parse_start(start: &str) -> PyResult<Start> {
+    match start {
+        "earliest" => Ok(Start::Earliest),
+        "latest" => Ok(Start::Latest),
+        token => parse_checkpoint(token).map(Start::Checkpoint),
+    }
+}
+
+/// A reader waits out any outage once it is open. Before that, a mistyped address is likelier.
+async fn in_time<T>(
+    client: &tidelog_client::Client,
+    opening: impl Future<Output = Result<T, Error>>,
+) -> PyResult<T> {
+    let waited = client.options().call_timeout;
+    let timed_out = |_| {
+        let trouble = format!("check that tidelog is running at {:?}", client.seeds());
+        Err(Error::TimedOut { waited, trouble })
+    };
+    tokio::time::timeout(waited, opening).await.unwrap_or_else(timed_out).map_err(raise)
+}

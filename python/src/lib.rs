@@ -1,0 +1,24 @@
+//! The native half of the Python package: the Rust client, with each slow operation as a [`call::Call`].
+//!
+//! The package's blocking and asyncio classes wrap the same objects, and differ only in how they wait.
+
+#![cfg(feature = "extension")]
+
+mod call;
+mod client;
+mod doorbell;
+mod errors;
+mod producer;
+mod reader;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        call::Call,
+        client::Client,
+        doorbell::Doorbell,
+        producer::{Delivery, Producer},
+        reader::{Member, Reader},
+    };
+}

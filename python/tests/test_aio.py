@@ -1,0 +1,65 @@
+import asyncio
+import contextlib
+
+import pytest
+import tidelog
+from tidelog import aio
+
+
+def test_many_tasks_share_a_producer_with_a_small_buffer(stream):
+    async def drive(producer, van):
+        await asyncio.gather(*[await producer.send(van, str(n)) for n in range(20)])
+
+    async def main():
+        client, vans = aio.Client(buffer_bytes=10_000), {f"van-{n}".encode(): [] for n in range(100)}
+        async with await client.producer(stream) as producer:
+            await asyncio.gather(*(drive(producer, van) for van in vans))
+            with pytest.raises(tidelog.RecordRefused):
+                await (await producer.send(bytes(2000), "x"))
+        async with await client.reader(stream, until_end=True) as reader:
+            async for records in reader:
+                for record in records:
+                    vans[record.key].append(int(record.value))
+        assert all(numbers == list(range(20)) for numbers in vans.values())
+
+    asyncio.run(main())
+
+
+def test_cancelled_reads_lose_nothing(stream):
+    async def write(client):
+        async with await client.producer(stream) as producer:
+            for n in range(200):
+                await (await producer.send("van", str(n)))
+
+    async def main():
+        client, numbers, cancelled = aio.Client(), [], 0
+        async with await client.reader(stream) as reader:
+            writing = asyncio.create_task(write(client))
+            while len(numbers) < 200:
+                read = asyncio.create_task(reader.read())
+                await asyncio.sleep(0.001)
+                cancelled += read.cancel()
+                with contextlib.suppress(asyncio.CancelledError):
+                    numbers += [int(record.value) for record in await read]
+        await writing
+        assert numbers == list(range(200)) and cancelled > 0
+
+    asyncio.run(main())
+
+
+def test_members_share_a_stream_without_repeats(stream):
+    async def consume(client, seen):
+        async with await client.join(stream, "routes", until_end=True, auto_commit=False) as member:
+            async for records in member:
+                seen += [int(record.value) for record in records]
+                await member.commit()
+
+    async def main():
+        client, seen = aio.Client(), []
+        async with await client.producer(stream) as producer:
+            for n in range(1000):
+                await producer.send(f"van-{n}", str(n))
+        await asyncio.gather(*(consume(client, seen) for _ in range(3)))
+        assert sorted(seen) == list(range(1000))
+
+    asyncio.run(main())

@@ -1,0 +1,141 @@
+"""The billing example, with every part of it killed, paused or resharded along the way."""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+from cluster import ROOT, wait_until
+
+EXAMPLE = ROOT / "examples/billing"
+VANS, EACH, ROUND = 60, 110, 600
+
+
+class Depot:
+    """The example's processes, and the vans that talk to its gateways."""
+
+    def __init__(self, stream, folder):
+        self.stream, self.folder = stream, folder
+        self.database = folder / "billing.db"
+        self.processes = []
+        fleet = [sys.executable, EXAMPLE / "vans.py", f"--vans={VANS}", f"--each={EACH}"]
+        self.to_drive = map(json.loads, subprocess.check_output(fleet).splitlines())
+        self.driven, self.unacknowledged = {}, {}
+
+    def start(self, script, *args, **pipes):
+        argv = [sys.executable, EXAMPLE / script, "--stream", self.stream, *args]
+        self.processes.append(subprocess.Popen(argv, text=True, **pipes))
+        return self.processes[-1]
+
+    def start_worker(self):
+        log = self.folder / f"worker-{len(self.processes)}.log"
+        with log.open("w") as out:
+            worker = self.start("worker.py", "--database", self.database, stdout=out)
+        worker.said = lambda: log.read_text().splitlines()
+        return worker
+
+    def drive(self, during=lambda: None, kill_gateway=False):
+        """Send a round of new readings through a new gateway, after all that is unacknowledged."""
+        for reading in itertools.islice(self.to_drive, ROUND):
+            self.unacknowledged[reading["van"], reading["seq"]] = reading
+            metres, count = self.driven.get(reading["van"], (0, 0))
+            self.driven[reading["van"]] = (metres + reading["metres"], count + 1)
+        gateway = self.start("gateway.py", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        gateway.stdin.writelines(json.dumps(reading) + "\n" for reading in self.unacknowledged.values())
+        gateway.stdin.close()
+        during()
+        # The answers that are left unread die with the gateway, though their readings are mostly saved.
+        for line in itertools.islice(
+            gateway.stdout, len(self.unacknowledged) * 2 // 3 if kill_gateway else None
+        ):
+            answer = json.loads(line)
+            assert "error" not in answer
+            del self.unacknowledged[answer["van"], answer["seq"]]
+        gateway.kill()
+        assert bool(self.unacknowledged) == kill_gateway
+
+    def billed(self):
+        with contextlib.closing(sqlite3.connect(self.database, timeout=60)) as database:
+            has_table = database.execute("SELECT count(*) FROM sqlite_master").fetchone()[0]
+            rows = database.execute("SELECT van, metres, readings FROM mileage") if has_table else []
+            return {van: (metres, readings) for van, metres, readings in rows}
+
+    def wait_until_billed(self):
+        def caught_up():
+            billed = self.billed()
+            return all(billed.get(van, (0, 0))[1] >= count for van, (_, count) in self.driven.items())
+
+        wait_until(caught_up, "every reading is billed")
+        assert self.billed() == self.driven
+
+    @contextlib.contextmanager
+    def database_locked(self):
+        with contextlib.closing(sqlite3.connect(self.database, timeout=60)) as database:
+            database.execute("BEGIN IMMEDIATE")
+            yield
+
+
+@pytest.fixture
+def depot(stream, tmp_path):
+    depot = Depot(stream, tmp_path)
+    yield depot
+    for process in depot.processes:
+        process.kill()
+        process.wait()
+
+
+def catch_one_with_a_batch_in_hand(depot, workers, signal_number):
+    """With the database locked, a worker that has received readings cannot bill them."""
+    wait_until(lambda: not any(map(has_batch_in_hand, workers)), "the workers are idle")
+    with depot.database_locked():
+        depot.drive()
+        wait_until(lambda: any(map(has_batch_in_hand, workers)), "a worker has a batch in hand")
+        caught = next(filter(has_batch_in_hand, workers))
+        caught.send_signal(signal_number)
+        os.waitid(os.P_PID, caught.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    return caught
+
+
+def has_batch_in_hand(worker):
+    return any(line.startswith("received") for line in worker.said()[-1:])
+
+
+def test_the_totals_come_out_exactly_right(cluster, stream, depot):
+    workers = [depot.start_worker() for _ in range(3)]
+
+    # Gateways die with readings saved and unacknowledged, while the stream reshards under them.
+    for reshard in (cluster.split, cluster.split, cluster.merge):
+        depot.drive(during=lambda reshard=reshard: reshard(stream), kill_gateway=True)
+    depot.drive()
+    depot.wait_until_billed()
+
+    # One worker dies just after billing, perhaps before its commit, and one just before billing.
+    workers.pop().kill()
+    workers.append(depot.start_worker())
+    workers.remove(catch_one_with_a_batch_in_hand(depot, workers, signal.SIGKILL))
+    workers.append(depot.start_worker())
+    depot.drive(during=lambda: cluster.merge(stream), kill_gateway=True)
+    depot.drive()
+    depot.wait_until_billed()
+
+    # One sleeps until others have billed its batch and later ones, then wakes and tries to bill it too.
+    sleeper = catch_one_with_a_batch_in_hand(depot, workers, signal.SIGSTOP)
+    said_before = sleeper.said()
+    depot.drive(during=lambda: cluster.split(stream))
+    depot.wait_until_billed()
+    sleeper.send_signal(signal.SIGCONT)
+    wait_until(lambda: len(sleeper.said()) > len(said_before), "the sleeper has tried")
+    assert sleeper.said()[len(said_before)] == said_before[-1].replace("received", "billed 0, repeats")
+
+    # It joins again by itself, and can carry the whole fleet.
+    for worker in workers:
+        if worker is not sleeper:
+            worker.kill()
+    depot.drive(kill_gateway=True)
+    depot.drive()
+    depot.wait_until_billed()

@@ -1,0 +1,187 @@
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import pytest
+import tidelog
+
+
+def send_all(client, stream, numbers):
+    with client.producer(stream) as producer:
+        deliveries = [producer.send(f"van-{n % 10}", str(n)) for n in numbers]
+    return [delivery.result() for delivery in deliveries]
+
+
+def numbers_by_van(batches):
+    vans = {}
+    for records in batches:
+        for record in records:
+            vans.setdefault(record.key, []).append(int(record.value))
+    return vans
+
+
+def expected(numbers):
+    return {f"van-{van}".encode(): [n for n in numbers if n % 10 == van] for van in range(10)}
+
+
+def test_a_record_comes_back_as_it_was_sent(client, stream):
+    with client.producer(stream) as producer:
+        saved = producer.send(b"\xff\x00", "é", hash=7).result()
+    with client.reader(stream, until_end=True) as reader:
+        [[record]] = reader
+    assert (record.key, record.value, record.hash, record.key_seq) == (b"\xff\x00", "é".encode(), 7, None)
+    assert record.partition == saved.partition and saved.offset in (record.offset, None)
+    assert abs(record.saved_at_ms / 1000 - time.time()) < 600
+
+
+def test_keys_stay_in_order_through_reshards_and_a_dead_node(cluster, client, stream):
+    faults = {
+        1000: lambda: cluster.split(stream),
+        2000: lambda: os.kill(cluster.pids[0], signal.SIGKILL),
+        3000: lambda: cluster.merge(stream),
+        4000: cluster.up,
+    }
+    with client.producer(stream) as producer:
+        for n in range(5000):
+            faults.get(n, lambda: None)()
+            producer.send(f"van-{n % 10}", str(n))
+    with client.reader(stream, until_end=True) as reader:
+        assert numbers_by_van(reader) == expected(range(5000))
+
+
+def test_a_checkpoint_resumes_exactly(cluster, client, stream):
+    send_all(client, stream, range(100))
+    with client.reader(stream) as reader:
+        first = reader.read()
+        checkpoint = reader.checkpoint()
+    cluster.merge(stream)
+    send_all(client, stream, range(100, 200))
+    with client.reader(stream, start=checkpoint, until_end=True) as reader:
+        assert numbers_by_van([first, *reader]) == expected(range(200))
+
+
+def test_a_read_that_times_out_loses_nothing(client, stream):
+    send_all(client, stream, [1])
+    with client.reader(stream, start="latest") as reader:
+        with pytest.raises(TimeoutError):
+            reader.read(timeout=0.1)
+        send_all(client, stream, [2])
+        assert [record.value for record in reader.read()] == [b"2"]
+
+
+def test_a_key_seq_is_stored_once_whoever_sends_it(client, stream):
+    for _ in range(2):
+        with client.producer(stream) as producer:
+            producer.send("van", "x", key_seq=5).result()
+            with pytest.raises(tidelog.OutOfSequence, match="expected 6") as refused:
+                producer.send("van", "x", key_seq=7).result()
+            assert refused.value.expected == 6
+    with client.reader(stream, until_end=True) as reader:
+        assert [record.key_seq for records in reader for record in records] == [5]
+
+
+def test_an_outage_fills_the_buffer_and_passes_deadlines(cluster, stream):
+    with tidelog.Client(buffer_bytes=1000).producer(stream) as producer:
+        with cluster.paused():
+            hurried, patient = producer.send("a", "x", deadline=0.3), producer.send("b", bytes(1000))
+            blocked = threading.Thread(target=producer.send, args=("c", "x"))
+            blocked.start()
+            with pytest.raises((tidelog.OutcomeUnknown, tidelog.RecordRefused), match="deadline"):
+                hurried.result()
+            with pytest.raises(tidelog.Timeout):
+                patient.result(timeout=0.1)
+            assert blocked.is_alive()
+        blocked.join()
+        assert patient.result() == patient.result()
+
+
+def test_a_member_that_leaves_is_followed_without_repeats(client, stream):
+    send_all(client, stream, range(100))
+    with client.join(stream, "alerts") as member:
+        gained = member.next_event()
+        assert gained.hashes == tidelog.ALL_HASHES and list(member.checkpoints()) == [gained.hashes]
+        first = member.next_event()
+    with client.join(stream, "alerts", until_end=True) as member:
+        assert numbers_by_van([first, *member]) == expected(range(100))
+
+
+def test_an_exception_does_not_commit_the_batch_in_hand(client, stream):
+    send_all(client, stream, range(100))
+    with pytest.raises(ZeroDivisionError), client.join(stream, "alerts") as member:
+        for _ in member:
+            raise ZeroDivisionError
+    with client.join(stream, "alerts", until_end=True) as member:
+        assert numbers_by_van(member) == expected(range(100))
+
+
+def test_a_member_can_start_from_a_place_that_the_sink_stored(client, stream):
+    send_all(client, stream, range(100))
+    with client.reader(stream, start="latest") as reader:
+        stored = reader.checkpoint()
+    send_all(client, stream, range(100, 200))
+    with client.join(stream, "alerts", until_end=True) as member:
+        assert isinstance(member.next_event(), tidelog.Gained)
+        member.start_from(stored)
+        assert numbers_by_van(member) == expected(range(100, 200))
+
+
+def test_mistakes_get_exceptions_that_name_them(client, stream):
+    for open_it in (client.producer, client.reader, lambda name: client.join(name, "alerts")):
+        with pytest.raises(tidelog.StreamNotFound, match="missing"):
+            open_it("missing")
+    with pytest.raises(tidelog.StreamExists):
+        client.create_stream(stream)
+    with pytest.raises(tidelog.BadCheckpoint):
+        client.reader(stream, start="tl1_nonsense")
+    with client.producer(stream) as producer:
+        with pytest.raises(tidelog.RecordRefused, match="1 MiB"):
+            producer.send("van", bytes(2**20 + 1)).result()
+        with pytest.raises(TypeError):
+            producer.send("van", 7)
+    with pytest.raises(tidelog.Closed):
+        producer.send("van", "x")
+    with client.reader(stream) as reader:
+        client.delete_stream(stream)
+        with pytest.raises(tidelog.StreamNotFound):
+            reader.read()
+
+
+def test_a_wrong_address_is_reported():
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        tidelog.Client("localhost")
+    client = tidelog.Client("127.0.0.1:1", timeout=0.3)
+    for open_it in (client.producer, client.reader):
+        with pytest.raises(tidelog.Timeout, match="127.0.0.1:1"):
+            open_it("readings")
+
+
+BLOCKING_WAIT = """
+with tidelog.Client().reader(stream) as reader:
+    print(flush=True)
+    reader.read()
+"""
+ASYNCIO_WAIT = """
+async def main():
+    async with await tidelog.aio.Client().reader(stream) as reader:
+        print(flush=True)
+        await reader.read()
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("wait", [BLOCKING_WAIT, ASYNCIO_WAIT], ids=["blocking", "asyncio"])
+def test_ctrl_c_ends_a_wait(stream, wait):
+    # A shell starts background jobs with SIGINT ignored, and this test may be one.
+    setup = "import asyncio, signal, tidelog; signal.signal(signal.SIGINT, signal.default_int_handler)"
+    program = f"{setup}; stream = {stream!r}{wait}"
+    child = subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    try:
+        child.stdout.readline()
+        time.sleep(0.2)
+        child.send_signal(signal.SIGINT)
+        assert child.communicate(timeout=30)[1].rstrip().endswith(b"KeyboardInterrupt")
+    finally:
+        child.kill()

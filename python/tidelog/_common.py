@@ -1,0 +1,86 @@
+"""What the blocking and asyncio classes share: everything that does not wait."""
+
+import os
+from collections.abc import Iterable
+from typing import Any
+
+from . import _native
+from .values import Event, Expelled, Gained, HashRange, Lost, Record
+
+
+class ClientBase:
+    def __init__(
+        self, cluster: str | None = None, *, timeout: float = 30, buffer_bytes: int = 32 << 20
+    ) -> None:
+        """A way into the cluster that has a node at any of `cluster`'s addresses, given as "A,B,C".
+
+        By default that is `$TIDELOG_CLUSTER`. `timeout` limits, in seconds, opening things, committing and
+        changing streams. `buffer_bytes` limits each producer's records that have no outcome yet.
+        """
+        cluster = cluster or os.environ.get("TIDELOG_CLUSTER")
+        if not cluster:
+            raise ValueError('name a node, as in Client("127.0.0.1:7000"), or set TIDELOG_CLUSTER')
+        self._native = _native.Client(cluster, timeout, buffer_bytes)
+
+
+class ProducerBase:
+    def __init__(self, native: _native.Producer) -> None:
+        self._native = native
+
+    def abandon(self) -> None:
+        """Close without waiting. Records that have no outcome yet may or may not be stored."""
+        self._native.abandon()
+
+
+class ReaderBase:
+    def __init__(self, native: _native.Reader) -> None:
+        self._native = native
+
+    def checkpoint(self) -> str:
+        """A token that covers exactly the records handed out so far. Pass it as `start` to resume."""
+        return self._native.checkpoint()
+
+    def close(self) -> None:
+        """Stop reading."""
+        self._native.close()
+
+
+class MemberBase:
+    def __init__(self, native: _native.Member) -> None:
+        self._native = native
+
+    def checkpoints(self) -> dict[HashRange, str]:
+        """For each range that it reads, a token that covers exactly the records handed out so far."""
+        return {HashRange(*hashes): token for hashes, token in self._native.checkpoints()}
+
+    def start_from(self, checkpoint: str) -> None:
+        """Right after `Gained`: start those hashes from `checkpoint`, wherever it speaks for them."""
+        self._native.start_from(checkpoint)
+
+    def abandon(self) -> None:
+        """Stop without committing, as if dead. Others go on from its last commit after a few seconds."""
+        self._native.abandon()
+
+
+def as_bytes(data: bytes | str) -> bytes:
+    if isinstance(data, str):
+        return data.encode()
+    return data if isinstance(data, bytes) else bytes(memoryview(data))
+
+
+def as_records(rows: Iterable[Iterable[Any]]) -> list[Record]:
+    return list(map(Record._make, rows))
+
+
+def as_event(native: Any) -> Event | None:
+    match native:
+        case ("records", rows):
+            return as_records(rows)
+        case ("gained", hashes, checkpoint, fence):
+            return Gained(HashRange(*hashes), checkpoint, fence)
+        case ("lost", hashes):
+            return Lost(HashRange(*hashes))
+        case "expelled":
+            return Expelled()
+        case _:
+            return None

@@ -1,0 +1,44 @@
+"""Awaiting a native call. Each event loop listens to one doorbell for all of them."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from ._native import Call, Doorbell
+
+T = TypeVar("T")
+
+
+class _Waiters:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.doorbell = Doorbell()
+        self.by_ticket: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self.doorbell.fileno(), self._wake)
+
+    def _wake(self) -> None:
+        for ticket in self.doorbell.answer():
+            waiter = self.by_ticket.get(ticket)
+            if waiter is not None and not waiter.done():
+                waiter.set_result(None)
+
+
+_loops: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = WeakKeyDictionary()
+_tickets = itertools.count()
+
+
+async def finish(call: Call[T]) -> T:
+    """The call's result. The call advances only inside this task, so cancelling the task loses nothing."""
+    loop = asyncio.get_running_loop()
+    waiters = _loops.get(loop) or _loops.setdefault(loop, _Waiters(loop))
+    ticket = next(_tickets)
+    try:
+        while (finished := call.poll(waiters.doorbell, ticket)) is None:
+            waiters.by_ticket[ticket] = loop.create_future()
+            await waiters.by_ticket[ticket]
+        return finished[0]
+    finally:
+        waiters.by_ticket.pop(ticket, None)
+        call.cancel()

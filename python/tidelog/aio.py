@@ -1,0 +1,156 @@
+"""The asyncio API. It mirrors `tidelog.blocking`, where each method is described in full.
+
+For a timeout use `asyncio.timeout`. A cancelled read loses no record, and a cancelled send sends none.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncIterator, Generator
+from typing import Any
+
+from . import _native
+from ._common import ClientBase, MemberBase, ProducerBase, ReaderBase, as_bytes, as_event, as_records
+from ._waiting import finish
+from .values import ALL_HASHES, Event, HashRange, Record, Saved
+
+
+class Client(ClientBase):
+    """A way into one cluster. It holds no connection itself, so there is nothing to close."""
+
+    async def create_stream(self, name: str, partitions: int = 1, *, replicas: int = 3) -> None:
+        """Make a stream, or raise `StreamExists`."""
+        await finish(self._native.create_stream(name, partitions, replicas))
+
+    async def delete_stream(self, name: str) -> None:
+        """Delete a stream and all its records."""
+        await finish(self._native.delete_stream(name))
+
+    async def producer(self, stream: str) -> Producer:
+        """Start writing to a stream, or raise `StreamNotFound`."""
+        return Producer(await finish(self._native.producer(stream)))
+
+    async def reader(
+        self, stream: str, *, start: str = "earliest", hashes: HashRange = ALL_HASHES, until_end: bool = False
+    ) -> Reader:
+        """Start reading the keys in `hashes`, at "earliest", "latest" or a checkpoint of the same hashes."""
+        return Reader(await finish(self._native.reader(stream, start, hashes, until_end)))
+
+    async def join(
+        self,
+        stream: str,
+        group: str,
+        *,
+        start: str = "earliest",
+        until_end: bool = False,
+        auto_commit: bool = True,
+    ) -> GroupMember:
+        """Share a stream with the other members of `group`. `start` applies only if the group is new."""
+        return GroupMember(await finish(self._native.join(stream, group, start, until_end, auto_commit)))
+
+
+class Delivery:
+    """Await it until the record is saved. It may raise `RecordRefused` or `OutcomeUnknown`."""
+
+    def __init__(self, native: _native.Delivery) -> None:
+        self._native = native
+
+    def __await__(self) -> Generator[Any, None, Saved]:
+        return Saved(*(yield from finish(self._native.result()).__await__()))
+
+
+class Producer(ProducerBase):
+    """Saves records exactly once, each key's in the order sent. Tasks may share it.
+
+    An `async with` block closes it, or abandons it on cancellation or Ctrl-C.
+    """
+
+    async def send(
+        self,
+        key: bytes | str,
+        value: bytes | str,
+        *,
+        key_seq: int | None = None,
+        hash: int | None = None,
+        deadline: float | None = None,
+    ) -> Delivery:
+        """Hand over a record, waiting only while the buffer is full."""
+        return Delivery(
+            await finish(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline))
+        )
+
+    async def flush(self) -> None:
+        """Wait until every record sent so far has its outcome."""
+        await finish(self._native.flush())
+
+    async def close(self) -> None:
+        """Take no more records, and wait until those sent have their outcomes."""
+        flush = self._native.flush()
+        self.abandon()
+        await finish(flush)
+
+    async def __aenter__(self) -> Producer:
+        return self
+
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind in (KeyboardInterrupt, asyncio.CancelledError):
+            self.abandon()
+        await self.close()
+
+
+class Reader(ReaderBase):
+    """Reads each key's records once and in order, through any resharding. It iterates in batches."""
+
+    async def read(self) -> list[Record] | None:
+        """The next records, or None at the end of a read `until_end`."""
+        await _let_others_run()
+        rows = await finish(self._native.next())
+        return None if rows is None else as_records(rows)
+
+    async def __aiter__(self) -> AsyncIterator[list[Record]]:
+        while (records := await self.read()) is not None:
+            yield records
+
+    async def __aenter__(self) -> Reader:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+class GroupMember(MemberBase):
+    """Reads the keys that its group deals to it. It iterates in batches, passing over other events.
+
+    An `async with` block leaves the group, or after an exception abandons it without committing.
+    """
+
+    async def next_event(self) -> Event | None:
+        """The next records or change of hands, or None at the end of a read `until_end`."""
+        await _let_others_run()
+        return as_event(await finish(self._native.next()))
+
+    async def commit(self) -> None:
+        """Commit every record handed out so far, or raise `Replaced`."""
+        await finish(self._native.commit())
+
+    async def leave(self) -> None:
+        """Commit every record handed out so far, and give its keys to the others. Nothing is repeated."""
+        await finish(self._native.leave())
+
+    async def __aiter__(self) -> AsyncIterator[list[Record]]:
+        while (event := await self.next_event()) is not None:
+            if isinstance(event, list):
+                yield event
+
+    async def __aenter__(self) -> GroupMember:
+        return self
+
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind is not None:
+            self.abandon()
+        await self.leave()
+
+
+async def _let_others_run() -> None:
+    """A reader that is far behind always has records ready, and would never yield to the loop."""
+    await asyncio.sleep(0)

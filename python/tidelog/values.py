@@ -1,0 +1,61 @@
+"""What producers and readers hand back."""
+
+from dataclasses import dataclass
+from typing import NamedTuple, TypeAlias
+
+
+class Saved(NamedTuple):
+    """The record is on a majority's disks, exactly once."""
+
+    partition: int
+    offset: int | None
+    """None if it took a retry to learn that the record was saved."""
+
+
+class Record(NamedTuple):
+    """A saved record. A key's offsets only ever rise, so `(key, offset)` names it for good."""
+
+    key: bytes
+    value: bytes
+    partition: int
+    offset: int
+    saved_at_ms: int
+    """When the partition's leader took it, in milliseconds since the Unix epoch."""
+    key_seq: int | None
+    hash: int
+
+
+class HashRange(NamedTuple):
+    """A run of key hashes, both ends included."""
+
+    first: int
+    last: int
+
+
+ALL_HASHES = HashRange(0, 2**64 - 1)
+
+
+@dataclass(frozen=True)
+class Gained:
+    """These hashes are now this member's. Until it next reads, `start_from` can change where they start."""
+
+    hashes: HashRange
+    checkpoint: str
+    """Where the group has got to with them."""
+    fence: int
+    """Higher than any that an earlier owner of these hashes was given."""
+
+
+@dataclass(frozen=True)
+class Lost:
+    """These hashes are going to another member. The next read commits their records, so finish them first."""
+
+    hashes: HashRange
+
+
+@dataclass(frozen=True)
+class Expelled:
+    """The group took this member for dead. Records since its last commit are delivered again."""
+
+
+Event: TypeAlias = list[Record] | Gained | Lost | Expelled
