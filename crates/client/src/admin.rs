@@ -55,9 +55,9 @@ impl Admin {
             identities.push(node.identify().await?);
         }
         let founding = founding_for(&identities)?;
-        // The others, a wiped founder among them, join through their seeds.
+        // A node that is not among the voters, such as a wiped founder, takes this as a call to join.
         for (node, identity) in nodes.iter().zip(identities) {
-            if identity.founding.is_none() && founding.voters.contains(&identity.member) {
+            if identity.founding.is_none() {
                 node.call(Request::Found(founding.clone())).await?;
             }
         }
