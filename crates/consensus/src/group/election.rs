@@ -21,6 +21,8 @@ impl Group {
         let reachable = |node| node == self.me || peers.is_reachable(node);
         let has_majority = self.members.has_majority(reachable);
         match self.leader() {
+            // It could not stand again, so followers that still reach it would never learn that it had gone.
+            _ if self.is_outgoing_leader() => {}
             Some(leader) if leader == self.me && !has_majority => {
                 marks::reached("leader lost its majority");
                 self.forget_leader();

@@ -170,6 +170,11 @@ impl Group {
         {
             return;
         }
+        if self.is_outgoing_leader() {
+            marks::reached("leader applied its own removal");
+            self.hand_over(None, around);
+            return;
+        }
         // The library hangs if a leader removes itself, so that is left to its successor.
         if !wanted.contains(&self.me) && wanted.iter().any(|voter| self.hand_over(Some(*voter), around)) {
             return;
@@ -184,9 +189,10 @@ impl Group {
     }
 
     fn lag(&self, follower: NodeId) -> Option<u64> {
-        let progress =
-            self.raw.raft.prs().get(follower.0).filter(|it| it.state == ProgressState::Replicate)?;
-        Some(self.raw.raft.raft_log.committed.saturating_sub(progress.matched))
+        let (progress, log) = (self.raw.raft.prs().get(follower.0)?, &self.raw.raft.raft_log);
+        // After a snapshot it is probed until the next entry, and in a quiet group that never comes.
+        let is_known = progress.state == ProgressState::Replicate || progress.matched == log.last_index();
+        is_known.then(|| log.committed.saturating_sub(progress.matched))
     }
 
     fn keeps_up(&self, follower: NodeId, peers: &dyn Peers) -> bool {

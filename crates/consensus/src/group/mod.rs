@@ -41,6 +41,8 @@ pub struct Group {
     log: Log,
     /// As of `applied`.
     members: Membership,
+    /// What the library has been told, which is the same unless a leader has applied its own removal.
+    library_members: Membership,
     applied: LogPosition,
     /// A state that the owner has yet to be given.
     restored: Option<Bytes>,
@@ -87,6 +89,7 @@ impl Group {
             me,
             raw: raw.expect("the configuration is constant and valid"),
             log,
+            library_members: members.clone(),
             members,
             applied,
             snapshot_bytes: restored.as_ref().map_or(0, |state| state.len() as u64),

@@ -51,6 +51,7 @@ impl Group {
             return;
         }
         self.work_through_ready(around, &mut apply);
+        self.tell_library_of_members();
         self.mind_elections(around);
         self.mind_followers(around);
         self.work_through_ready(around, &mut apply);
@@ -158,11 +159,24 @@ impl Group {
     }
 
     fn change_members(&mut self, next: Membership) {
-        for change in self.members.changes_to(&next) {
-            self.raw.apply_conf_change(&change).expect("each step leaves the group a voter");
-        }
         self.dismissed = !next.contains(self.me) && self.applied.index == self.log.last_index();
         self.members = next;
+        self.tell_library_of_members();
+    }
+
+    /// A voter may be elected with its own removal in its log, and may be the only one that can be. The
+    /// library cannot lead from outside the group, so it hears of the removal once the leader has handed over.
+    pub(super) fn tell_library_of_members(&mut self) {
+        if self.library_members != self.members && !self.is_outgoing_leader() {
+            for change in self.library_members.changes_to(&self.members) {
+                self.raw.apply_conf_change(&change).expect("each step leaves the group a voter");
+            }
+            self.library_members = self.members.clone();
+        }
+    }
+
+    pub(super) fn is_outgoing_leader(&self) -> bool {
+        self.is_leader() && !self.members.voters.contains(&self.me)
     }
 
     /// Takes the word of the cluster map that the entry at `position` is committed. Returns whether this

@@ -50,6 +50,6 @@ impl Group {
         self.log.install_snapshot(Snapshot { position, state: snapshot.data.clone() });
         (self.bytes_since_snapshot, self.snapshot_bytes) = (0, image.state.len() as u64);
         (self.applied, self.members, self.restored) = (position, image.members, Some(image.state));
-        self.dismissed = false;
+        (self.library_members, self.dismissed) = (self.members.clone(), false);
     }
 }
