@@ -38,7 +38,9 @@ impl Node {
                 };
             }
             Request::Group(request) => return self.ask_coordinator(0, call, request),
-            Request::Admin(_) => return self.petition(0, Petition::Call(call, request)),
+            Request::Admin(_) | Request::ResolveAfresh(_) => {
+                return self.petition(0, Petition::Call(call, request));
+            }
             Request::Locate(_) | Request::Resolve(_) | Request::Lineage { .. } => {
                 match look_up(self.map.map(), &request) {
                     Lookup::Found(response) => Ok(response),
@@ -77,7 +79,7 @@ pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
             map.member(*node).cloned().map(Response::Locate),
             Refusal::NotFound(format!("there is no node {node}")),
         ),
-        Request::Resolve(name) => {
+        Request::Resolve(name) | Request::ResolveAfresh(name) => {
             let stream = map.stream_named(name);
             let resolved =
                 stream.and_then(|stream| Some(Response::Resolve(stream.clone(), map.routes(stream.id, 0)?)));

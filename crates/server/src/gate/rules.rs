@@ -54,7 +54,9 @@ impl<'a> Bearer<'a> {
         match request {
             Request::Members | Request::Locate(_) | Request::Identify => Ok(()),
             Request::Admin(AdminRequest::Status) => self.credential().map(drop),
-            Request::Resolve(stream) | Request::Admin(AdminRequest::Describe { stream, .. }) => self
+            Request::Resolve(stream)
+            | Request::ResolveAfresh(stream)
+            | Request::Admin(AdminRequest::Describe { stream, .. }) => self
                 .on_name(Right::Produce, Some(stream))
                 .or_else(|_| self.on_name(Right::Consume, Some(stream))),
             Request::Admin(AdminRequest::ListStreams) => {

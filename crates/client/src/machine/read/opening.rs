@@ -41,6 +41,7 @@ pub(crate) struct Opening {
 #[derive(Clone, Copy, Debug)]
 enum Question {
     Stream,
+    StreamAfresh,
     Floor,
     EndOf(HashRange),
 }
@@ -90,8 +91,15 @@ impl Opening {
         answer: Answer,
         home: &mut Home,
     ) -> Result<(), Error> {
+        let is_stale =
+            matches!(&answer, Ok(Response::Resolve(stream, _)) if self.knows_of_newer_than(stream));
         match (question, answer, &mut self.bounds) {
-            (Question::Stream, Ok(Response::Resolve(stream, routes)), _) => {
+            (Question::Stream, ..) if is_stale => {
+                marks::reached("reader doubted a stale name");
+                self.open
+                    .push((home.call(Request::ResolveAfresh(self.name.clone())), Question::StreamAfresh));
+            }
+            (Question::Stream | Question::StreamAfresh, Ok(Response::Resolve(stream, routes)), _) => {
                 self.on_stream(stream, home)?;
                 routes.partitions.into_iter().for_each(|(range, partition)| self.want_end(partition, range));
             }
@@ -113,6 +121,12 @@ impl Opening {
             _ => return Err(Error::Protocol),
         }
         Ok(())
+    }
+
+    /// If so, the name may have been deleted and made again, and the node may not have heard yet.
+    fn knows_of_newer_than(&self, stream: &Stream) -> bool {
+        let by_checkpoint = matches!(&self.start, Some(Start::Checkpoint(from)) if from.stream > stream.id);
+        by_checkpoint || self.bounds.as_ref().is_some_and(|bounds| bounds.stream.id > stream.id)
     }
 
     fn on_stream(&mut self, stream: Stream, home: &mut Home) -> Result<(), Error> {
