@@ -27,6 +27,7 @@ pub(super) fn demand_writes(
 ) -> Checked {
     let Some(core) = choose_core(world, spoilt, random) else { return Ok(()) };
     tracing::info!("only {core:?} are healed");
+    let known_before = world.checker.lineage.iter().count();
     world.calm();
     for node in world.nodes() {
         if core.contains(&node) {
@@ -46,18 +47,19 @@ pub(super) fn demand_writes(
     }
     let first_open = |world: &World| writes.iter().find(|id| world.answer(**id).is_none()).copied();
     world.run_until(RESUME_WITHIN, |world| first_open(world).is_none())?;
-    let late = first_open(world);
-    require!(Majority, late.is_none(), "{late:?} is not answered 5 s after {core:?} were healed");
+    let Some(late) = first_open(world) else { return Ok(()) };
+    // A stream that was being made just now may have been placed on nodes that are about to be missed.
+    let mut firsts =
+        world.checker.lineage.iter().skip(known_before).filter(|it| it.partition.parents.is_empty());
+    let is_excused = firsts.any(|known| !holds_majority(&core, &known.group, world));
+    require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
     Ok(())
 }
 
 /// Nodes that hold a majority of every group, and of which none could be spared.
 fn choose_core(world: &World, spoilt: Option<usize>, random: &mut Random) -> Option<BTreeSet<usize>> {
     let groups = groups(world);
-    let is_enough = |core: &BTreeSet<usize>| {
-        let counts = |id: &&NodeId| world.node_of(**id).is_some_and(|node| core.contains(&node));
-        groups.iter().all(|group| group.iter().filter(counts).count() > group.len() / 2)
-    };
+    let is_enough = |core: &BTreeSet<usize>| groups.iter().all(|group| holds_majority(core, group, world));
     let mut candidates: Vec<_> = world.nodes().filter(|node| Some(*node) != spoilt).collect();
     candidates.shuffle(random);
     let mut core = Some(candidates.iter().copied().collect()).filter(is_enough)?;
@@ -68,6 +70,11 @@ fn choose_core(world: &World, spoilt: Option<usize>, random: &mut Random) -> Opt
         }
     }
     Some(core)
+}
+
+fn holds_majority(core: &BTreeSet<usize>, group: &[NodeId], world: &World) -> bool {
+    let inside = group.iter().filter(|id| world.node_of(**id).is_some_and(|node| core.contains(&node)));
+    inside.count() > group.len() / 2
 }
 
 /// The members of every group that a write might need. Where they are changing, both old and new count.

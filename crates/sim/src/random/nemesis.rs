@@ -183,7 +183,7 @@ impl Nemesis {
                 world.skew_clock(host, if self.random.random() { skew_ms } else { -skew_ms });
             }
             Fault::AddNode if world.nodes().len() < MAX_NODES => {
-                drop(world.add_node(world.nodes().len().min(3))?)
+                _ = world.add_node(world.nodes().len().min(3))?
             }
             _ => {}
         }

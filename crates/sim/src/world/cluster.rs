@@ -1,7 +1,6 @@
 //! Founding a cluster, administering it, and looking into its nodes.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
@@ -11,7 +10,6 @@ use tidelog_control::Map;
 use tidelog_node::Config;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
 use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, StreamSettings};
-use tidelog_storage::MemoryDisk;
 
 use super::World;
 use super::server::Server;
@@ -59,14 +57,7 @@ impl World {
             zone: format!("zone-{}", node % self.setup.zones),
             ..self.setup.config.clone()
         };
-        let disk = Arc::new(MemoryDisk::new());
-        self.servers.push(Server {
-            config,
-            disk,
-            process: None,
-            stalled_until: Instant(0),
-            is_sabotaged: false,
-        });
+        self.servers.push(Server::new(config));
         self.start(node)?;
         Ok(node)
     }
@@ -185,19 +176,21 @@ impl World {
     /// Reads every stream from end to end.
     fn audit(&mut self, deadline: Instant) -> Checked {
         for (id, name) in self.map().streams().map(|it| (it.id, it.name.clone())).collect::<Vec<_>>() {
-            let options = ReaderOptions { until_end: true, ..ReaderOptions::default() };
-            let auditor = self.add_consumer(&name, options, Duration::ZERO, None);
-            self.run_until(deadline - self.now, |world| *world.progress(auditor) != Progress::Reading)?;
-            let progress = self.progress(auditor);
-            require!(
-                Recovery,
-                *progress == Progress::Finished,
-                "{name} cannot be read: {progress:?}, {:?}",
-                self.consumer_lag()
-            );
+            // Retention may overtake a reader.
+            while self.read_to_end(&name, deadline)? != Progress::Finished {}
             self.checker.lineage.note_fully_read(id);
             self.checker.check_nothing_is_lost(id)?;
         }
         Ok(())
+    }
+
+    fn read_to_end(&mut self, stream: &str, deadline: Instant) -> Checked<Progress> {
+        let options = ReaderOptions { until_end: true, ..ReaderOptions::default() };
+        let auditor = self.add_consumer(stream, options, Duration::ZERO, None);
+        let has_stopped = |world: &Self| *world.progress(auditor) != Progress::Reading;
+        if !self.run_until(deadline - self.now, has_stopped)? {
+            broken!(Recovery, "{stream} cannot be read: {:?}", self.consumers[auditor].lag(&self.checker));
+        }
+        Ok(self.progress(auditor).clone())
     }
 }

@@ -53,7 +53,8 @@ impl World {
                 self.checker.uptime.on_started(process.id);
             }
             Err(error) => {
-                require!(Sanity, server.is_sabotaged, "{host} does not start: {error}");
+                let has_cause = server.is_disk_failing || server.is_disk_full;
+                require!(Sanity, has_cause, "{host} does not start: {error}");
                 self.net.process_ended(host);
             }
         }
@@ -62,11 +63,10 @@ impl World {
 
     /// Starts a node, and cuts its power while it is opening its folder.
     pub fn start_and_lose_power(&mut self, node: usize) -> Checked {
-        let was_sabotaged = std::mem::replace(&mut self.servers[node].is_sabotaged, true);
+        self.servers[node].is_disk_failing = true;
         self.servers[node].disk.fail_after(self.random.random_range(0..12));
         self.start(node)?;
         self.cut_power(node);
-        self.servers[node].is_sabotaged = was_sabotaged;
         Ok(())
     }
 
@@ -83,7 +83,7 @@ impl World {
         tracing::info!("n{node} loses power");
         self.end_process(node);
         self.net.power_lost(Host::Node(node));
-        self.servers[node].disk.crash(&mut self.random);
+        self.servers[node].reboot(&mut self.random);
     }
 
     /// SIGTERM. The node stops when it says that it may.
@@ -96,12 +96,6 @@ impl World {
             process.node.begin_shutdown(local);
             self.wake(host);
         }
-    }
-
-    /// The node has met a failed sync. The kernel drops the pages that it could not write.
-    pub(super) fn stop_for_disk(&mut self, node: usize) {
-        self.kill(node);
-        self.servers[node].disk.crash(&mut self.random);
     }
 
     fn end_process(&mut self, node: usize) -> bool {
@@ -192,7 +186,7 @@ impl World {
     /// The next sync fails, which must stop the node.
     pub fn fail_sync(&mut self, node: usize) {
         tracing::info!("n{node}'s syncs fail");
-        self.servers[node].is_sabotaged = true;
+        self.servers[node].is_disk_failing = true;
         self.servers[node].disk.fail_syncs();
     }
 
@@ -200,7 +194,7 @@ impl World {
     pub fn fill_disk(&mut self, node: usize, free_bytes: u64) {
         tracing::info!("n{node}'s disk has {free_bytes} bytes left");
         let server = &mut self.servers[node];
-        server.is_sabotaged = true;
+        server.is_disk_full = true;
         server.disk.set_capacity(Some(server.disk.used_bytes() + free_bytes));
     }
 
@@ -209,8 +203,11 @@ impl World {
         if self.servers[node].stalled_until > self.now {
             self.stall_disk(node, Duration::ZERO);
         }
-        if std::mem::take(&mut self.servers[node].is_sabotaged) {
-            tracing::info!("n{node}'s disk is repaired");
+        if self.servers[node].is_disk_failing {
+            self.cut_power(node);
+        }
+        if std::mem::take(&mut self.servers[node].is_disk_full) {
+            tracing::info!("n{node}'s disk has room again");
             self.servers[node].disk.set_capacity(None);
         }
     }

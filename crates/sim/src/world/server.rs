@@ -23,8 +23,10 @@ pub(super) struct Server {
     pub process: Option<Process>,
     /// No job ends before this.
     pub stalled_until: Instant,
-    /// The disk has been told to fail, so the node may stop, or may not start.
-    pub is_sabotaged: bool,
+    /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
+    pub is_disk_failing: bool,
+    /// The node may not start, but must not stop.
+    pub is_disk_full: bool,
 }
 
 pub(super) struct Process {
@@ -37,6 +39,19 @@ pub(super) struct Process {
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
+}
+
+impl Server {
+    pub fn new(config: Config) -> Self {
+        let (disk, process, stalled_until, is_disk_failing, is_disk_full) = Default::default();
+        Self { config, disk, process, stalled_until, is_disk_failing, is_disk_full }
+    }
+
+    /// What was not synced is lost or torn.
+    pub fn reboot(&mut self, random: &mut Random) {
+        self.disk.crash(random);
+        self.is_disk_failing = false;
+    }
 }
 
 impl Process {
@@ -82,9 +97,10 @@ impl World {
         if server.stalled_until <= moment.real
             && let Err(fatal) = process.end_jobs(moment)
         {
-            require!(Sanity, server.is_sabotaged, "{host} stopped: {fatal}");
+            require!(Sanity, server.is_disk_failing, "{host} stopped: {fatal}");
             tracing::info!("stops: {fatal}");
-            self.stop_for_disk(index);
+            self.kill(index);
+            self.servers[index].reboot(&mut self.random);
             return Ok(Instant::NEVER);
         }
         let mut sockets = self.net.sockets(host);
