@@ -39,12 +39,10 @@ impl Base {
 
     /// The best guess at who leads `log`, other than this node. Any member would pass a message on.
     pub fn likely_leader(&self, log: LogId, members: &[NodeId]) -> Option<NodeId> {
-        let hinted = self.leader_hints.get(&log);
-        hinted
-            .into_iter()
-            .chain(members)
-            .copied()
-            .find(|node| *node != self.me && self.links.is_reachable(*node))
+        // A member that has never been tried is presumed reachable, and finding out costs most of a second.
+        let answering = members.iter().filter(|member| self.links.is_connected(**member));
+        let guesses = self.leader_hints.get(&log).into_iter().chain(answering).chain(members);
+        guesses.copied().find(|node| *node != self.me && self.links.is_reachable(*node))
     }
 
     /// `tried` found no leader for `log`, perhaps because it is cut off. The next member may do better.

@@ -93,6 +93,10 @@ impl Links {
         self.links.get(&node).is_none_or(|link| link.reachable)
     }
 
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.reachable && !link.conns.is_empty())
+    }
+
     /// The peers that are connected and answering.
     pub fn connected(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().filter(|(_, link)| link.reachable && !link.conns.is_empty()).map(|(node, _)| *node)
