@@ -3,10 +3,10 @@
 use rand::Rng;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, Founding, Identity, Nonce,
-    Request, Reshard, ReshardOutcome, Response,
+    Request, Reshard, ReshardOutcome, Response, Risk,
 };
 use tidelog_protocol::{
-    Address, Credential, CredentialId, Grant, HashFunction, Hidden, Stream, StreamSettings,
+    Address, Credential, CredentialId, Grant, HashFunction, Hidden, PartitionId, Stream, StreamSettings,
 };
 use tidelog_security::{Proof, Secret};
 
@@ -139,6 +139,22 @@ impl Admin {
         let response = self.change(AdminChange::Reshard(stream.into(), reshard)).await?;
         let AdminResponse::Resharded(outcome) = response else { return Err(Error::Protocol) };
         Ok(outcome)
+    }
+
+    /// What [`force_seal`](Self::force_seal) would put at risk. It changes nothing.
+    pub async fn assess_force_seal(&self, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Error> {
+        let response = self.ask(AdminRequest::AssessForceSeal(stream.into(), id)).await?;
+        let AdminResponse::Risks(risks) = response else { return Err(Error::Protocol) };
+        Ok(risks)
+    }
+
+    /// Ends a partition whose majority is gone for good, and returns the partitions that take over.
+    /// **Saved records may be lost.**
+    pub async fn force_seal(&self, stream: &str, id: PartitionId) -> Result<Vec<PartitionId>, Error> {
+        match self.change(AdminChange::ForceSeal(stream.into(), id)).await? {
+            AdminResponse::Resharded(ReshardOutcome::Done(children)) => Ok(children),
+            _ => Err(Error::Protocol),
+        }
     }
 
     /// Begins to move everything off a node. [`status`](Self::status) says when it is drained.

@@ -109,8 +109,8 @@ pub enum Reason {
     /// The stream was deleted. Later records go to whichever stream has its name by then.
     #[error("the stream was deleted")]
     StreamDeleted,
-    /// The record was in doubt for so long that its partition has expired.
-    #[error("retention deleted the partition before it could say whether it has the record")]
+    /// The record was in doubt until its partition expired, or was sealed by force.
+    #[error("the partition expired, or was sealed by force, before it could say whether it has the record")]
     Expired,
     /// The producer was reset, or its runtime has stopped.
     #[error("the producer was stopped")]

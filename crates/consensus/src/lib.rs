@@ -18,6 +18,7 @@ mod log;
 mod membership;
 mod message;
 mod replicated;
+mod wreck;
 
 use tidelog_protocol::{LogId, NodeId, Now, Random};
 use tidelog_storage::Store;
@@ -27,6 +28,7 @@ pub use inquiry::Trust;
 pub use membership::Membership;
 pub use message::Message;
 pub use replicated::{Replicated, StateMachine, Transition};
+pub use wreck::replay_wreck;
 
 /// The other nodes, as a group sees them.
 pub trait Peers {

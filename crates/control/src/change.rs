@@ -9,6 +9,8 @@ use tidelog_protocol::{
     PartitionId, StreamId, StreamSettings, Timestamp,
 };
 
+use crate::Remains;
+
 /// One step in the life of the map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
@@ -48,6 +50,8 @@ pub enum Change {
     },
     /// Names the nodes that should vote in the metadata group, or in a ledger.
     Seat(LogId, Vec<NodeId>),
+    /// Ends a forced seal.
+    Salvage(Salvage),
 }
 
 /// One run of one node, as it described itself.
@@ -76,6 +80,8 @@ pub enum Edit {
     Reshard(Plan),
     /// Starts or stops moving everything off a node.
     SetDraining(NodeId, bool),
+    /// Begins a forced seal. The answer comes with its [`Salvage`].
+    Condemn(PartitionId),
     /// Adds a credential.
     Issue(Credential),
     /// Revokes one.
@@ -106,6 +112,19 @@ pub struct Plan {
     pub reshard: Reshard,
     /// The replicas of each child, left first.
     pub replicas: Vec<Vec<NodeId>>,
+}
+
+/// What was left of some condemned partitions, and where their hashes go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// The partition that the operator named.
+    pub partition: PartitionId,
+    /// The best surviving log of each one that has any.
+    pub remains: Vec<Remains>,
+    /// The replicas of the new partitions, of which there are at most two.
+    pub replicas: [Vec<NodeId>; 2],
+    /// When the controller decided.
+    pub at: Timestamp,
 }
 
 /// What applying a change did.

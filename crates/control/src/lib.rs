@@ -14,8 +14,8 @@ mod map;
 mod policy;
 mod report;
 
-pub use change::{Applied, Change, Edit, NewStream, Plan, Registration};
+pub use change::{Applied, Change, Edit, NewStream, Plan, Registration, Salvage};
 pub use controller::{Controller, Order, answer_from_map};
 pub use map::{LEDGER_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;
-pub use report::{MAX_LACKING, MAX_SAMPLE, PartitionReport, Report};
+pub use report::{MAX_LACKING, MAX_SAMPLE, PartitionReport, Remains, Report};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp};
+use tidelog_protocol::{BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp};
 
 /// The most partitions that [`Report::lacking`] lists.
 pub const MAX_LACKING: usize = 2048;
@@ -40,6 +40,22 @@ pub struct Report {
     pub slow_peers: Vec<NodeId>,
     /// The actual voters of the metadata group and the ledgers, for those that it leads.
     pub groups_led: Vec<(LogId, Vec<NodeId>)>,
+    /// What it holds of each condemned partition that is not sealed yet.
+    pub remains: Vec<Remains>,
+}
+
+/// All that one replica's log holds, committed or not. The replica has stopped for good, and both the log
+/// and the order to stop are on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remains {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The offset at which it opened, unless it is a child that never did.
+    pub start: Option<Offset>,
+    /// Whether the log holds a seal.
+    pub is_sealed: bool,
+    /// How the partition ends if this log is taken for the whole of it.
+    pub ending: Ending,
 }
 
 /// How an open partition is, by its leader.

@@ -123,6 +123,7 @@ impl Node {
             lacking_count: self.lacking().count(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
             slow_peers: Vec::new(),
+            remains: self.durable_remains(),
             groups_led: seats_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
     }

@@ -121,7 +121,10 @@ impl Node {
             _ if batch.fresh && errand.hops == 0 => {
                 Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
             }
-            Standing::Sealed(_) => return self.settle(errand.caller, errand.hops, batch),
+            // A forced seal may have lost records that readers saw, so its file cannot say "not stored".
+            Standing::Sealed(_) if !self.map.map().is_condemned(id) => {
+                return self.settle(errand.caller, errand.hops, batch);
+            }
             _ => Verdict::Forgotten { routes: self.routes_for(&batch) },
         };
         self.send_redirect(errand.caller, &batch, verdict);

@@ -14,6 +14,7 @@ mod load;
 mod replica;
 mod reshard;
 mod state;
+mod wreck;
 
 pub use errand::{Effect, Errand, Question, Task};
 pub use feeds::{Feeds, Supply};
@@ -21,3 +22,4 @@ pub use load::Load;
 pub use replica::{Outlook, Replica, Spec, Tuning};
 pub use reshard::Signal;
 pub use state::Phase;
+pub use wreck::Wreck;

@@ -5,14 +5,19 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::marks;
+use tidelog_consensus::Committed;
 use tidelog_protocol::{
     Block, Decision, Digest, Ending, FastMap, Intent, IntentId, LogPosition, Offset, ProducerId, Timestamp,
 };
+use tidelog_protocol::{Partition, codec, marks};
+use tidelog_storage::Store;
 
 use crate::keys::KeyTable;
 use crate::reshard::{Piece, Source};
+
+pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
 
 /// An entry of a partition's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,8 +75,27 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(phase: Phase) -> Self {
-        Self { phase, ..Self::default() }
+    /// The state before the first entry: open at an offset, or else reserved.
+    pub fn new(opens_at: Option<Offset>) -> Self {
+        let open = |start| Self { phase: Phase::Open, start, next_offset: start, ..Self::default() };
+        opens_at.map_or_else(Self::default, open)
+    }
+
+    /// Takes in a snapshot or an entry, as the log holds it.
+    pub fn take_in(&mut self, committed: Committed<'_>) {
+        match committed {
+            Committed::Snapshot(bytes) => *self = codec::decode(bytes).expect(UNREADABLE),
+            Committed::Entry { position, command, block } => {
+                self.apply(position, codec::decode(command).expect(UNREADABLE), block);
+            }
+        }
+    }
+
+    /// Starts turning the log into the partition's sealed file, if this is what was published.
+    pub fn dissolve(&self, partition: &Partition, store: &mut Store) -> bool {
+        let producers = || self.producers.iter().map(|(id, count)| (*id, *count)).collect();
+        partition.ending.is_some_and(|ending| ending.digest == self.digest)
+            && store.seal(partition, producers(), Bytes::copy_from_slice(self.keys.encoded()))
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
@@ -166,7 +190,7 @@ impl State {
         }
     }
 
-    fn ending(&self, position: LogPosition) -> Ending {
+    pub fn ending(&self, position: LogPosition) -> Ending {
         let Self { next_offset: offset, digest, bytes, last_saved_at, .. } = *self;
         Ending { offset, position, digest, bytes, last_saved_at }
     }
@@ -185,7 +209,7 @@ mod tests {
     }
 
     fn after(commands: impl IntoIterator<Item = Command>) -> State {
-        let mut state = State::new(Phase::Open);
+        let mut state = State::new(Some(0));
         commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, &[]));
         state
     }

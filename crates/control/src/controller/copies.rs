@@ -110,7 +110,9 @@ impl Inbound {
 fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) -> Option<NodeId> {
     let (holders, stayers) = (&entry.partition.replicas, stayers(survey, entry));
     let is_short = entry.partition.ending.is_some() && stayers.len() < entry.copies.into();
-    if !is_short || !holders.iter().any(|node| survey.is_up(*node)) {
+    // A forced seal that found no log at all leaves an empty file, which any node can make.
+    let needs_source = entry.partition.ending.is_some_and(|ending| ending.position.index > 0);
+    if !is_short || needs_source && !holders.iter().any(|node| survey.is_up(*node)) {
         return None;
     }
     let taken: Vec<_> = stayers.iter().map(|node| survey.zone(*node)).collect();

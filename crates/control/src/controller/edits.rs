@@ -4,6 +4,7 @@ use tidelog_protocol::wire::{AdminChange, Refusal};
 use tidelog_protocol::{Address, Autoscale, StreamSettings};
 
 use super::placement::{IDLE_WEIGHT, Placer};
+use super::salvage;
 use super::survey::Survey;
 use crate::{Edit, Map, NewStream};
 
@@ -38,6 +39,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         AdminChange::Reshard(name, reshard) => {
             placer.plan(survey, named(name)?.id, reshard).map(Edit::Reshard)
         }
+        AdminChange::ForceSeal(name, id) => salvage::assess(survey, &name, id).map(|_| Edit::Condemn(id)),
         AdminChange::Drain(address) => set_draining(map, &address, true),
         AdminChange::Undrain(address) => set_draining(map, &address, false),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),

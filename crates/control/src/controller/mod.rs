@@ -15,6 +15,7 @@
 //! | [`copies`] | every sealed file at its full count |
 //! | [`seats`] | live voters in the metadata group and the ledgers |
 //! | [`retention`] | old history deleted |
+//! | [`salvage`] | forced seals finished |
 
 mod agenda;
 mod autoscale;
@@ -27,6 +28,7 @@ mod placement;
 mod requests;
 mod retention;
 mod rolls;
+mod salvage;
 mod seats;
 mod status;
 mod survey;
@@ -135,7 +137,7 @@ impl Controller {
         decision: Decision,
         orders: &mut Vec<Order>,
     ) {
-        if map.intent(intent).is_some() {
+        if map.intent(intent).is_some_and(|intent| !map.is_condemned(intent.decider)) {
             let at = self.census.clock(now);
             self.agenda.propose(now.instant, Change::Publish { intent, decision, at }, orders);
         }
@@ -210,6 +212,8 @@ impl Controller {
         let survey = Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda);
         let mut changes = seats::changes(&survey);
         changes.extend(self.copier.change(&survey));
+        let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
+        changes.extend(salvage::changes(&survey, placer));
         changes.extend(retention::changes(&survey));
         changes.extend(self.census.forgettable(now.instant, map).map(Change::Forget));
         for change in changes {

@@ -11,7 +11,7 @@ use tidelog_protocol::{Instant, Now};
 
 use super::placement::Placer;
 use super::survey::Survey;
-use super::{Controller, Order, edits, status};
+use super::{Controller, Order, edits, salvage, status};
 use crate::map::Answer;
 use crate::{Change, Map};
 
@@ -103,6 +103,9 @@ impl Controller {
             }
             AdminRequest::ListCredentials => Some(Ok(status::credentials(map))),
             AdminRequest::Claim(_) => Some(Err(status::not_secured())),
+            AdminRequest::AssessForceSeal(stream, id) => {
+                Some(salvage::assess(&survey, stream, *id).map(AdminResponse::Risks))
+            }
             AdminRequest::ListStreams => Some(Ok(status::streams(map))),
             AdminRequest::Change(nonce, change) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),

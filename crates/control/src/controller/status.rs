@@ -25,7 +25,7 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
         AdminRequest::Claim(_) => Err(not_secured()),
         AdminRequest::ListStreams => Ok(streams(map)),
         AdminRequest::Describe { stream, lineage } => describe(map, None, stream, *lineage),
-        AdminRequest::Change(..) => return None,
+        AdminRequest::Change(..) | AdminRequest::AssessForceSeal(..) => return None,
     };
     Some(answer.map(Response::Admin))
 }

@@ -81,7 +81,9 @@ impl<'a> Survey<'a> {
 
     /// Whether a reshard of this partition is under way.
     pub fn is_engaged(&self, partition: PartitionId) -> bool {
-        self.claimed.contains(&partition) || self.map.intent_of(partition).is_some()
+        self.claimed.contains(&partition)
+            || self.map.intent_of(partition).is_some()
+            || self.map.is_condemned(partition)
     }
 
     /// Whether the controller may reshard this partition now, with a fair hope that it will work.

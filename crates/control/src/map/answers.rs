@@ -10,7 +10,7 @@ const REMEMBERED: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    /// A reshard has begun, and has no outcome yet.
+    /// A reshard or a forced seal has begun, and has no outcome yet.
     Awaited,
     Given(Box<Result<AdminResponse, Refusal>>),
 }

@@ -22,6 +22,9 @@ impl Map {
             Change::Asked(nonce, edit) => self.grant(*nonce, edit, &mut applied),
             // If it no longer fits, the controller will think again.
             Change::Reshard(plan) => _ = self.begin(plan, None, &mut applied),
+            // Its partitions' logs will say what it came to.
+            Change::Publish { intent, .. }
+                if self.intent(*intent).is_some_and(|it| self.is_condemned(it.decider)) => {}
             Change::Publish { intent, decision, at } => self.publish(*intent, decision, *at, &mut applied),
             Change::Rehome { add, drop } => {
                 add.iter().for_each(|&(id, node)| self.add_holder(id, node, &mut applied));
@@ -29,6 +32,7 @@ impl Map {
             }
             Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
             Change::Seat(group, voters) => self.seat(*group, voters),
+            Change::Salvage(salvage) => self.salvage(salvage, &mut applied),
         }
         applied
     }
@@ -80,9 +84,10 @@ impl Map {
             }
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
+            Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
             Err(refusal) => Err(refusal.clone()),
         };
-        if applied.begun.is_some() {
+        if result.is_ok() && matches!(edit, Ok(Edit::Reshard(_) | Edit::Condemn(_))) {
             self.answers.promise(nonce);
         } else {
             self.answers.give(nonce, result.map(|()| AdminResponse::Done));
@@ -183,12 +188,13 @@ impl Map {
         let partition = self.partitions.remove(&id)?.partition;
         self.roster.unplace(id, &partition.replicas);
         self.moving.remove(&id);
+        self.forget_forcing(id, applied);
         applied.touched.push(id);
         Some(partition)
     }
 }
 
-fn just_deleted() -> Refusal {
+pub(super) fn just_deleted() -> Refusal {
     Refusal::NotFound("the stream has just been deleted".into())
 }
 

@@ -12,6 +12,7 @@ mod keyring;
 mod lineage;
 mod reshard;
 mod roster;
+mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,6 +31,7 @@ use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use roster::NodeInfo;
 use roster::Roster;
+use salvage::Forcing;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub struct Map {
     engaged: BTreeMap<PartitionId, IntentId>,
     /// Sealed partitions with a holder to spare, because a file is being moved.
     moving: BTreeSet<PartitionId>,
+    forcing: Forcing,
     answers: Answers,
     keyring: Keyring,
     last_stream: StreamId,

@@ -47,13 +47,17 @@ impl Map {
     }
 
     fn free_parent(&self, stream: StreamId, id: PartitionId) -> Result<&Partition, Refusal> {
+        let parent = self.open_partition(stream, id)?;
+        if self.intent_of(id).is_some() || self.is_condemned(id) {
+            return Err(already_resharding(id));
+        }
+        Ok(parent)
+    }
+
+    /// One of a stream's open partitions, or why `id` is not one.
+    pub(crate) fn open_partition(&self, stream: StreamId, id: PartitionId) -> Result<&Partition, Refusal> {
         match self.standing(id) {
-            Standing::Open(parent) if parent.stream == stream => match self.intent_of(id) {
-                None => Ok(parent),
-                Some(_) => Err(Refusal::Invalid(format!(
-                    "partition {id} is already being resharded: describe the stream again in a moment"
-                ))),
-            },
+            Standing::Open(parent) if parent.stream == stream => Ok(parent),
             Standing::Sealed(parent) if parent.stream == stream => {
                 let children: Vec<_> = parent.children.iter().map(PartitionId::to_string).collect();
                 let children = children.join(" and ");
@@ -116,7 +120,7 @@ impl Map {
         self.end(id, Ok(AdminResponse::Resharded(outcome)), applied);
     }
 
-    fn seal(&mut self, id: PartitionId, ending: &Ending, children: &[PartitionId], at: Timestamp) {
+    pub(super) fn seal(&mut self, id: PartitionId, ending: &Ending, children: &[PartitionId], at: Timestamp) {
         let Some(entry) = self.partitions.get_mut(&id) else { return };
         (entry.partition.ending, entry.partition.children) = (Some(*ending), children.to_vec());
         (entry.sealed_at, entry.homed_at) = (at, self.index);
@@ -139,6 +143,7 @@ impl Map {
         }
         for child in intent.children.iter().filter(|child| !self.partitions.contains_key(&child.id)) {
             self.roster.unplace(child.id, &child.replicas);
+            self.forcing.forget(child.id);
         }
         if let Some(nonce) = asked_by {
             self.answers.give(nonce, answer);
@@ -148,6 +153,12 @@ impl Map {
     }
 }
 
-fn participants(intent: &Intent) -> impl Iterator<Item = PartitionId> {
+pub(super) fn already_resharding(id: PartitionId) -> Refusal {
+    Refusal::Invalid(format!(
+        "partition {id} is already being resharded: describe the stream again in a moment"
+    ))
+}
+
+pub(super) fn participants(intent: &Intent) -> impl Iterator<Item = PartitionId> {
     intent.parents().chain(intent.children.iter().map(|child| child.id))
 }

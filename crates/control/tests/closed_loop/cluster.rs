@@ -364,6 +364,7 @@ impl Cluster {
             lacking_count: node.lacking.len(),
             recovering: Vec::new(),
             slow_peers: peers.filter(|peer| peer.slow || node.slow).map(|peer| peer.member.id).collect(),
+            remains: Vec::new(),
             groups_led: groups.filter(|(_, voters)| n == 0 && self.has_majority(voters)).collect(),
         }
     }

@@ -4,12 +4,14 @@
 
 mod effects;
 mod files;
+mod forced;
 mod reconcile;
 mod supply;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use tidelog_control::Remains;
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 use tidelog_replica::{Effect, Errand, Phase, Replica};
 
@@ -22,6 +24,8 @@ pub(crate) struct Partitions {
     awaiting_disk: Vec<PartitionId>,
     timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
     effects: Vec<Effect>,
+    /// What is left of those that are being sealed by force, and the write that makes each durable.
+    remains: FastMap<PartitionId, (u64, Remains)>,
     /// The memory held by errands that wait at any of them.
     pub waiting_bytes: usize,
 }

@@ -43,8 +43,10 @@ impl Node {
         let (now, map) = (self.base.now.instant, self.map.map());
         let (is_placed_here, has_file) = (map.should_hold(self.base.me, id), self.base.store.has_sealed(id));
         self.feeds.on_supply_changed(now, id);
+        self.partitions.remains.remove(&id);
         match map.standing(id) {
             Standing::Unborn => {}
+            _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => self.host(id),
             Standing::Open(_) | Standing::Reserved(..) => {}
             Standing::Sealed(_) if is_placed_here => {
@@ -78,20 +80,21 @@ impl Node {
         self.partitions.touch(id);
     }
 
-    fn spec_of(&mut self, id: PartitionId) -> Option<(Spec, Trust)> {
+    pub(super) fn spec_of(&mut self, id: PartitionId) -> Option<(Spec, Trust)> {
         let map = self.map.map();
-        let (stream, range, replicas, has_parents) = match map.standing(id) {
+        let opens_at = |it: &Partition| map.was_born_open(it).then_some(it.start);
+        let (stream, range, replicas, opens_at) = match map.standing(id) {
             Standing::Reserved(intent, Child { range, replicas, .. }) => {
-                (intent.stream, *range, replicas.clone(), true)
+                (intent.stream, *range, replicas.clone(), None)
             }
-            Standing::Open(it) => (it.stream, it.range, it.replicas.clone(), !it.parents.is_empty()),
+            Standing::Open(it) => (it.stream, it.range, it.replicas.clone(), opens_at(it)),
             // Its group is over. With no members, the replica only replays its log.
-            Standing::Sealed(it) => (it.stream, it.range, Vec::new(), !it.parents.is_empty()),
+            Standing::Sealed(it) => (it.stream, it.range, Vec::new(), opens_at(it)),
             Standing::Unborn | Standing::Gone => return None,
         };
         let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
         let trust = self.base.suspicion.trust(LogId::Partition(id), planned_at, map, &mut self.base.store);
-        Some((Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas, has_parents }, trust))
+        Some((Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas, opens_at }, trust))
     }
 
     fn begin_dissolving(&mut self, id: PartitionId) {
@@ -140,7 +143,7 @@ impl Node {
         self.base.store.remove(LogId::Partition(id));
     }
 
-    fn unhost(&mut self, id: PartitionId) {
+    pub(super) fn unhost(&mut self, id: PartitionId) {
         let Some(mut hosted) = self.partitions.hosted.remove(&id) else { return };
         self.partitions.waiting_bytes -= hosted.replica.waiting_bytes();
         hosted.replica.take_waiting().for_each(|errand| self.route(errand));

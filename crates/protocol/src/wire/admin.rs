@@ -26,6 +26,8 @@ pub enum AdminRequest {
     },
     /// Makes a change, once.
     Change(Nonce, AdminChange),
+    /// What [`AdminChange::ForceSeal`] would put at risk. Answered with [`AdminResponse::Risks`].
+    AssessForceSeal(String, PartitionId),
     /// Answered with [`AdminResponse::Credentials`].
     ListCredentials,
     /// Trades a ticket for the secret of the credential that it claims. The node that is asked answers,
@@ -57,6 +59,9 @@ pub enum AdminChange {
     Drain(Address),
     /// Lets a draining node take load again.
     Undrain(Address),
+    /// Ends a partition that has lost its majority for good, with whatever its best surviving replica
+    /// holds. **Saved records may be lost.** Answered with [`AdminResponse::Resharded`].
+    ForceSeal(String, PartitionId),
     /// Gives a new credential its rights.
     Issue(Credential),
     /// Takes them away for good.
@@ -87,10 +92,27 @@ pub enum AdminResponse {
     Description(Description),
     /// How a reshard ended.
     Resharded(ReshardOutcome),
+    /// Each partition that a forced seal would end.
+    Risks(Vec<Risk>),
     /// Every credential, revoked or not.
     Credentials(Vec<Credential>),
     /// A credential's secret.
     Secret(Hidden),
+}
+
+/// What forcing a seal would mean for one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Risk {
+    /// The partition: the one named, or another in the same unfinished reshard.
+    pub partition: PartitionId,
+    /// Its hashes.
+    pub range: crate::HashRange,
+    /// Its replicas that are gone. Records that only they hold will be lost.
+    pub lost: Vec<Address>,
+    /// Its other replicas.
+    pub survivors: Vec<Address>,
+    /// The offsets that its last leader reported, if one did. It may have saved more after that.
+    pub reported: Option<std::ops::Range<Offset>>,
 }
 
 /// How a reshard that was begun ended.

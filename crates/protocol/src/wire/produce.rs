@@ -84,7 +84,7 @@ pub enum Verdict {
         /// Where to go instead.
         routes: Routes,
     },
-    /// Retention has deleted the partition, and with it the only proof of what it stored.
+    /// Retention has deleted the partition, or it was sealed by force. Nothing can prove what it stored.
     Forgotten {
         /// Where to go instead.
         routes: Routes,

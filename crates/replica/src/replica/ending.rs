@@ -1,6 +1,5 @@
 //! A replica's last duties: settling records in doubt, naming its children, and becoming a file.
 
-use bytes::Bytes;
 use tidelog_protocol::{Ending, Partition, ProducerId, marks};
 use tidelog_storage::Store;
 
@@ -37,10 +36,6 @@ impl Replica {
     /// Starts turning the log into the partition's sealed file, if it is complete and matches what was
     /// published. The replica must not be advanced afterwards.
     pub fn dissolve(&self, partition: &Partition, store: &mut Store) -> bool {
-        let matches = partition.ending.is_some_and(|ending| ending.digest == self.state.digest);
-        let producers = || self.state.producers.iter().map(|(id, count)| (*id, *count)).collect();
-        self.is_final()
-            && matches
-            && store.seal(partition, producers(), Bytes::copy_from_slice(self.state.keys.encoded()))
+        self.is_final() && self.state.dissolve(partition, store)
     }
 }

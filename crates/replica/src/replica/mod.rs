@@ -14,10 +14,8 @@ use tidelog_protocol::{
 
 use crate::appender::Appender;
 use crate::reshard::{Resharding, Turn};
-use crate::state::{Command, Phase, State};
+use crate::state::{Command, Phase, State, UNREADABLE};
 use crate::{Effect, Errand, Load, Signal};
-
-const UNREADABLE: &str = "a committed entry was written by a newer version";
 
 /// What never changes about a partition.
 #[derive(Clone, Debug)]
@@ -32,8 +30,9 @@ pub struct Spec {
     pub hash: HashFunction,
     /// Its Raft group.
     pub replicas: Vec<NodeId>,
-    /// A stream's first partitions are open from the start. All others wait for their parents.
-    pub has_parents: bool,
+    /// Where it starts, if it is open from the first: a stream's first partitions are, and those that
+    /// follow a forced seal. All others wait for their parents.
+    pub opens_at: Option<Offset>,
 }
 
 /// Settings that trade one cost against another.
@@ -98,7 +97,7 @@ impl Replica {
     /// Takes up the partition's log, or begins it.
     pub fn open(spec: Spec, trust: Trust, tuning: Tuning, around: &mut Surroundings<'_>) -> Self {
         let group = Group::open(LogId::Partition(spec.id), &spec.replicas, trust, around);
-        let state = State::new(if spec.has_parents { Phase::Reserved } else { Phase::Open });
+        let state = State::new(spec.opens_at);
         Self {
             group,
             spec,

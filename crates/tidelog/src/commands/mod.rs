@@ -5,6 +5,7 @@ pub mod cluster;
 pub mod completions;
 pub mod consume;
 pub mod credential;
+mod force_seal;
 pub mod group;
 pub mod init;
 pub mod node;

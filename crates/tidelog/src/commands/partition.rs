@@ -1,4 +1,4 @@
-//! `tidelog partition split | merge | roll`
+//! `tidelog partition split | merge | roll | force-seal`
 
 use anyhow::{Result, bail};
 use serde_json::json;
@@ -31,6 +31,14 @@ enum Action {
     Merge { stream: String, id: u64, neighbour: u64 },
     /// Seal a partition, and open another over the same hashes, on the least loaded nodes
     Roll { stream: String, id: u64 },
+    /// Bring back a range whose majority is gone for good. It first says what may be lost
+    ForceSeal {
+        stream: String,
+        id: u64,
+        /// Go ahead, although saved records may be lost
+        #[arg(long)]
+        accept_loss: bool,
+    },
 }
 
 pub async fn run(Args { action, session }: Args) -> Result<()> {
@@ -42,6 +50,9 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             reshard(&session, &stream, Reshard::Merge(PartitionId(id), PartitionId(neighbour))).await
         }
         Action::Roll { stream, id } => reshard(&session, &stream, Reshard::Roll(PartitionId(id))).await,
+        Action::ForceSeal { stream, id, accept_loss } => {
+            super::force_seal::run(&session, &stream, PartitionId(id), accept_loss).await
+        }
     }
 }
 

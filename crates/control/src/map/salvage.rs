@@ -1,0 +1,167 @@
+//! Forced seals: the one way for a range to go on without its majority.
+//!
+//! 1. [`Edit::Condemn`](crate::Edit::Condemn) marks the partition, and all others in its pending intent.
+//!    Their replicas stop for good, and report their [`Remains`].
+//! 2. A [`Salvage`] seals each of them where its best surviving log ends, and opens fresh partitions over
+//!    their hashes, all in one change.
+//!
+//! The lost replicas may have saved more, and readers may have seen it. So the fresh partitions start
+//! [`OFFSET_GAP`] further on: no offset is used twice, and no checkpoint covers a record it has not seen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{AdminResponse, Nonce, Refusal, ReshardOutcome};
+use tidelog_protocol::{Decision, Ending, Intent, NodeId, Offset, Partition, PartitionId, Timestamp, marks};
+
+use super::apply::just_deleted;
+use super::reshard::{already_resharding, participants};
+use super::{Map, Standing};
+use crate::{Applied, Remains, Salvage};
+
+/// Far more records than a partition takes before it rolls.
+const OFFSET_GAP: Offset = 1 << 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Forcing {
+    /// The forced seals under way, by the partition that was named.
+    pending: BTreeMap<PartitionId, Nonce>,
+    /// These stay here once they are sealed.
+    condemned: BTreeSet<PartitionId>,
+    /// The partitions that forced seals opened.
+    successors: BTreeSet<PartitionId>,
+}
+
+impl Forcing {
+    pub fn forget(&mut self, id: PartitionId) {
+        self.condemned.remove(&id);
+        self.successors.remove(&id);
+    }
+}
+
+impl Map {
+    /// Whether a partition is being, or was, sealed by force. Its replicas must take no further part in
+    /// its group, and what it stored of a producer's records is unknown.
+    pub fn is_condemned(&self, id: PartitionId) -> bool {
+        self.forcing.condemned.contains(&id)
+    }
+
+    /// Whether a partition was open from its first moment, with no parent to open it.
+    pub fn was_born_open(&self, partition: &Partition) -> bool {
+        partition.parents.is_empty() || self.forcing.successors.contains(&partition.id)
+    }
+
+    /// The partitions that the forced seals under way were asked for.
+    pub(crate) fn forcing(&self) -> impl Iterator<Item = PartitionId> {
+        self.forcing.pending.keys().copied()
+    }
+
+    /// The partitions that stand or fall with `id`, itself included.
+    pub(crate) fn entangled(&self, id: PartitionId) -> Vec<PartitionId> {
+        self.intent_of(id).map_or(vec![id], |intent| participants(intent).collect())
+    }
+
+    pub(super) fn condemn(
+        &mut self,
+        id: PartitionId,
+        nonce: Nonce,
+        applied: &mut Applied,
+    ) -> Result<(), Refusal> {
+        if !matches!(self.standing(id), Standing::Open(_)) || self.is_condemned(id) {
+            return Err(already_resharding(id));
+        }
+        applied.touched = self.entangled(id);
+        self.forcing.condemned.extend(&applied.touched);
+        self.forcing.pending.insert(id, nonce);
+        Ok(())
+    }
+
+    pub(super) fn salvage(&mut self, salvage: &Salvage, applied: &mut Applied) {
+        let Salvage { partition, remains, replicas, at } = salvage;
+        if !replicas.iter().all(|group| self.roster.is_group(group)) {
+            return;
+        }
+        let Some(nonce) = self.forcing.pending.remove(partition) else { return };
+        marks::reached("partition sealed by force");
+        let last = match self.intent_of(*partition).cloned() {
+            Some(intent) => self.settle(&intent, remains, *at, applied),
+            None => vec![*partition],
+        };
+        let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();
+        let gap = if marks::rule("forced seal leaves a gap in the offsets") { OFFSET_GAP } else { 0 };
+        let start = endings.iter().map(|ending| ending.offset).max().unwrap_or(0).saturating_add(gap);
+        let succeed = |((id, ending), replicas): ((_, _), &Vec<_>)| {
+            self.succeed(id, ending, (start, replicas), *at, applied)
+        };
+        let successors = last.into_iter().zip(&endings).zip(replicas).filter_map(succeed).collect();
+        self.answers.give(nonce, Ok(AdminResponse::Resharded(ReshardOutcome::Done(successors))));
+        applied.answered.push(nonce);
+    }
+
+    /// Ends an intent the way that the surviving logs say it went. Returns the partitions left open.
+    fn settle(
+        &mut self,
+        intent: &Intent,
+        remains: &[Remains],
+        at: Timestamp,
+        applied: &mut Applied,
+    ) -> Vec<PartitionId> {
+        let is_child = |id| intent.children.iter().any(|child| child.id == id);
+        let opened = || remains.iter().filter(|it| is_child(it.partition)).filter_map(|it| it.start);
+        if opened().next().is_none() && !remains.iter().any(|it| it.is_sealed) {
+            self.publish(intent.id, &Decision::Aborted, at, applied);
+            return intent.parents().collect();
+        }
+        let endings = intent.parents().map(|id| self.best_ending(id, remains)).collect();
+        self.publish(intent.id, &Decision::Sealed(endings), at, applied);
+        // A child that opened knows where its parents really ended, which their survivors may not.
+        for child in &intent.children {
+            let own = remains.iter().find(|it| it.partition == child.id).and_then(|it| it.start);
+            if let Some((entry, start)) = self.partitions.get_mut(&child.id).zip(own) {
+                entry.partition.start = start;
+            }
+        }
+        intent.children.iter().map(|child| child.id).collect()
+    }
+
+    /// Where an open partition ends. With no surviving log that opened, it is empty.
+    fn best_ending(&self, id: PartitionId, remains: &[Remains]) -> Ending {
+        let offset = self.entry(id).map_or(0, |entry| entry.partition.start);
+        let (position, digest, bytes, last_saved_at) = Default::default();
+        let best = remains.iter().find(|it| it.partition == id && it.start.is_some());
+        best.map_or(Ending { offset, position, digest, bytes, last_saved_at }, |best| best.ending)
+    }
+
+    /// Seals a partition, and opens one over the same hashes.
+    fn succeed(
+        &mut self,
+        parent: PartitionId,
+        ending: &Ending,
+        (start, replicas): (Offset, &[NodeId]),
+        at: Timestamp,
+        applied: &mut Applied,
+    ) -> Option<PartitionId> {
+        let &Partition { stream, range, .. } = &self.entry(parent)?.partition;
+        let (id, replicas) = (self.allocate(replicas, applied), replicas.to_vec());
+        self.seal(parent, ending, &[id], at);
+        self.streams.entry(stream).and_modify(|lineage| lineage.epoch += 1);
+        let (parents, children) = (vec![parent], Vec::new());
+        self.open(
+            Partition { id, stream, range, parents, children, replicas, start, ending: None },
+            self.index,
+            at,
+        );
+        self.forcing.successors.insert(id);
+        applied.touched.push(parent);
+        Some(id)
+    }
+
+    /// A partition has left the map.
+    pub(super) fn forget_forcing(&mut self, id: PartitionId, applied: &mut Applied) {
+        self.forcing.forget(id);
+        if let Some(nonce) = self.forcing.pending.remove(&id) {
+            self.answers.give(nonce, Err(just_deleted()));
+            applied.answered.push(nonce);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! This node's part in a forced seal.
+//!
+//! A condemned partition has no replica here, ever again. Its log is only read: first to tell the
+//! controller what it holds, and then, if the chosen ending is in it, to make the sealed file.
+
+use tidelog_control::{Remains, Standing};
+use tidelog_protocol::{LogId, PartitionId};
+use tidelog_replica::Wreck;
+
+use crate::Node;
+
+impl Node {
+    /// Acts on the map for a condemned partition that is placed here, and has no file here yet.
+    pub(super) fn reconcile_condemned(&mut self, id: PartitionId) {
+        self.unhost(id);
+        let Some((spec, _)) = self.spec_of(id) else { return };
+        let store = &mut self.base.store;
+        let Standing::Sealed(partition) = self.map.map().standing(id) else {
+            let wreck = Wreck::read(&spec, u64::MAX, store);
+            let (start, is_sealed, ending) = (wreck.start(), wreck.is_sealed(), wreck.ending());
+            let remains = Remains { partition: id, start, is_sealed, ending };
+            self.partitions.remains.insert(id, (store.written(), remains));
+            return;
+        };
+        let last_index = partition.ending.map_or(0, |ending| ending.position.index);
+        if last_index == 0 && store.log(LogId::Partition(id)).last_index() > 0 {
+            // No log survived, so there is no file to fetch: every holder makes an empty one.
+            store.remove(LogId::Partition(id));
+        }
+        if !Wreck::read(&spec, last_index, store).dissolve(partition, store) {
+            self.fetch_file(id);
+        }
+    }
+
+    /// What to tell the controller. It waits until a restart could neither lose nor change it.
+    pub(crate) fn durable_remains(&self) -> Vec<Remains> {
+        let durable =
+            self.partitions.remains.values().filter(|(write, _)| *write <= self.base.store.durable());
+        durable.map(|(_, remains)| *remains).collect()
+    }
+}

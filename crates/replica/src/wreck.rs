@@ -1,0 +1,49 @@
+//! What is left of a partition that is being sealed by force.
+//!
+//! No majority can say any more which entries were committed. One that the lost replicas acknowledged may
+//! look uncommitted here, so the whole log counts.
+
+use tidelog_consensus::replay_wreck;
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition};
+use tidelog_storage::Store;
+
+use crate::Spec;
+use crate::state::{Phase, State};
+
+/// The state that one replica's log builds, with no group behind it.
+pub struct Wreck {
+    state: State,
+    position: LogPosition,
+}
+
+impl Wreck {
+    /// Replays this node's log up to `last_index`, or as far as it can be read.
+    pub fn read(spec: &Spec, last_index: u64, store: &mut Store) -> Self {
+        let (mut state, log) = (State::new(spec.opens_at), store.log(LogId::Partition(spec.id)));
+        let position = replay_wreck(&log, last_index, |entry| state.take_in(entry));
+        Self { state, position }
+    }
+
+    /// The offset at which it opened, if it did.
+    pub fn start(&self) -> Option<Offset> {
+        (self.state.phase != Phase::Reserved).then_some(self.state.start)
+    }
+
+    /// Whether the log holds a seal.
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.state.phase, Phase::Sealed(..))
+    }
+
+    /// How the partition ends if this is all of it.
+    pub fn ending(&self) -> Ending {
+        self.state.ending(self.position)
+    }
+
+    /// Starts turning the log into the partition's sealed file, if this is the ending that was chosen.
+    pub fn dissolve(&self, partition: &Partition, store: &mut Store) -> bool {
+        // A lost replica that has come back may have put later records in its files for good.
+        let goes_further = store.log(LogId::Partition(partition.id)).committed() > self.position.index;
+        let is_chosen = partition.ending.is_some_and(|ending| ending.position == self.position);
+        is_chosen && !goes_further && self.state.dissolve(partition, store)
+    }
+}
