@@ -88,7 +88,7 @@ impl Inquiry {
         }
         // One that has no vote has no promises to forget.
         if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
-            let must_hear_all = self.doubted && marks::rule("doubted-replica-hears-every-member");
+            let must_hear_all = self.doubted && marks::rule("a doubted replica hears every member");
             if must_hear_all || now - self.began < PATIENCE {
                 return None;
             }
@@ -103,8 +103,10 @@ impl Inquiry {
     /// Without a sign of rollback, a member that has since been lost no longer counts. Its tail may never
     /// have been committed, and waiting for it would let one dead node stop the group.
     pub fn floor(&self, is_reachable: impl Fn(NodeId) -> bool) -> LogPosition {
-        let counts =
-            |node: NodeId| (self.doubted || is_reachable(node)) && marks::rule("no-vote-behind-best-answer");
+        let counts = |node: NodeId| {
+            (self.doubted || is_reachable(node))
+                && marks::rule("no vote goes to a log behind the best answer")
+        };
         self.answers
             .iter()
             .filter(|(node, _)| counts(**node))

@@ -35,8 +35,9 @@ impl Suspicion {
 
     /// Checks a mark that a peer holds of this node. Returns whether that has demoted every log.
     pub fn on_shown(&mut self, mark: Mark, store: &mut Store) -> bool {
-        let is_news =
-            !store.has_written(mark) && !self.has_demoted_all && marks::rule("marks-expose-an-old-disk");
+        let is_news = !store.has_written(mark)
+            && !self.has_demoted_all
+            && marks::rule("a peer's mark exposes an old disk");
         if is_news {
             marks::reached("a peer's mark exposed an old disk");
             tracing::warn!("a peer remembers writes that this disk lacks: catching up before voting");

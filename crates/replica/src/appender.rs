@@ -65,7 +65,7 @@ impl Appender {
         let producer = batch.session.producer;
         let known = self.ahead.get(&producer).or_else(|| state.producers.get(&producer));
         let expected_seq = known.copied().unwrap_or(0);
-        if batch.first_seq > expected_seq && marks::rule("leader-refuses-a-gap") {
+        if batch.first_seq > expected_seq && marks::rule("a leader refuses a gap") {
             marks::reached("batch left a gap");
             return Err(Verdict::Gap { expected_seq });
         }
@@ -73,7 +73,7 @@ impl Appender {
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
         for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(&batch.records).flatten()) {
-            if seq < expected_seq && marks::rule("leader-skips-repeated-numbers") {
+            if seq < expected_seq && marks::rule("a leader skips repeated numbers") {
                 marks::reached("repeated record skipped");
                 continue;
             }
@@ -117,7 +117,7 @@ impl Appender {
         let index = if has_records || !sessions.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
             group.propose(&codec::encode(&Command::Append { sessions, has_key_seqs }), block)
-        } else if marks::rule("repeat-waits-for-the-original") {
+        } else if marks::rule("a repeat waits for the original") {
             self.in_flight.back().map_or(0, |last| last.index)
         } else {
             0

@@ -153,7 +153,7 @@ impl State {
     }
 
     fn inherit(&mut self, piece: &Piece) {
-        if marks::rule("children-inherit-the-key-table") {
+        if marks::rule("children inherit the key table") {
             self.keys.inherit(&piece.rows);
         }
         self.inherited.insert(piece.source, piece.to.max(self.inherited(piece.source)));
@@ -162,7 +162,7 @@ impl State {
     fn abort(&mut self, id: IntentId) {
         self.intent_floor = self.intent_floor.max(id);
         if let Phase::Frozen(intent, _) = &self.phase
-            && (intent.id <= id || !marks::rule("older-thaw-leaves-newer-freeze"))
+            && (intent.id <= id || !marks::rule("an older thaw leaves a newer freeze alone"))
         {
             marks::reached("frozen parent thawed");
             self.phase = Phase::Open;
@@ -171,7 +171,7 @@ impl State {
 
     /// Whether `intent` may still freeze or seal this partition.
     pub fn may_stop_for(&self, intent: IntentId) -> bool {
-        let above_floor = intent > self.intent_floor || !marks::rule("intent-floor");
+        let above_floor = intent > self.intent_floor || !marks::rule("an intent below the floor is ignored");
         above_floor
             && match &self.phase {
                 Phase::Open => true,

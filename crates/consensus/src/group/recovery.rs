@@ -11,7 +11,7 @@ use crate::{Membership, Peers, Surroundings, Trust};
 impl Group {
     pub(super) fn start_with(&mut self, trust: Trust, now: Instant) {
         let doubted = trust == Trust::Doubted || self.log.is_demoted();
-        if doubted || (trust == Trust::Restarted && marks::rule("inquire-after-start")) {
+        if doubted || (trust == Trust::Restarted && marks::rule("a replica inquires after every start")) {
             self.inquiry = Some(Inquiry::begin(self.me, doubted, self.newest_members(), now));
         }
     }
@@ -40,7 +40,7 @@ impl Group {
         self.note_not_leading(node);
         let next_index = self.last().index + 1;
         if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0)
-            && marks::rule("forget-acknowledgements-of-old-boot")
+            && marks::rule("a leader forgets what an old boot acknowledged")
         {
             // The library never lowers a match index by itself.
             *progress = raft::Progress::new(next_index, super::MAX_APPENDS_IN_FLIGHT);
@@ -100,7 +100,10 @@ impl Group {
         if term > raft.term {
             raft.become_follower(term, raft::INVALID_ID);
         }
-        if raft.vote == raft::INVALID_ID && raft.term > 0 && marks::rule("highest-term-counts-as-voted") {
+        if raft.vote == raft::INVALID_ID
+            && raft.term > 0
+            && marks::rule("the highest term counts as voted in")
+        {
             raft.vote = self.me.0;
         }
     }

@@ -23,7 +23,7 @@ impl Replica {
 
     /// How many of a session's numbers are in the partition. Only a final replica may say.
     pub fn final_count(&self, producer: ProducerId) -> Option<u64> {
-        let may_say = self.is_final() || !marks::rule("only-a-sealed-replica-settles");
+        let may_say = self.is_final() || !marks::rule("only a sealed replica settles a doubt");
         may_say.then(|| self.state.producers.get(&producer).copied().unwrap_or(0))
     }
 

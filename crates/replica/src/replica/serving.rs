@@ -34,7 +34,7 @@ impl Replica {
 
     pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let is_settled = |(round, _): &mut (Round, Errand), group: &Group| {
-            group.is_confirmed(*round) || !marks::rule("end-needs-a-confirmed-leader")
+            group.is_confirmed(*round) || !marks::rule("only a confirmed leader tells the end")
         };
         while let Some(lead) = &mut self.lead
             && let Some((_, errand)) = lead.confirming.pop_front_if(|asked| is_settled(asked, &self.group))
@@ -59,7 +59,7 @@ impl Replica {
     fn may_tell_end(&self) -> bool {
         match self.state.phase {
             Phase::Open => true,
-            Phase::Frozen(..) => !marks::rule("frozen-parent-tells-no-end"),
+            Phase::Frozen(..) => !marks::rule("a frozen parent tells no end"),
             Phase::Reserved | Phase::Sealed(..) => false,
         }
     }

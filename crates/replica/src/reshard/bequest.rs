@@ -135,7 +135,7 @@ impl Bequest {
 
     fn piece(&self, heir: &Heir, max_bytes: usize, turn: &Turn<'_>) -> Piece {
         let (keys, (base, changes)) = (&turn.state.keys, self.left_for(heir, turn));
-        let changes = if marks::rule("key-table-changes-follow-the-copy") { changes } else { &[] };
+        let changes = if marks::rule("the key table's changes follow its copy") { changes } else { &[] };
         let base = keys.rows_in(base).map(|row| (row, row.bytes()));
         let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), heir.reached, 0);
         for (row, length) in base.chain(changes.iter().map(|place| (keys.row_at(*place), 1))) {

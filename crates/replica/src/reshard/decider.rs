@@ -144,7 +144,9 @@ impl Attempt {
     fn step_for(&self, decision: Option<&Decision>, has_bequeathed: bool) -> Step {
         let unopened = self.children().any(|child| !self.opened.contains(&child));
         match decision {
-            Some(Decision::Sealed(_)) if unopened && marks::rule("children-open-before-publishing") => {
+            Some(Decision::Sealed(_))
+                if unopened && marks::rule("children open before the seal is published") =>
+            {
                 Step::Opening
             }
             Some(_) => Step::Reporting,

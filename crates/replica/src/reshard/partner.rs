@@ -50,11 +50,11 @@ impl AsPartner {
                 turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
             }
             let has_waited_long = self.press_for_decision(intent, turn);
-            if turn.outlook.freeze_is_void && marks::rule("frozen-parent-asks-the-map") {
+            if turn.outlook.freeze_is_void && marks::rule("a frozen parent asks the map") {
                 marks::reached("frozen parent learnt of the abort from the map");
                 return Some(Command::Abort(intent.id));
             }
-            if has_waited_long && !marks::rule("frozen-parent-never-thaws-alone") {
+            if has_waited_long && !marks::rule("a frozen parent never thaws alone") {
                 return Some(Command::Abort(intent.id));
             }
         }
