@@ -12,6 +12,8 @@
 //! - A log that may have lost something that was durable comes back [demoted](Log::is_demoted).
 
 mod cache;
+#[cfg(test)]
+mod decoder_tests;
 mod disk;
 mod entry;
 mod error;

@@ -12,7 +12,7 @@ mod manifest;
 mod op;
 mod queue;
 mod scan;
-mod sectors;
+pub mod sectors;
 mod writer;
 
 pub use manifest::Manifest;

@@ -1,0 +1,99 @@
+//! The store on the real file system.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
+use tidelog_protocol::{HashRange, LogId, PartitionId};
+use tidelog_storage::{Entry, OpenError, Options, RealDisk, Store};
+
+const OPEN: PartitionId = PartitionId(1);
+const SEALED: PartitionId = PartitionId(2);
+
+fn start(folder: &Path, seed: u64) -> Store {
+    open(&Arc::new(RealDisk::open(folder).unwrap()), Options::TINY, &mut seeded(seed))
+}
+
+fn write(store: &mut Store, partition: PartitionId, entries: &[Entry]) {
+    let log = store.log(LogId::Partition(partition));
+    for entry in entries {
+        log.append(vec![entry.clone()]);
+        log.commit_to(entry.index);
+        settle(store);
+    }
+}
+
+#[test]
+fn two_nodes_cannot_share_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = RealDisk::open(folder.path()).unwrap();
+    assert!(matches!(RealDisk::open(folder.path()), Err(OpenError::Locked(_))));
+    drop(first);
+    assert!(RealDisk::open(folder.path()).is_ok());
+}
+
+#[test]
+fn a_restart_finds_everything() {
+    let parent = tempfile::tempdir().unwrap();
+    let (folder, entries) = (parent.path().join("not/yet/made"), entries(100, 3, 50, &mut seeded(0)));
+    let mut store = start(&folder, 1);
+    write(&mut store, OPEN, &entries);
+    write(&mut store, SEALED, &entries);
+    store.seal(&ended(SEALED, &entries), Vec::new(), Bytes::new());
+    settle(&mut store);
+    let (node, mark) = (store.node(), store.mark());
+    drop(store);
+
+    let mut store = start(&folder, 2);
+    assert!(store.node() == node && store.has_written(mark) && !store.was_damaged());
+    assert_eq!(store.log(LogId::Partition(OPEN)).entries(1, 101, u64::MAX).unwrap(), entries);
+    let (seen, _) = read_all(&mut store, SEALED, HashRange::ALL, 0, 1000).unwrap();
+    assert_eq!(seen, records_of(&entries, HashRange::ALL, 0));
+}
+
+#[test]
+fn a_copied_folder_keeps_its_data_and_is_demoted() {
+    let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (mut store, entries) = (start(folder.path(), 1), entries(20, 3, 50, &mut seeded(0)));
+    write(&mut store, OPEN, &entries[..10]);
+    for file in fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    write(&mut store, OPEN, &entries[10..]);
+
+    let mut restored = start(copy.path(), 2);
+    assert!(restored.node() == store.node() && restored.was_damaged() && !restored.has_written(store.mark()));
+    let log = restored.log(LogId::Partition(OPEN));
+    assert!(log.is_demoted());
+    assert_eq!(log.entries(1, 21, u64::MAX).unwrap(), entries[..10]);
+}
+
+#[test]
+fn a_quota_fills_the_disk_until_it_is_lifted() {
+    let (folder, entries) = (tempfile::tempdir().unwrap(), entries(400, 2, 1000, &mut seeded(0)));
+    fs::write(folder.path().join("quota"), "400000\n").unwrap();
+    let mut store = start(folder.path(), 1);
+    let mut rest = entries.iter();
+    while !store.is_full() {
+        write(&mut store, OPEN, std::slice::from_ref(rest.next().unwrap()));
+    }
+    assert_eq!(store.durable(), store.written(), "the disk is called full while writes still succeed");
+
+    write(&mut store, OPEN, rest.as_slice());
+    let used: u64 =
+        fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!(used <= 400_000 && store.durable() < store.written());
+
+    fs::remove_file(folder.path().join("quota")).unwrap();
+    store.tick();
+    assert!(events(&mut store).is_empty() && !store.is_full() && store.durable() == store.written());
+    drop(store);
+    assert_eq!(
+        start(folder.path(), 2).log(LogId::Partition(OPEN)).entries(1, 401, u64::MAX).unwrap(),
+        entries
+    );
+}
