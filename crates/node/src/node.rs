@@ -136,7 +136,14 @@ impl Node {
     }
 
     pub(crate) fn has_room_to_follow(&self) -> bool {
-        !self.base.store.is_full() && self.base.store.memory_bytes() < self.config.memory_bytes / 2
+        !self.base.store.is_full() && self.stored_bytes() < self.config.memory_bytes / 2
+    }
+
+    /// The store's memory, as it counts against new records. Half-filled chunks leave only once they are
+    /// filled, so however many there are, they must not be enough to stop the node taking records.
+    fn stored_bytes(&self) -> usize {
+        let store = &self.base.store;
+        store.memory_bytes().min(store.backlog_bytes() + self.config.memory_bytes / 4)
     }
 
     /// Every Raft group with a replica here.
@@ -266,7 +273,7 @@ impl Endpoint for Node {
 
         self.flush_answers(net);
         self.base.links.flush(self.base.store.mark(), self.map.map(), net);
-        self.buffered_bytes = self.base.store.memory_bytes() + self.base.links.waiting_bytes();
+        self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         let is_unfinished =
             !self.base.links.to_self.is_empty() || self.base.store.has_events() || self.metadata.has_orders();
         if is_unfinished { now.instant } else { wake_at.min(self.partitions.wake_at(now.instant)) }

@@ -176,16 +176,35 @@ fn a_slow_segment_shows_as_memory_and_holds_up_no_write() {
         store.take_jobs(&mut jobs);
         jobs.extract_if(.., |job| job.lane() == Lane::Wal).for_each(|job| store.finish(job.run()).unwrap());
     }
-    assert!(store.durable() == store.written() && store.memory_bytes() > 100_000);
+    assert!(store.durable() == store.written() && store.backlog_bytes() > 100_000);
     jobs.into_iter().for_each(|job| store.finish(job.run()).unwrap());
     settle(&mut store);
-    assert!(store.memory_bytes() < 10_000);
+    assert!(store.backlog_bytes() == 0 && store.memory_bytes() < 10_000);
+}
+
+/// The entries as if one had been saved every so many milliseconds.
+fn spaced(mut entries: Vec<Entry>, gap_ms: u64) -> Vec<Entry> {
+    for entry in &mut entries {
+        let mut block = entry.block.to_vec();
+        block[8..16].copy_from_slice(&(entry.index * gap_ms).to_le_bytes());
+        entry.block = block.into();
+    }
+    entries
+}
+
+#[test]
+fn a_slow_partition_holds_little_memory_and_no_backlog() {
+    let (_, mut store) = fresh(Options { cache_bytes: 0, ..Options::default() });
+    for entry in spaced(entries(1500, 1, 200, &mut seeded(1)), 100) {
+        write(&mut store, &[entry], 1);
+        assert!(store.backlog_bytes() == 0 && store.memory_bytes() < 64 << 10);
+    }
 }
 
 #[test]
 fn a_sealed_file_depends_on_the_log_alone() {
     let random = &mut seeded(1);
-    let entries = entries(60, 2, 30, random);
+    let entries = spaced(entries(60, 1, 30, random), 700);
     let sealed = |_| {
         let (disk, mut store) = fresh(Options::TINY);
         write(&mut store, &entries[..random.random_range(41..=60)], random.random_range(1..40));

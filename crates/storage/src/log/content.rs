@@ -44,7 +44,7 @@ impl Outline {
         self.chunks.last().map_or(self.compacted.index, |chunk| chunk.last_index)
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         256 + self.chunks.len() * CHUNK_BYTES + self.snapshot.as_ref().map_or(0, StoredSnapshot::inline_bytes)
     }
 }
@@ -68,15 +68,6 @@ impl Content {
     pub fn image(&self) -> Image {
         let entries = self.tail.between(self.outline.settled(), self.tail.last_index()).cloned().collect();
         Image { outline: self.outline.clone(), entries }
-    }
-
-    /// Roughly what restating the log would write.
-    pub fn carried_bytes(&self) -> usize {
-        self.outline.bytes() + self.tail.memory_bytes(self.outline.settled(), self.tail.last_index())
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.outline.bytes() + self.tail.memory_bytes(self.tail.before(), self.tail.last_index())
     }
 
     pub fn term(&self, index: u64) -> Option<u64> {

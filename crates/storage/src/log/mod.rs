@@ -4,6 +4,7 @@
 //! [`Store::written`](crate::Store::written) said after it.
 
 mod content;
+mod cutter;
 mod damage;
 mod snapshot;
 mod state;
@@ -125,10 +126,8 @@ impl Log {
 
     /// Lets entries up to `index` be read as records and move to the segment. It causes no write.
     pub fn commit_to(&self, index: u64) {
-        let mut state = self.state.borrow_mut();
-        state.content.commit_to(index);
-        if state.has_chunk_ready(&self.shared.options) {
-            state.ask_for_attention(&self.shared);
+        if index > self.committed() {
+            self.change(|state, _| state.content.commit_to(index));
         }
     }
 
@@ -188,10 +187,11 @@ impl Log {
         self.state.borrow()
     }
 
-    /// Changes the state, and keeps the store's totals in step.
+    /// Changes the state, and brings what follows from it up to date.
     pub(crate) fn change<T>(&self, change: impl FnOnce(&mut State, &Shared) -> T) -> T {
         let mut state = self.state.borrow_mut();
         let result = change(&mut state, &self.shared);
+        state.cut_chunks(&self.shared);
         state.account(&self.shared);
         result
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, PartitionId, marks};
 
+use super::cutter::Cutter;
 use super::damage::Damage;
 use super::{Content, StoredSnapshot};
 use crate::cache::Cache;
@@ -16,6 +17,16 @@ use crate::{Disk, Entry, FileName, Options, Snapshot, Unreadable};
 
 /// A chunk of some partition. The checksum is there in case the partition is removed and made again.
 type ChunkKey = (PartitionId, u64);
+
+/// What one log, or all of them, take up.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub memory_bytes: usize,
+    /// The part of that which is waiting to be committed or to be written.
+    pub backlog_bytes: usize,
+    /// Roughly what restating would write.
+    pub carried_bytes: usize,
+}
 
 /// The part of the store that its logs reach through their handles.
 pub struct Shared {
@@ -27,8 +38,7 @@ pub struct Shared {
     /// Files to delete, each once a write is durable that no longer needs it.
     pub doomed: RefCell<VecDeque<(u64, FileName)>>,
     pub damage: RefCell<Damage>,
-    pub memory_bytes: Cell<usize>,
-    pub carried_bytes: Cell<usize>,
+    pub usage: Cell<Usage>,
     /// A follower that is catching up asks for the same chunk many times in a row.
     read_back: RefCell<Cache<ChunkKey, Rc<[Entry]>>>,
     last_serial: Cell<u64>,
@@ -43,8 +53,7 @@ impl Shared {
             attention: RefCell::default(),
             doomed: RefCell::default(),
             damage: RefCell::default(),
-            memory_bytes: Cell::new(0),
-            carried_bytes: Cell::new(0),
+            usage: Cell::default(),
             read_back: RefCell::new(Cache::new(options.cache_bytes / 8)),
             last_serial: Cell::new(0),
         }
@@ -68,6 +77,7 @@ pub struct State {
     /// Tells this log's jobs from those of an earlier log with the same id.
     pub serial: u64,
     pub content: Content,
+    pub cutter: Cutter,
     /// How many chunks are synced. The write-ahead log has the entries of the others.
     pub synced_chunks: usize,
     /// The snapshot of a log that cannot do without it.
@@ -79,8 +89,8 @@ pub struct State {
     /// A log has one job at a time.
     pub busy: bool,
     pub removed: bool,
-    /// Its share of the totals in [`Shared`]: memory, and bytes carried.
-    accounted: (usize, usize),
+    /// Its share of the totals in [`Shared`].
+    accounted: Usage,
 }
 
 impl State {
@@ -91,14 +101,16 @@ impl State {
             serial: shared.last_serial.get(),
             synced_chunks: content.outline.chunks.len(),
             content,
+            cutter: Cutter::default(),
             held_snapshot: None,
             unsaved_snapshot: None,
             sealing: None,
             wants_sync: false,
             busy: false,
             removed: false,
-            accounted: (0, 0),
+            accounted: Usage::default(),
         };
+        state.cut_chunks(shared);
         state.account(shared);
         state
     }
@@ -127,9 +139,22 @@ impl State {
         self.record(Op::Log(self.id, Box::new(self.content.image())), shared);
     }
 
-    pub fn has_chunk_ready(&self, options: &Options) -> bool {
-        let Content { outline, tail } = &self.content;
-        self.partition().is_some() && tail.chunk_end(outline.settled(), outline.committed, options).is_some()
+    pub fn has_chunk_ready(&self) -> bool {
+        !self.cutter.ends.is_empty()
+    }
+
+    /// Finds the chunks that the entries committed since the last call complete.
+    pub fn cut_chunks(&mut self, shared: &Shared) {
+        if self.partition().is_none() {
+            return;
+        }
+        let (Content { outline, tail }, ready) = (&self.content, self.cutter.ends.len());
+        for entry in tail.between(self.cutter.last_added(outline.settled()), outline.committed) {
+            self.cutter.add(entry, &shared.options);
+        }
+        if self.cutter.ends.len() > ready {
+            self.ask_for_attention(shared);
+        }
     }
 
     /// A busy log is looked at anyway when its job is done.
@@ -174,11 +199,23 @@ impl State {
     }
 
     pub fn account(&mut self, shared: &Shared) {
-        let (old_memory, old_carried) = self.accounted;
-        let (memory, carried) =
-            if self.removed { (0, 0) } else { (self.content.memory_bytes(), self.content.carried_bytes()) };
-        shared.memory_bytes.update(|total| total - old_memory + memory);
-        shared.carried_bytes.update(|total| total - old_carried + carried);
-        self.accounted = (memory, carried);
+        let now = if self.removed { Usage::default() } else { self.usage() };
+        let old = std::mem::replace(&mut self.accounted, now);
+        shared.usage.update(|total| Usage {
+            memory_bytes: total.memory_bytes - old.memory_bytes + now.memory_bytes,
+            backlog_bytes: total.backlog_bytes - old.backlog_bytes + now.backlog_bytes,
+            carried_bytes: total.carried_bytes - old.carried_bytes + now.carried_bytes,
+        });
+    }
+
+    fn usage(&self) -> Usage {
+        let Content { outline, tail } = &self.content;
+        let (settled, last) = (outline.settled(), tail.last_index());
+        let unwritten_chunks = self.cutter.ends.back().map_or(0, |end| tail.memory_bytes(settled, *end));
+        Usage {
+            memory_bytes: outline.bytes() + tail.memory_bytes(tail.before(), last),
+            backlog_bytes: unwritten_chunks + tail.memory_bytes(outline.committed, last),
+            carried_bytes: outline.bytes() + tail.memory_bytes(settled, last),
+        }
     }
 }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use tidelog_protocol::{Block, Offset, PageWriter};
 
+use crate::Entry;
 use crate::segment::{Query, Scanned};
-use crate::{Entry, Options};
 
 /// About what an entry costs beyond its bytes: its slot here and the allocator's overheads.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Held>() + 48;
@@ -86,19 +86,6 @@ impl Tail {
     pub fn memory_bytes(&self, after: u64, through: u64) -> usize {
         let bytes = self.totals(through).bytes - self.totals(after).bytes;
         bytes as usize + (through - after) as usize * ENTRY_OVERHEAD_BYTES
-    }
-
-    /// The last entry of the chunk that starts after `after`, if that is no later than `limit`.
-    pub fn chunk_end(&self, after: u64, limit: u64, options: &Options) -> Option<u64> {
-        let by_count = after + options.chunk_entries as u64;
-        let full_at = self.totals(after).bytes + options.chunk_bytes as u64;
-        if by_count > limit && self.totals(limit).bytes < full_at {
-            return None;
-        }
-        Some(
-            by_count
-                .min(self.before + 1 + self.held.partition_point(|held| held.totals.bytes < full_at) as u64),
-        )
     }
 
     /// A page of the records up to the entry `committed`, unless it would start before the tail does.

@@ -70,7 +70,7 @@ impl Store {
 
     /// How much of the write-ahead log anything may hold on to.
     fn span_bytes(&self) -> u64 {
-        let carried = (self.shared.carried_bytes.get() + self.basics.bytes()) as u64;
+        let carried = (self.shared.usage.get().carried_bytes + self.basics.bytes()) as u64;
         let most = self.shared.options.wal_bytes;
         let span = match self.is_full() {
             // There may be no room for another file, so the log must go round in those that it has.

@@ -156,9 +156,15 @@ impl Store {
         self.shared.wal.borrow().unsynced_bytes()
     }
 
-    /// What the logs hold in memory. It grows when segments are written more slowly than entries come.
+    /// What the logs hold in memory.
     pub fn memory_bytes(&self) -> usize {
-        self.shared.memory_bytes.get()
+        self.shared.usage.get().memory_bytes
+    }
+
+    /// The part of that which refusing new entries would free: what is not committed yet, and chunks that are
+    /// waiting to be written. The rest is chunks that only more entries can complete.
+    pub fn backlog_bytes(&self) -> usize {
+        self.shared.usage.get().backlog_bytes
     }
 
     /// Totals for metrics.

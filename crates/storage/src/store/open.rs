@@ -112,7 +112,6 @@ impl Store {
             {
                 self.shared.damage.borrow_mut().note(partition, 0);
             }
-            state.ask_for_attention(&self.shared);
         }
         self.on_space(disk.space()?);
         Ok(())

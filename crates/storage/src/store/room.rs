@@ -39,7 +39,7 @@ impl Store {
         self.measure(|store| {
             (store.room.refused, store.room.wal_refused) = (false, false);
             let waiting = store.logs.values().map(|log| log.state());
-            waiting.filter(|state| state.has_work(&store.shared.options)).for_each(|state| {
+            waiting.filter(|state| state.has_work()).for_each(|state| {
                 state.ask_for_attention(&store.shared);
             });
         });

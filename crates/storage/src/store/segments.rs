@@ -8,7 +8,7 @@ use tidelog_protocol::{LogId, Partition, PartitionId, ProducerId, marks};
 use super::{Event, Store};
 use crate::log::{Content, Image, Sealing, Shared, State, StoredSnapshot};
 use crate::segment::{self, Appending, Chunk, Closing, Footer, SegmentFile};
-use crate::{Fatal, Lane, Log, Options, Snapshot, Unreadable};
+use crate::{Fatal, Lane, Log, Snapshot, Unreadable};
 
 /// Bounds how long one log holds up the others' jobs.
 const MAX_CHUNKS_A_JOB: usize = 16;
@@ -49,7 +49,7 @@ impl Store {
                 return;
             }
             let waiting_snapshot = state.unsaved_snapshot.is_some() && !state.wants_sync;
-            let writes = has_room && state.sealing.is_none() && state.has_chunk_ready(&shared.options);
+            let writes = has_room && state.sealing.is_none() && state.has_chunk_ready();
             if (state.wants_sync || writes) && !(has_room && waiting_snapshot) {
                 let through = if writes { state.content.outline.committed } else { 0 };
                 return self.start_append(partition, state, through);
@@ -75,6 +75,7 @@ impl Store {
             let Some(log) = log else { return Ok(()) };
             log.change(|state, shared| {
                 let Content { outline, tail } = &mut state.content;
+                state.cutter.ends.drain(..written.len());
                 outline.chunks.extend(written);
                 tail.trim(outline.settled(), kept_bytes);
                 if sync {
@@ -149,9 +150,7 @@ impl Store {
     fn plan_chunks(&self, partition: PartitionId, state: &State, through: u64, most: usize) -> Appending {
         let Content { outline, tail } = &state.content;
         let (mut after, mut chunks) = (outline.settled(), Vec::new());
-        while let Some(end) = tail.chunk_end(after, through.max(after), &self.shared.options)
-            && chunks.len() < most
-        {
+        for end in state.cutter.ends.iter().copied().take_while(|end| *end <= through).take(most) {
             chunks.push(tail.between(after, end).cloned().collect());
             after = end;
         }
@@ -187,8 +186,8 @@ impl Store {
 
 impl State {
     /// Whether a job would start for this log if there were room.
-    pub(super) fn has_work(&self, options: &Options) -> bool {
-        self.sealing.is_some() || self.unsaved_snapshot.is_some() || self.has_chunk_ready(options)
+    pub(super) fn has_work(&self) -> bool {
+        self.sealing.is_some() || self.unsaved_snapshot.is_some() || self.has_chunk_ready()
     }
 }
 
@@ -216,6 +215,8 @@ fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable
     entries.extend(unchunked);
     outline.chunks.truncate(kept);
     state.content = Image { outline, entries }.into();
+    state.cutter = Default::default();
+    state.cut_chunks(shared);
     if kept <= state.synced_chunks {
         (state.synced_chunks, state.wants_sync) = (kept, false);
         state.restate(shared);

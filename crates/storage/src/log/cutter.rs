@@ -1,0 +1,49 @@
+//! Where a partition's chunks end. It looks at nothing but the committed entries, so all replicas agree.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_protocol::{Block, Timestamp};
+
+use crate::{Entry, Options};
+
+/// A chunk that has taken this long to fill, by its records' own times, ends early. Otherwise a node with
+/// thousands of slow partitions would hold half a chunk of each in memory.
+const MAX_AGE: Duration = Duration::from_secs(2);
+/// But not below this share of the full size, or a trickle of records would make a chunk of each.
+const LEAST_SHARE: usize = 8;
+
+#[derive(Default)]
+pub struct Cutter {
+    /// The last entry of each chunk that is complete and not yet written.
+    pub ends: VecDeque<u64>,
+    filling: Filling,
+}
+
+#[derive(Default)]
+struct Filling {
+    entries: usize,
+    bytes: usize,
+    began_at: Option<Timestamp>,
+}
+
+impl Cutter {
+    /// Takes the next committed entry.
+    pub fn add(&mut self, entry: &Entry, options: &Options) {
+        let Filling { entries, bytes, began_at } = &mut self.filling;
+        *entries += 1;
+        *bytes += entry.bytes();
+        let age =
+            Block::parse(&entry.block).map(|block| block.saved_at - *began_at.get_or_insert(block.saved_at));
+        let is_old = age.is_ok_and(|age| age >= MAX_AGE) && *bytes >= options.chunk_bytes / LEAST_SHARE;
+        if is_old || *bytes >= options.chunk_bytes || *entries >= options.chunk_entries {
+            self.ends.push_back(entry.index);
+            self.filling = Filling::default();
+        }
+    }
+
+    /// The last entry that it has taken, given the last one that is written.
+    pub fn last_added(&self, written: u64) -> u64 {
+        self.ends.back().copied().unwrap_or(written) + self.filling.entries as u64
+    }
+}
