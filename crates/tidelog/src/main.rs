@@ -17,7 +17,8 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
-    certs, cluster, completions, consume, credential, group, init, node, partition, produce, status, stream,
+    bench, certs, cluster, completions, consume, credential, demo, group, init, node, partition, produce,
+    status, stream,
 };
 
 #[global_allocator]
@@ -27,6 +28,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Debug, Parser)]
 #[command(name = "tidelog", version, max_term_width = 110)]
 enum Command {
+    /// Watch a local cluster carry a fleet's day, with every record checked
+    Demo(demo::Args),
     /// Write records from standard input
     Produce(produce::Args),
     /// Read records to standard output
@@ -49,6 +52,8 @@ enum Command {
     Certs(certs::Args),
     /// Create, list and revoke clients' credentials
     Credential(credential::Args),
+    /// Run a workload, with faults if it has any, and check every record
+    Bench(Box<bench::Args>),
     /// Print completions for a shell
     Completions(completions::Args),
 }
@@ -56,6 +61,7 @@ enum Command {
 impl Command {
     fn run(self) -> Result<()> {
         match self {
+            Self::Demo(args) => demo::run(args),
             Self::Produce(args) => session::block_on(produce::run(args)),
             Self::Consume(args) => session::block_on(consume::run(args)),
             Self::Stream(args) => session::block_on(stream::run(args)),
@@ -67,6 +73,7 @@ impl Command {
             Self::Init(args) => session::block_on(init::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Credential(args) => session::block_on(credential::run(args)),
+            Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args, Self::command()),
         }
     }

@@ -1,10 +1,12 @@
 //! One module for each command: its `Args`, and a `run` that carries them out.
 
+pub mod bench;
 pub mod certs;
 pub mod cluster;
 pub mod completions;
 pub mod consume;
 pub mod credential;
+pub mod demo;
 mod force_seal;
 pub mod group;
 pub mod init;

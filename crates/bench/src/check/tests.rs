@@ -1,0 +1,184 @@
+//! Each check is shown to fail, on a story in which only that one thing goes wrong.
+
+use std::ops::Range;
+
+use tidelog_protocol::{Ending, HashRange, KeyHash, Partition, PartitionId, Record, SavedRecord, Timestamp};
+
+use super::*;
+use crate::fleet::{Lane, Reading, Stamp};
+
+const KEY: &[u8] = b"van";
+/// With one key, this is the lane of its second producer.
+const SECOND_LANE: Lane = 1;
+
+/// Three members of a group, reading a key of which ten records were saved.
+struct Story {
+    stamp: Stamp,
+    members: [Trail; 3],
+    written: Written,
+    owed_from: Vec<u32>,
+    now_ns: u64,
+}
+
+impl Story {
+    fn new() -> Self {
+        let day = include_str!("../../../../workloads/day.toml");
+        let workload = crate::workload::Workload::parse(day, &["fleet.keys=1".into()]).unwrap();
+        let range = HashRange::only(KeyHash(7));
+        let members = std::array::from_fn(|_| Trail::new(&workload, range));
+        let written = Written { sent: vec![10, 0], ..Written::default() };
+        Self { stamp: Stamp::new(&workload), members, written, owed_from: Vec::new(), now_ns: 0 }
+    }
+
+    fn value(&self, lane: Lane, seq: u32, after: Option<u32>) -> Vec<u8> {
+        let mut value = Vec::new();
+        self.stamp.write(KEY, Reading { lane, seq, after, intended: 0 }, &mut value);
+        value
+    }
+
+    fn gets(mut self, member: usize, record: Record<'_>) -> Self {
+        self.now_ns += 1;
+        let saved = SavedRecord { offset: self.now_ns, saved_at: Timestamp(0), record };
+        self.members[member].deliver(&saved, self.now_ns);
+        self
+    }
+
+    fn reads_one(self, member: usize, lane: Lane, seq: u32, after: Option<u32>) -> Self {
+        let value = self.value(lane, seq, after);
+        self.gets(member, Record::new(KeyHash(7), KEY, &value))
+    }
+
+    fn reads(self, member: usize, seqs: Range<u32>) -> Self {
+        seqs.fold(self, |story, seq| story.reads_one(member, 0, seq, None))
+    }
+
+    fn dies(mut self, member: usize) -> Self {
+        self.members[member].die();
+        self
+    }
+
+    /// The errors and the redeliveries, which must not depend on whose findings arrive first.
+    fn verdict(mut self) -> (Errors, u64) {
+        self.members.iter_mut().for_each(|trail| trail.end_runs(u64::MAX));
+        let findings = self.members.each_mut().map(|trail| trail.take_findings().unwrap_or_default());
+        let verdicts = [[0, 1, 2], [2, 1, 0], [0, 2, 1]].map(|order| {
+            let mut audit = Audit::new(0);
+            order.into_iter().for_each(|member| audit.add(findings[member].clone()));
+            (audit.verdict(&self.written, &self.owed_from), audit.redelivered)
+        });
+        assert!(verdicts.iter().all(|verdict| *verdict == verdicts[0]), "{verdicts:?}");
+        verdicts[0]
+    }
+
+    fn errors(self) -> Errors {
+        self.verdict().0
+    }
+}
+
+macro_rules! only {
+    ($error:ident: $count:expr) => {
+        Errors { $error: $count, ..Errors::default() }
+    };
+}
+
+#[test]
+fn handovers_there_and_back_are_no_error() {
+    let story = Story::new().reads(0, 0..3).reads(1, 3..5).reads(2, 5..8).reads(0, 8..10);
+    assert_eq!(story.verdict(), (Errors::default(), 0));
+}
+
+#[test]
+fn a_gap_is_lost_even_in_a_handover_or_at_a_death() {
+    assert_eq!(Story::new().reads(0, 2..10).errors(), only!(lost: 2));
+    assert_eq!(Story::new().reads(0, 0..4).reads(0, 5..10).errors(), only!(lost: 1));
+    assert_eq!(Story::new().reads(0, 0..4).reads(1, 5..10).errors(), only!(lost: 1));
+    assert_eq!(Story::new().reads(0, 0..4).dies(0).reads(1, 7..10).errors(), only!(lost: 3));
+}
+
+#[test]
+fn a_missing_tail_is_undelivered_unless_it_was_never_acknowledged() {
+    assert_eq!(Story::new().errors(), only!(undelivered: 10));
+    let mut story = Story::new().reads(0, 0..6);
+    story.written.in_doubt_from.insert(0, 8);
+    assert_eq!(story.errors(), only!(undelivered: 2));
+}
+
+#[test]
+fn a_repeat_is_a_duplicate_unless_a_dead_member_had_it() {
+    assert_eq!(Story::new().reads(0, 0..6).reads(0, 5..10).dies(0).errors(), only!(duplicated: 1));
+    assert_eq!(Story::new().reads(0, 0..6).reads(1, 4..10).errors(), only!(duplicated: 2));
+    assert_eq!(Story::new().reads(0, 0..6).dies(0).reads(1, 4..10).verdict(), (Errors::default(), 2));
+    let later = Story::new().reads(0, 0..3).dies(0).reads(1, 3..7).reads(2, 6..10);
+    assert_eq!(later.errors(), only!(duplicated: 1));
+}
+
+#[test]
+fn a_swap_is_a_reorder_even_between_members() {
+    let alone = Story::new().reads(0, 0..4).reads(0, 5..6).reads(0, 4..5).reads(0, 6..10).errors();
+    assert!(alone.reordered > 0 && alone.total() == alone.reordered);
+    let overtaken = Story::new().reads(0, 0..4).reads(1, 5..10).reads(0, 4..5);
+    assert_eq!(overtaken.errors(), only!(reordered: 1));
+}
+
+#[test]
+fn a_shared_key_keeps_what_was_acknowledged_before_what_was_sent_later() {
+    let story = |after| {
+        let mut story = Story::new().reads_one(0, SECOND_LANE, 0, Some(after)).reads_one(0, 0, 0, Some(0));
+        story.written.sent = vec![1, 1];
+        story
+    };
+    assert_eq!(story(0).errors(), Errors::default());
+    assert_eq!(story(1).errors(), only!(reordered: 1));
+}
+
+#[test]
+fn readers_that_disagree_on_a_shared_keys_order_have_different_digests() {
+    let digest = |lanes: [Lane; 2]| {
+        let mut story = Story::new().reads_one(0, lanes[0], 0, Some(0)).reads_one(0, lanes[1], 0, Some(0));
+        story.members[0].take_findings().unwrap().order_digest
+    };
+    assert_ne!(digest([0, SECOND_LANE]), digest([SECOND_LANE, 0]));
+}
+
+#[test]
+fn any_changed_byte_or_key_is_corrupt() {
+    let value = Story::new().value(0, 0, None);
+    let with = |key: &[u8], value: &[u8]| Story::new().gets(0, Record::new(KeyHash(7), key, value));
+    for position in 0..value.len() {
+        let mut flipped = value.clone();
+        flipped[position] ^= 1;
+        assert_eq!(with(KEY, &flipped).reads(0, 0..10).errors(), only!(corrupt: 1));
+        assert_eq!(with(KEY, &value[..position]).reads(0, 0..10).errors(), only!(corrupt: 1));
+    }
+    assert_eq!(with(b"bus", &value).reads(0, 0..10).errors(), only!(corrupt: 1));
+}
+
+#[test]
+fn a_record_that_was_never_sent_or_not_asked_for_is_a_phantom() {
+    assert_eq!(Story::new().reads(0, 0..12).errors(), only!(phantom: 2));
+    let value = Story::new().value(0, 0, None);
+    let stray = Story::new().gets(1, Record::new(KeyHash(8), KEY, &value));
+    assert_eq!(stray.reads(0, 0..10).errors(), only!(phantom: 1));
+}
+
+#[test]
+fn a_reader_from_the_end_owes_all_that_was_sent_once_it_had_begun() {
+    let from_end = || Story { owed_from: vec![5, 0], ..Story::new() };
+    assert_eq!(from_end().reads(0, 3..10).errors(), Errors::default());
+    assert_eq!(from_end().reads(0, 6..10).errors(), only!(lost: 1));
+    assert_eq!(from_end().reads(0, 2..3).reads(0, 4..10).errors(), only!(lost: 1));
+}
+
+#[test]
+fn a_record_outside_its_partition_is_past_the_seal() {
+    let (position, digest, last_saved_at, stream, parents, children, replicas) = Default::default();
+    let ending = Some(Ending { offset: 20, position, digest, bytes: 0, last_saved_at });
+    let (id, range) = (PartitionId(1), HashRange::only(KeyHash(7)));
+    let partition = Partition { id, stream, range, parents, children, replicas, start: 10, ending };
+    for (hash, offset, trespasses) in [(7, 19, 0), (7, 20, 1), (7, 9, 1), (8, 15, 1)] {
+        let mut extents = Extents::default();
+        extents.add(id, Extent::of(KeyHash(7), 10));
+        extents.add(id, Extent::of(KeyHash(hash), offset));
+        assert_eq!(extents.trespasses(&partition), trespasses);
+    }
+}

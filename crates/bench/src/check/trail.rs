@@ -1,0 +1,126 @@
+//! What one reader has delivered.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, SavedRecord};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Errors;
+use super::lanes::Lanes;
+use crate::fleet::{Lane, Reading, Stamp};
+use crate::workload::Workload;
+
+/// The records `first..next` of one lane, delivered in order by one reader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub first: u32,
+    pub next: u32,
+    /// When the first was delivered.
+    pub began_ns: u64,
+    /// When the last was delivered.
+    pub ended_ns: u64,
+}
+
+impl Run {
+    pub fn is_empty(&self) -> bool {
+        self.first == self.next
+    }
+}
+
+/// What a trail has for the audit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// Those that a reader can see by itself.
+    pub errors: Errors,
+    pub runs: Vec<(Lane, Run)>,
+    /// Runs that ended with a group member's death. Whoever takes over may repeat them.
+    pub orphans: Vec<(Lane, Run)>,
+    /// Sums up which offset each record of a shared key had.
+    pub order_digest: u64,
+}
+
+#[derive(Debug)]
+pub struct Trail {
+    stamp: Stamp,
+    keys: u32,
+    range: HashRange,
+    runs: Lanes<Run>,
+    shared: FastMap<KeyHash, SharedKey>,
+    findings: Findings,
+}
+
+/// A key that has two lanes.
+#[derive(Debug, Default)]
+struct SharedKey {
+    /// How many records of each lane are known to precede something that has been delivered.
+    overtaken: [u32; 2],
+    next_offset: Offset,
+}
+
+impl Trail {
+    /// The trail of a reader that is to get nothing outside `range`.
+    pub fn new(workload: &Workload, range: HashRange) -> Self {
+        let (runs, shared, findings) = Default::default();
+        Self { stamp: Stamp::new(workload), keys: workload.fleet.keys, range, runs, shared, findings }
+    }
+
+    /// Notes a delivery, and gives the reading unless it is not one.
+    #[inline]
+    pub fn deliver(&mut self, saved: &SavedRecord<'_>, now_ns: u64) -> Option<Reading> {
+        let Some(reading) = self.stamp.read(saved.record.key, saved.record.value) else {
+            self.findings.errors.corrupt += 1;
+            return None;
+        };
+        if !self.range.contains(saved.record.hash) {
+            self.findings.errors.phantom += 1;
+            return None;
+        }
+        let run = self.runs.get_mut(reading.lane);
+        if (run.first..run.next).contains(&reading.seq) {
+            self.findings.errors.duplicated += 1;
+            return Some(reading);
+        }
+        if run.is_empty() || reading.seq != run.next {
+            self.findings.errors.reordered += u64::from(reading.seq < run.first);
+            self.findings.runs.extend((!run.is_empty()).then_some((reading.lane, *run)));
+            (run.first, run.began_ns) = (reading.seq, now_ns);
+        }
+        (run.next, run.ended_ns) = (reading.seq + 1, now_ns);
+        if let Some(after) = reading.after {
+            self.interleave(saved, reading, after);
+        }
+        Some(reading)
+    }
+
+    /// A record that was acknowledged before another was sent comes first, whoever sent them.
+    fn interleave(&mut self, saved: &SavedRecord<'_>, reading: Reading, after: u32) {
+        let key = self.shared.entry(saved.record.hash).or_default();
+        let side = usize::from(reading.lane >= self.keys);
+        let late = reading.seq < key.overtaken[side] || saved.offset < key.next_offset;
+        self.findings.errors.reordered += u64::from(late);
+        key.overtaken[1 - side] = key.overtaken[1 - side].max(after);
+        key.next_offset = saved.offset + 1;
+        let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
+        let digest = &mut self.findings.order_digest;
+        *digest = digest.wrapping_add(xxh3_64_with_seed(&identity.to_le_bytes(), saved.offset));
+    }
+
+    /// Ends the runs that have not grown since `idle_since_ns`. That frees the memory of ranges which
+    /// have gone to other members, and is harmless otherwise.
+    pub fn end_runs(&mut self, idle_since_ns: u64) {
+        let runs = &mut self.findings.runs;
+        let take = |lane, run: Run| runs.extend((!run.is_empty()).then_some((lane, run)));
+        self.runs.remove(|run| run.ended_ns < idle_since_ns, take);
+    }
+
+    /// The reader was a group's member, and has died or been given up for dead.
+    pub fn die(&mut self) {
+        let orphans = &mut self.findings.orphans;
+        self.runs.remove(|_| true, |lane, run| orphans.extend((!run.is_empty()).then_some((lane, run))));
+        self.shared.clear();
+    }
+
+    /// All that has been found since the last call.
+    pub fn take_findings(&mut self) -> Option<Findings> {
+        Some(std::mem::take(&mut self.findings)).filter(|findings| *findings != Findings::default())
+    }
+}

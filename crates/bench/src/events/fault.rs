@@ -1,0 +1,162 @@
+//! Strikes nodes, and undoes it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use tidelog_local::Signal;
+use tokio::task::block_in_place;
+
+use super::{Director, Happening, Scene, Victim};
+use crate::clock::micros;
+use crate::nodes::{Impairment, folder};
+use crate::workload::{Action, Target};
+
+/// Files by which a node's storage is told to limit itself.
+const QUOTA: &str = "quota";
+const SYNC_DELAY: &str = "sync-delay-ms";
+
+impl Director {
+    pub(super) async fn fault(&self, scene: &mut Scene) -> Result<Happening> {
+        let (event, lot, stage) = (scene.event, scene.random.random(), &self.stage);
+        let backed_up =
+            if event.action == Action::OldDisk { self.back_up(scene, lot).await? } else { Vec::new() };
+        let turn = self.cue(scene).await?;
+        let (nodes, detail, aiming) = if event.target == Target::ReshardingLeader {
+            let (node, whereabouts) = self.ambush(&mut scene.random).await?;
+            (vec![node], Some(whereabouts), None)
+        } else {
+            let aiming = self.aiming.lock().await;
+            let nodes =
+                if backed_up.is_empty() { self.look_for(|| self.aim(event, lot)).await? } else { backed_up };
+            (nodes, None, Some(aiming))
+        };
+
+        let addresses = stage.nodes.addresses();
+        let mut happening = self.begin(scene);
+        happening.nodes = nodes.iter().map(|&node| addresses[node].clone()).collect();
+        let victims =
+            nodes.iter().map(|&node| Victim { node, action: event.action, passing: event.lasts.is_some() });
+        self.change_victims(|all| all.extend(victims));
+        happening.took_majority = event.action.disables() && self.majority_is_lost();
+        happening.detail =
+            self.strike(scene, &nodes).await?.into_iter().chain(detail).reduce(|a, b| a + ", " + &b);
+        if event.target == Target::ReshardingLeader && event.action != Action::Pause {
+            stage.nodes.signal(&nodes, Signal::CONT)?;
+        }
+        drop((turn, aiming));
+        let detail = happening.detail.as_deref().unwrap_or_default();
+        stage.say(format_args!(
+            "         * {} {} {}: {detail}",
+            event.action,
+            event.target,
+            happening.nodes.join(",")
+        ));
+
+        stage.clock.sleep_until(self.undoing(scene, happening.at)).await;
+        happening.until = stage.clock.now();
+        happening.healing_from = Some(if event.lasts.is_some() { happening.until } else { happening.at });
+        let undone = self.undo(event.action, &nodes).await;
+        self.change_victims(|all| {
+            all.retain(|victim| victim.action != event.action || !nodes.contains(&victim.node))
+        });
+        undone.map(|()| happening)
+    }
+
+    fn change_victims(&self, change: impl FnOnce(&mut Vec<Victim>)) {
+        let mut state = self.state();
+        change(&mut state.victims);
+        state.disturbed = self.stage.clock.now();
+    }
+
+    /// Copies the victims' folders while they run. It has to choose them now, unless nobody can know yet.
+    async fn back_up(&self, scene: &Scene, lot: u64) -> Result<Vec<usize>> {
+        let (event, stage) = (scene.event, &self.stage);
+        stage.clock.sleep_until(scene.due.saturating_sub(micros(event.age.unwrap_or(0.0)))).await;
+        let nodes = match event.target {
+            Target::ReshardingLeader => self.free_nodes(),
+            _ => self.look_for(|| self.aim(event, lot)).await?,
+        };
+        for &node in &nodes {
+            block_in_place(|| folder::copy(&stage.nodes.spec(node).dir, &self.backup_of(node, scene)))?;
+        }
+        Ok(nodes)
+    }
+
+    fn backup_of(&self, node: usize, scene: &Scene) -> PathBuf {
+        self.stage.nodes.spec(node).dir.with_extension(format!("backup-{}", scene.number))
+    }
+
+    /// May say what it did.
+    async fn strike(&self, scene: &mut Scene, victims: &[usize]) -> Result<Option<String>> {
+        let (nodes, ms) = (&self.stage.nodes, scene.event.ms.unwrap_or(0.0));
+        let write = |name, text: String| {
+            victims.iter().try_for_each(|&n| fs::write(nodes.spec(n).dir.join(name), &text))
+        };
+        match scene.event.action {
+            Action::Pause => nodes.signal(victims, Signal::STOP)?,
+            Action::Isolate => {
+                nodes.impair(victims, Impairment { mute: true, deaf: true, ..Default::default() })
+            }
+            Action::CutOneWay => {
+                let mute = scene.random.random();
+                nodes.impair(victims, Impairment { mute, deaf: !mute, ..Default::default() });
+                return Ok(Some(if mute { "nothing gets out" } else { "nothing gets in" }.into()));
+            }
+            Action::Slow => nodes.impair(
+                victims,
+                Impairment { delay: Duration::from_secs_f64(ms / 1e3), ..Default::default() },
+            ),
+            Action::FullDisk => write(QUOTA, "0".into())?,
+            Action::SlowDisk => write(SYNC_DELAY, format!("{ms:.0}"))?,
+            Action::Drain => {
+                for &node in victims {
+                    self.stage.admin.drain(nodes.addresses()[node].as_str().into()).await?;
+                }
+            }
+            _ => return block_in_place(|| self.kill(scene, victims)),
+        }
+        Ok(None)
+    }
+
+    fn kill(&self, scene: &mut Scene, victims: &[usize]) -> Result<Option<String>> {
+        self.stage.nodes.kill(victims)?;
+        let mut flipped = 0;
+        for &node in victims {
+            let dir = self.stage.nodes.spec(node).dir;
+            match scene.event.action {
+                Action::Wipe => fs::remove_dir_all(dir)?,
+                Action::OldDisk => {
+                    fs::remove_dir_all(&dir).and_then(|()| fs::rename(self.backup_of(node, scene), dir))?
+                }
+                Action::Corrupt => flipped += folder::corrupt(&dir, &mut scene.random)?,
+                _ => {}
+            }
+        }
+        Ok((flipped > 0).then(|| format!("a byte flipped in each of {flipped} files")))
+    }
+
+    async fn undo(&self, action: Action, victims: &[usize]) -> Result<()> {
+        let nodes = &self.stage.nodes;
+        // A wipe may have taken the file already.
+        let remove =
+            |name| victims.iter().for_each(|&node| _ = fs::remove_file(nodes.spec(node).dir.join(name)));
+        match action {
+            Action::Pause => nodes.signal(victims, Signal::CONT)?,
+            Action::Isolate | Action::CutOneWay | Action::Slow => {
+                nodes.impair(victims, Impairment::default())
+            }
+            Action::FullDisk => remove(QUOTA),
+            Action::SlowDisk => remove(SYNC_DELAY),
+            Action::Drain => {
+                for &node in victims {
+                    self.stage.admin.undrain(nodes.addresses()[node].as_str().into()).await?;
+                }
+            }
+            _ => block_in_place(|| victims.iter().try_for_each(|&node| nodes.launch(node)))?,
+        }
+        Ok(())
+    }
+}

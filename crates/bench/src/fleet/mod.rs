@@ -1,0 +1,25 @@
+//! The synthetic fleet: which key sends what, and when. It is all drawn from the seed, and does no I/O.
+
+mod arrivals;
+mod keys;
+mod mix;
+mod reading;
+
+use rand::SeedableRng;
+use tidelog_protocol::Random;
+
+pub use arrivals::Arrivals;
+pub use keys::{Key, Keys, Shard};
+pub use mix::Mix;
+pub use reading::{Reading, Stamp};
+
+/// One producer's sequence of one key's records.
+///
+/// A key's lane is its rank in hash order, so a reader's lanes lie side by side. The second producers of
+/// shared keys have theirs after all those.
+pub type Lane = u32;
+
+/// Randomness that is the same in every process that asks for the same purpose.
+pub fn random_for(seed: u64, purpose: &str, number: usize) -> Random {
+    Random::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(format!("{purpose}{number}").as_bytes(), seed))
+}

@@ -1,0 +1,82 @@
+//! A record that carries all that is needed to check and time it.
+//!
+//! ```text
+//! key:    12 hex digits
+//! value:  check: 4 bytes | lane: 4 | seq: 4 | after: 4 | intended: 8 | random bytes
+//! ```
+
+use bytes::{Buf, BufMut};
+use rand::{Rng, RngCore, SeedableRng};
+use tidelog_protocol::Random;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Lane, random_for};
+use crate::clock::Micros;
+use crate::workload::{Between, Workload};
+
+const CHECK_BYTES: usize = 4;
+const HEADER_BYTES: usize = 24;
+const NOT_SHARED: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub lane: Lane,
+    /// Counts the lane's records from 0.
+    pub seq: u32,
+    /// For a shared key: how many records of its other lane had been acknowledged when this one was sent.
+    pub after: Option<u32>,
+    /// When it should have been sent.
+    pub intended: Micros,
+}
+
+/// Writes readings that are recognisably this seed's, and reads them back.
+#[derive(Clone, Copy, Debug)]
+pub struct Stamp {
+    salt: u64,
+    bytes: Between<usize>,
+}
+
+impl Stamp {
+    pub fn new(workload: &Workload) -> Self {
+        Self { salt: random_for(workload.seed, "salt", 0).random(), bytes: workload.fleet.record_bytes }
+    }
+
+    /// The name of the key with this serial number.
+    #[inline]
+    pub fn key(&self, serial: u32) -> [u8; 12] {
+        let number = self.salt.wrapping_add(serial.into());
+        std::array::from_fn(|digit| b"0123456789abcdef"[(number >> (44 - 4 * digit)) as usize & 15])
+    }
+
+    /// Makes `value` the reading's value, which is the same each time that it is sent.
+    pub fn write(&self, key: &[u8], reading: Reading, value: &mut Vec<u8>) {
+        let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
+        let mut random = Random::seed_from_u64(self.salt ^ identity);
+        value.resize(random.random_range(self.bytes.0..=self.bytes.1).max(HEADER_BYTES), 0);
+        let mut rest = &mut value[CHECK_BYTES..];
+        rest.put_u32_le(reading.lane);
+        rest.put_u32_le(reading.seq);
+        rest.put_u32_le(reading.after.unwrap_or(NOT_SHARED));
+        rest.put_u64_le(reading.intended);
+        random.fill_bytes(rest);
+        let check = self.check(key, &value[CHECK_BYTES..]);
+        value[..CHECK_BYTES].copy_from_slice(&check);
+    }
+
+    /// `None` unless [`write`](Self::write) made exactly this value for exactly this key.
+    #[inline]
+    pub fn read(&self, key: &[u8], value: &[u8]) -> Option<Reading> {
+        let (check, mut body) = value.split_first_chunk()?;
+        (value.len() >= HEADER_BYTES && *check == self.check(key, body)).then(|| Reading {
+            lane: body.get_u32_le(),
+            seq: body.get_u32_le(),
+            after: Some(body.get_u32_le()).filter(|after| *after != NOT_SHARED),
+            intended: body.get_u64_le(),
+        })
+    }
+
+    #[inline]
+    fn check(&self, key: &[u8], body: &[u8]) -> [u8; CHECK_BYTES] {
+        ((xxh3_64(key) ^ xxh3_64(body) ^ self.salt) as u32).to_le_bytes()
+    }
+}

@@ -1,0 +1,115 @@
+//! Stalls: times when a partition had a write waiting and acknowledged none.
+//!
+//! A worker sees only its own acknowledgements, so it can overstate a stall but never understate one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{FastMap, PartitionId};
+
+use crate::clock::{MILLISECOND, Micros};
+
+/// A shorter wait is not writes stopping. It is the delivery time that nobody notices.
+const STOPPED: Micros = 50 * MILLISECOND;
+/// A stall that begins this soon after a fault is timed from the fault.
+const ONSET: Micros = 250 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub from: Micros,
+    pub until: Micros,
+}
+
+impl Stall {
+    pub fn length(self) -> Micros {
+        self.until.saturating_sub(self.from)
+    }
+
+    pub fn stopped_writes(self) -> bool {
+        self.length() >= STOPPED
+    }
+}
+
+/// Finds the longest stall that each acknowledged write sat through.
+///
+/// The write that ends a silence may be a new one, while the one that waited through it is still backing
+/// off. So each partition remembers its past silences, though only those longer than all later ones.
+#[derive(Debug, Default)]
+pub struct Stalls {
+    silences: FastMap<PartitionId, Vec<Stall>>,
+}
+
+impl Stalls {
+    #[inline]
+    pub fn acknowledge(&mut self, partition: PartitionId, intended: Micros, now: Micros) -> Stall {
+        let silences = self.silences.entry(partition).or_default();
+        let latest = Stall { from: silences.last().map_or(0, |last| last.until), until: now };
+        if latest.length() > 0 || silences.is_empty() {
+            silences.truncate(silences.partition_point(|earlier| earlier.length() > latest.length()));
+            silences.push(latest);
+        }
+        let endured = silences.iter().rev().take_while(|silence| silence.until > intended);
+        let endured = endured.map(|silence| Stall { from: silence.from.max(intended), ..*silence });
+        endured.max_by_key(|stall| stall.length()).unwrap_or(Stall { from: now, until: now })
+    }
+}
+
+/// The stalls of a whole run: the longest that began in each [`STOPPED`] of it.
+#[derive(Debug, Default)]
+pub struct StallLog(BTreeMap<Micros, Stall>);
+
+impl StallLog {
+    pub fn add(&mut self, stall: Stall) {
+        let kept = self.0.entry(stall.from / STOPPED).or_insert(stall);
+        *kept = Stall { from: kept.from.min(stall.from), until: kept.until.max(stall.until) };
+    }
+
+    pub fn take(&mut self) -> Vec<Stall> {
+        std::mem::take(&mut self.0).into_values().collect()
+    }
+
+    /// How long writes took to resume after an event, or `None` if none stopped while it `acted`.
+    ///
+    /// If it took a majority away, what was still stalled when that came back is timed from then.
+    pub fn resumed_after(&self, acted: Range<Micros>, majority_back: Option<Micros>) -> Option<Micros> {
+        let stalls = self.0.values().filter(|stall| stall.until > acted.start && stall.from < acted.end);
+        let timed = stalls.map(|stall| match majority_back {
+            Some(back) if stall.until > back && stall.from < back + ONSET => stall.until - back,
+            _ if stall.from < acted.start + ONSET => stall.until - acted.start,
+            _ => stall.length(),
+        });
+        timed.max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::SECOND;
+
+    #[test]
+    fn a_fresh_write_that_ends_a_stall_does_not_hide_it() {
+        let (mut stalls, partition) = (Stalls::default(), PartitionId(1));
+        stalls.acknowledge(partition, 95, 100);
+        assert_eq!(stalls.acknowledge(partition, 895, 900).length(), 5);
+        assert_eq!(stalls.acknowledge(partition, 905, 910).length(), 5);
+        assert_eq!(stalls.acknowledge(partition, 150, 950), Stall { from: 150, until: 900 });
+    }
+
+    #[test]
+    fn a_long_queue_that_keeps_moving_is_no_stall() {
+        let mut stalls = Stalls::default();
+        let longest = (1..100).map(|n| stalls.acknowledge(PartitionId(1), n, n * 10).length()).max();
+        assert_eq!(longest, Some(10));
+    }
+
+    #[test]
+    fn resumption_counts_from_the_fault_or_from_the_return_of_a_majority() {
+        let mut log = StallLog::default();
+        log.add(Stall { from: 10 * SECOND + 900, until: 16 * SECOND });
+        assert_eq!(log.resumed_after(10 * SECOND..20 * SECOND, None), Some(6 * SECOND));
+        assert_eq!(log.resumed_after(10 * SECOND..20 * SECOND, Some(15 * SECOND)), Some(SECOND));
+        assert_eq!(log.resumed_after(17 * SECOND..20 * SECOND, None), None);
+    }
+}

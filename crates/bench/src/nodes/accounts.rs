@@ -1,0 +1,191 @@
+//! What the node processes have used, by the operating system's accounts, through kills and restarts.
+
+use std::fs;
+use std::ops::{Add, Sub};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tidelog_protocol::{FastMap, FastSet};
+
+use super::sockets::sockets;
+
+/// A paused node must not hold up the others' figures for long.
+const SCRAPE_PATIENCE: Duration = Duration::from_millis(250);
+
+/// Counters that only rise.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_s: f64,
+    pub disk_bytes: f64,
+    pub network_bytes: f64,
+    pub metadata_requests: f64,
+    pub redirects: f64,
+}
+
+/// The whole cluster at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Statement {
+    pub usage: Usage,
+    /// Of the largest node.
+    pub rss_mb: f64,
+}
+
+/// One run of one node.
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub node: usize,
+    pub pid: u32,
+    pub http: String,
+    pub listen_port: u16,
+}
+
+impl Process {
+    pub fn new(node: usize, pid: u32, listen: &str, http: &str) -> Self {
+        let listen_port = listen.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or(0);
+        Self { node, pid, http: http.into(), listen_port }
+    }
+
+    /// The nodes of somebody else's cluster that run on this machine: those that have one of its
+    /// `addresses` as their own or as a seed.
+    pub fn neighbours(addresses: &str) -> Vec<Self> {
+        let recognise = |entry: fs::DirEntry| {
+            let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+            let words: Vec<&str> = command_line.split(['\0', '=']).collect();
+            let flag = |name| words.iter().skip_while(|word| **word != name).nth(1).copied();
+            let named = ["--listen", "--advertise", "--seeds"].into_iter().filter_map(flag);
+            let is_ours =
+                named.flat_map(|list| list.split(',')).any(|a| addresses.split(',').any(|b| a == b));
+            let pid = entry
+                .file_name()
+                .to_str()?
+                .parse()
+                .ok()
+                .filter(|_| is_ours && words.get(1) == Some(&"node"))?;
+            Some(Self::new(0, pid, flag("--listen")?, flag("--http")?))
+        };
+        fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(recognise).collect()
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Accounts(Mutex<Books>);
+
+#[derive(Debug, Default)]
+struct Books {
+    running: Vec<(Process, Statement)>,
+    /// What has been used by processes and connections that are gone.
+    closed: Usage,
+    connection_bytes: FastMap<u64, u64>,
+}
+
+impl Accounts {
+    pub fn open(&self, process: Process) {
+        self.books().running.push((process, Statement::default()));
+    }
+
+    /// Takes the last figures of nodes that are about to be killed.
+    pub fn close(&self, nodes: &[usize]) {
+        let books = &mut *self.books();
+        books.count_traffic();
+        for (process, mut statement) in books.running.extract_if(.., |(p, _)| nodes.contains(&p.node)) {
+            read_proc(process.pid, &mut statement);
+            books.closed = books.closed + statement.usage;
+        }
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        self.books().running.iter().map(|(process, _)| process.clone()).collect()
+    }
+
+    /// Brings every figure up to date. It blocks.
+    pub fn statement(&self) -> Statement {
+        {
+            let books = &mut *self.books();
+            books.running.iter_mut().for_each(|(process, statement)| _ = read_proc(process.pid, statement));
+            books.count_traffic();
+        }
+        let scrape = |process: Process| Some((process.pid, scrape(&process.http)?));
+        let pages: FastMap<u32, String> = self.processes().into_iter().filter_map(scrape).collect();
+
+        let books = &mut *self.books();
+        let mut total = Statement { usage: books.closed, rss_mb: 0.0 };
+        total.usage.network_bytes += books.connection_bytes.values().sum::<u64>() as f64;
+        for (process, Statement { usage, rss_mb }) in &mut books.running {
+            if let Some(page) = pages.get(&process.pid) {
+                usage.metadata_requests = counter(page, "tidelog_metadata_requests_total");
+                usage.redirects = counter(page, "tidelog_redirects_total");
+            }
+            total = Statement { usage: total.usage + *usage, rss_mb: total.rss_mb.max(*rss_mb) };
+        }
+        total
+    }
+
+    fn books(&self) -> std::sync::MutexGuard<'_, Books> {
+        self.0.lock().expect("bookkeeping does not panic")
+    }
+}
+
+impl Books {
+    /// Every connection ends at a node's listening port, so counting that end counts each byte once.
+    /// What a connection carried between the last count and its closing is missed.
+    fn count_traffic(&mut self) {
+        let Ok(sockets) = sockets(None) else { return };
+        let ports: FastSet<u16> = self.running.iter().map(|(process, _)| process.listen_port).collect();
+        let accepted = sockets.into_iter().filter(|socket| ports.contains(&socket.local_port));
+        let mut gone = std::mem::take(&mut self.connection_bytes);
+        self.connection_bytes = accepted.map(|socket| (socket.cookie, socket.bytes)).collect();
+        gone.retain(|cookie, _| !self.connection_bytes.contains_key(cookie));
+        self.closed.network_bytes += gone.values().sum::<u64>() as f64;
+    }
+}
+
+/// Leaves the last figures in place if the process has gone.
+fn read_proc(pid: u32, statement: &mut Statement) -> Option<()> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // Numbered as in proc_pid_stat(5), where the name, which may hold anything, is field 2.
+    let field = |n: usize| stat.rsplit_once(") ")?.1.split(' ').nth(n - 3)?.parse::<f64>().ok();
+    statement.usage.cpu_s = (field(14)? + field(15)?) / rustix::param::clock_ticks_per_second() as f64;
+    statement.rss_mb = field(24)? * rustix::param::page_size() as f64 / 1e6;
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    statement.usage.disk_bytes = counter(&io, "write_bytes:");
+    Some(())
+}
+
+fn scrape(http: &str) -> Option<String> {
+    let request = ureq::get(format!("http://{http}/metrics"));
+    let request = request.config().proxy(None).timeout_global(Some(SCRAPE_PATIENCE)).build();
+    request.call().ok()?.body_mut().read_to_string().ok()
+}
+
+/// The sum of the numbers on the lines that begin with `name`.
+fn counter(text: &str, name: &str) -> f64 {
+    text.lines().filter_map(|line| line.strip_prefix(name)?.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+}
+
+impl Usage {
+    fn zip(self, other: Self, combine: fn(f64, f64) -> f64) -> Self {
+        Self {
+            cpu_s: combine(self.cpu_s, other.cpu_s),
+            disk_bytes: combine(self.disk_bytes, other.disk_bytes),
+            network_bytes: combine(self.network_bytes, other.network_bytes),
+            metadata_requests: combine(self.metadata_requests, other.metadata_requests),
+            redirects: combine(self.redirects, other.redirects),
+        }
+    }
+}
+
+impl Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.zip(other, f64::add)
+    }
+}
+
+impl Sub for Usage {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.zip(other, f64::sub)
+    }
+}

@@ -1,0 +1,133 @@
+//! How a benchmark is to be run, and the running of it from start to clean-up.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::nodes::{self, Hosting};
+use crate::run::{self, Options};
+use crate::workload::Action;
+use crate::{Report, Workload};
+
+const INTERRUPTED: i32 = 130;
+/// The coordinator's own work is light, but its proxy may carry all the traffic.
+const MAX_THREADS: usize = 6;
+
+/// All that a workload leaves open.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Plan {
+    /// Use a running cluster, instead of starting one here
+    #[arg(long, value_name = "A,B,C", conflicts_with_all = ["pin", "node_flags", "dir", "keep"])]
+    pub cluster: Option<String>,
+    /// Multiply every rate, and partition_rate, by this
+    #[arg(long, value_name = "F", value_parser = positive)]
+    pub rate_scale: Option<f64>,
+    /// Search for the highest rate scale at which delivery p99 stays under MS in every phase
+    #[arg(long, value_name = "MS", value_parser = positive)]
+    pub find_max_rate: Option<f64>,
+    /// Give each node so many cores of its own, and keep the generator off them
+    #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
+    pub pin: Option<u16>,
+    /// How records reach their partitions' leaders
+    #[arg(long, value_enum, default_value_t)]
+    pub routing: Route,
+    /// More flags for each node
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
+    pub node_flags: Option<String>,
+    /// Where the nodes keep their data [default: a temporary folder]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Leave the nodes' data and logs behind
+    #[arg(long)]
+    pub keep: bool,
+    /// How many worker processes run the producers and readers [default: to suit the load]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub workers: Option<u32>,
+    /// Wait here for that many workers to --join from other machines, instead of starting any
+    #[arg(long, value_name = "HOST:PORT", requires = "workers")]
+    pub listen: Option<String>,
+}
+
+/// How records reach their partitions' leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Route {
+    /// Each client has one connection, and its node passes records on
+    #[default]
+    Relay,
+    /// Each client dials the leaders itself
+    Direct,
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|number: &f64| number.is_finite() && *number > 0.0)
+        .ok_or("give a number above 0")
+}
+
+impl Plan {
+    /// Runs the workload. On Ctrl-C it clears up and ends the process.
+    pub fn run(&self, workload: &Workload, show_progress: bool) -> Result<Report> {
+        allow_all_files();
+        let hosting = Hosting {
+            cluster: self.cluster.clone(),
+            dir: self.dir.clone().unwrap_or_else(nodes::folder_for_run),
+            keep: self.keep,
+            cores: self.pin.map_or(Ok(Vec::new()), |each| set_cores_aside(workload, each.into()))?,
+            flags: self
+                .node_flags
+                .iter()
+                .flat_map(|flags| flags.split_whitespace())
+                .map(String::from)
+                .collect(),
+        };
+        let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_THREADS);
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        runtime.block_on(async {
+            for kind in [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()] {
+                let mut signal = signal(kind)?;
+                tokio::spawn(
+                    async move { signal.recv().await.map(|()| nodes::clear_up_and_exit(INTERRUPTED)) },
+                );
+            }
+            let listener = match &self.listen {
+                Some(at) => {
+                    Some(TcpListener::bind(at).await.with_context(|| format!("cannot listen at {at}"))?)
+                }
+                None => None,
+            };
+            let (program, dial_leaders) = (std::env::current_exe()?, self.routing == Route::Direct);
+            let options =
+                Options { program, hosting, workers: self.workers, listener, dial_leaders, show_progress };
+            let scale = self.rate_scale.unwrap_or(1.0);
+            match self.find_max_rate {
+                Some(limit_ms) => run::find_max_rate(workload, &options, scale, limit_ms).await,
+                None => run::run(workload, &options, scale).await,
+            }
+        })
+    }
+}
+
+/// Takes cores for each node that there will ever be. This thread, and all that it starts, keep the rest.
+fn set_cores_aside(workload: &Workload, each: usize) -> Result<Vec<Vec<usize>>> {
+    let additions = workload.events.iter().filter(|event| event.action == Action::AddNodes);
+    let added: usize = additions.map(|event| event.nodes.unwrap_or(0) * event.count as usize).sum();
+    let (needed, allowed) = ((workload.cluster.nodes + added) * each, sched_getaffinity(None)?);
+    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    ensure!(cores.len() > needed, "--pin {each} needs {} cores, and there are {}", needed + 1, cores.len());
+    let mut rest = CpuSet::new();
+    cores[needed..].iter().for_each(|&core| rest.set(core));
+    sched_setaffinity(None, &rest)?;
+    Ok(cores[..needed].chunks(each).map(<[usize]>::to_vec).collect())
+}
+
+/// The usual soft limit is 1,024. Children inherit the new one.
+pub fn allow_all_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

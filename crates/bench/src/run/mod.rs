@@ -1,0 +1,151 @@
+//! The coordinator: sets the stage, plays the phases, and waits until every record is accounted for.
+
+mod crew;
+mod history;
+mod search;
+mod stage;
+mod tally;
+mod watch;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidelog_protocol::HashFunction;
+use tokio::net::TcpListener;
+use tokio::task::{JoinSet, block_in_place};
+
+pub use search::find_max_rate;
+pub use stage::Stage;
+pub use tally::Tally;
+
+use crate::check::Errors;
+use crate::clock::{Micros, SECOND};
+use crate::events;
+use crate::link::{Order, Role};
+use crate::measure::TICK;
+use crate::nodes::Hosting;
+use crate::report::{self, Report};
+use crate::workload::Workload;
+
+/// How long there is after the last phase to answer and deliver everything.
+const GRACE: Micros = 60 * SECOND;
+const SET_UP_PATIENCE: Duration = Duration::from_secs(180);
+
+/// How to run a workload.
+#[derive(Debug)]
+pub struct Options {
+    /// The `tidelog` program, for nodes and workers.
+    pub program: PathBuf,
+    pub hosting: Hosting,
+    pub workers: Option<u32>,
+    /// Where workers on other machines join. Without it they are started here.
+    pub listener: Option<TcpListener>,
+    pub dial_leaders: bool,
+    pub show_progress: bool,
+}
+
+/// Tasks that run beside the main story. The first to fail ends the run.
+type Chores = JoinSet<Result<()>>;
+
+pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Result<Report> {
+    let (stage, inboxes) = Stage::set(workload.scaled(rate_scale), options).await?;
+    let (mut listeners, mut watchers) = (Chores::new(), Chores::new());
+    for (worker, inbox) in inboxes.into_iter().enumerate() {
+        listeners.spawn(crew::listen(stage.clone(), worker, inbox));
+    }
+    let played = async {
+        prepare(&stage, options).await?;
+        stage.start().await?;
+        watchers.spawn(watch::lineage(stage.clone()));
+        watchers.spawn(watch::accounts(stage.clone()));
+        watchers.spawn(report::show_progress(stage.clone()));
+        for (n, _) in stage.workload.readers.iter().enumerate().filter(|(_, spec)| !spec.start_early()) {
+            watchers.spawn(watch::placing(stage.clone(), n));
+        }
+        unless_one_fails(&mut watchers, play(&stage, rate_scale)).await
+    };
+    let report = unless_one_fails(&mut listeners, played).await;
+    listeners.shutdown().await;
+    watchers.shutdown().await;
+    stage.clear().await;
+    report
+        .with_context(|| stage.nodes.crashes().into_iter().next().unwrap_or("the run did not finish".into()))
+}
+
+async fn unless_one_fails<T>(chores: &mut Chores, story: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut story = std::pin::pin!(story);
+    loop {
+        tokio::select! {
+            ending = &mut story => return ending,
+            Some(chore) = chores.join_next() => chore??,
+        }
+    }
+}
+
+/// Makes the stream and its history, and gets producers and readers into place.
+async fn prepare(stage: &Arc<Stage>, options: &Options) -> Result<()> {
+    let Stage { workload, admin, stream, crew, .. } = &**stage;
+    // The history is built by hand, and autoscaling would fight that.
+    let settings = stage.settings(workload.history.is_none());
+    admin.create_stream(stream, workload.stream.partitions, HashFunction::Xxh3, settings).await?;
+    stage.say(format_args!("connecting {} producers", workload.fleet.producers));
+    let briefed = tokio::time::timeout(SET_UP_PATIENCE, crew.brief(stage.share(options)?));
+    briefed.await.context("the producers could not connect")??;
+    if let Some(history) = workload.history {
+        history::build(stage, history).await?;
+        admin.configure_stream(stream, stage.settings(true)).await?;
+    }
+    crew.tell(Role::Readers, Order::PlaceReaders).await?;
+    for (n, spec) in workload.readers.iter().enumerate().filter(|(_, spec)| spec.start_early()) {
+        stage.say(format_args!("placing {} readers for {}", spec.members, spec.name));
+        let placed = tokio::time::timeout(SET_UP_PATIENCE, watch::placing(stage.clone(), n));
+        placed.await.with_context(|| format!("not all of `{}` could begin to read", spec.name))??;
+    }
+    Ok(())
+}
+
+async fn play(stage: &Arc<Stage>, rate_scale: f64) -> Result<Report> {
+    let end = stage.timetable().end();
+    let delivered = async {
+        stage.clock.sleep_until(end).await;
+        stage.crew.ask(Role::Producers, Order::Settle(end + GRACE)).await?;
+        await_deliveries(stage, end + GRACE).await
+    };
+    let (happenings, errors) = tokio::try_join!(events::play(stage.clone(), end + GRACE), delivered)?;
+
+    let lineage = stage.admin.describe(&stage.stream, true).await.context("cannot get the final lineage")?;
+    stage.learn(&lineage);
+    let (seals, _) = stage.tally().reshards.announce(Micros::MAX);
+    stage.crew.tell(Role::Readers, Order::Seals(seals, Micros::MAX)).await?;
+    // Anything that turns up after all was delivered is a duplicate or a phantom, so look once more.
+    stage.clock.sleep_until(stage.clock.now() + TICK).await;
+    let errors = Errors { undelivered: errors.undelivered, ..audit(stage).await? };
+    Ok(block_in_place(|| Report::new(stage, rate_scale, errors, &lineage, &happenings)))
+}
+
+async fn await_deliveries(stage: &Stage, deadline: Micros) -> Result<Errors> {
+    let specs = stage.workload.readers.iter().enumerate();
+    let owed: Vec<u64> = specs.map(|(n, spec)| stage.evidence().owed(n) * u64::from(spec.copies())).collect();
+    let mut audited = None;
+    while stage.clock.now() < deadline {
+        let delivered: Vec<u64> = stage.tally().readers.iter().map(|counts| counts.records).collect();
+        // Repeats count too, so enough is only a hint that it is worth looking.
+        if delivered.iter().zip(&owed).all(|(had, owed)| had >= owed) && audited.as_ref() != Some(&delivered)
+        {
+            let errors = audit(stage).await?;
+            if errors.undelivered + errors.lost == 0 {
+                return Ok(errors);
+            }
+            audited = Some(delivered);
+        }
+        stage.clock.sleep_until(stage.clock.now() + TICK).await;
+    }
+    audit(stage).await
+}
+
+async fn audit(stage: &Stage) -> Result<Errors> {
+    stage.crew.ask(Role::Readers, Order::HandIn).await?;
+    Ok(block_in_place(|| stage.evidence().verdict(&stage.workload)))
+}

@@ -1,0 +1,148 @@
+//! The lives of one reader: it reads, perhaps slowly, perhaps dies, and begins again.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand_distr::Exp1;
+use tidelog_client::{GroupEvent, GroupOptions, ReaderOptions, Records, Start};
+use tidelog_protocol::Random;
+
+use super::readers::{Readers, Seat};
+use super::{Worker, buffer_bytes};
+use crate::clock::{Micros, SECOND, micros};
+use crate::fleet::random_for;
+use crate::measure::ReaderCounts;
+use crate::workload::{Mode, Origin};
+
+struct Member<'a> {
+    readers: &'a Readers,
+    worker: &'a Worker,
+    seat: &'a Seat,
+    start: Start,
+    buffer_bytes: usize,
+    placed: bool,
+    random: Random,
+}
+
+pub async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
+    let worker = &*readers.worker;
+    if !seat.spec.start_early() {
+        let start = worker.timetable.borrow().after(seat.spec.start_at);
+        worker.clock.sleep_until(start).await;
+    }
+    let everyone = worker.workload.readers.iter().map(|readers| readers.members).sum();
+    let mut member = Member {
+        readers: &readers,
+        worker,
+        seat: &seat,
+        start: if seat.spec.from == Origin::End { Start::Latest } else { Start::Earliest },
+        buffer_bytes: buffer_bytes(everyone, ReaderOptions::default().buffer_bytes),
+        placed: false,
+        random: random_for(worker.workload.seed, "member", seat.number),
+    };
+    loop {
+        let life = if seat.spec.mode == Mode::Group {
+            member.live_in_group().await
+        } else {
+            member.live_alone().await
+        };
+        if let Err(error) = life {
+            return worker
+                .failures
+                .borrow_mut()
+                .push(format!("a reader of `{}` failed: {error:#}", seat.spec.name));
+        }
+        member.count(|counts| counts.restarts += 1);
+    }
+}
+
+impl Member<'_> {
+    /// It dies having stored its checkpoint with its output, so its next life may repeat nothing.
+    async fn live_alone(&mut self) -> Result<()> {
+        let (range, start, buffer_bytes) = (self.seat.range, self.start.clone(), self.buffer_bytes);
+        let options = ReaderOptions { range, start, buffer_bytes, ..Default::default() };
+        let mut reader = self.worker.client.reader(&self.worker.stream, options).await?;
+        self.take_place();
+        let mut death = pin!(self.death());
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut death => break,
+                records = reader.next() => self.process(&records?.context("the stream has no end")?).await,
+            }
+        }
+        self.start = Start::Checkpoint(reader.checkpoint().to_string().parse()?);
+        Ok(())
+    }
+
+    /// It dies without a word, and the group has to notice.
+    async fn live_in_group(&mut self) -> Result<()> {
+        let (start, buffer_bytes) = (self.start.clone(), self.buffer_bytes);
+        let options = GroupOptions { start, buffer_bytes, ..Default::default() };
+        let group = format!("{}-{}", self.seat.spec.name, self.seat.audit.readers);
+        let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
+        let mut death = pin!(self.death());
+        loop {
+            let event = tokio::select! {
+                biased;
+                () = &mut death => break,
+                event = member.next() => event?.context("the stream has no end")?,
+            };
+            match event {
+                GroupEvent::Records(records) => self.process(&records).await,
+                GroupEvent::Gained { .. } => self.take_place(),
+                GroupEvent::Lost(_) => {}
+                GroupEvent::Expelled => {
+                    self.seat.trail.borrow_mut().die();
+                    self.count(|counts| counts.expulsions += 1);
+                }
+            }
+        }
+        self.seat.trail.borrow_mut().die();
+        Ok(())
+    }
+
+    /// Slow members dawdle only while the phases last.
+    async fn process(&self, records: &Records) {
+        self.readers.deliver(self.seat, records);
+        let (now, timetable) = (self.worker.clock.now(), || self.worker.timetable.borrow());
+        if let Some(rate) = self.seat.slow.filter(|_| timetable().phase_at(now).is_some()) {
+            let until = now.saturating_add(micros(records.len() as f64 / rate)).min(timetable().end());
+            self.worker.clock.sleep_until(until).await;
+        } else {
+            // Otherwise a member with a full buffer would keep its neighbours waiting.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    fn take_place(&mut self) {
+        if !std::mem::replace(&mut self.placed, true) {
+            self.count(|counts| counts.placed += 1);
+        }
+    }
+
+    fn count(&self, change: impl FnOnce(&mut ReaderCounts)) {
+        change(&mut self.worker.tick.borrow_mut().readers[self.seat.audit.readers]);
+    }
+}
+
+impl<'a> Member<'a> {
+    /// Members age only while the phases last.
+    fn death(&mut self) -> impl Future<Output = ()> + use<'a> {
+        let life = self.seat.spec.restart_every.map(|mean| micros(mean * self.random.sample::<f64, _>(Exp1)));
+        let worker = self.worker;
+        async move {
+            while life.is_some() && worker.timetable.borrow().start() == Micros::MAX {
+                worker.clock.sleep_until(worker.clock.now() + SECOND / 10).await;
+            }
+            let timetable = worker.timetable.borrow().clone();
+            let death = life.map(|life| worker.clock.now().max(timetable.start()).saturating_add(life));
+            match death.filter(|death| *death < timetable.end()) {
+                Some(death) => worker.clock.sleep_until(death).await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+}

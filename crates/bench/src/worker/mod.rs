@@ -1,0 +1,153 @@
+//! A worker: one thread in a process of its own, which runs a share of the producers or of the readers.
+//!
+//! It shares nothing with the others, so it takes no locks, and each has its own limit of open files.
+
+mod member;
+mod producers;
+mod readers;
+mod vans;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use tidelog_client::{Client, ClientOptions, PoolOptions, Routing};
+use tokio::net::TcpStream;
+use tokio::task::LocalSet;
+
+use crate::clock::{self, Clock, Micros, Timetable};
+use crate::fleet::Shard;
+use crate::link::{self, Inbox, News, Order, Outbox, Role, Share};
+use crate::measure::{TICK, Tick};
+use crate::workload::Workload;
+use producers::Producers;
+use readers::Readers;
+
+/// What all the clients, or all the readers, of a run may hold in their buffers between them.
+const BUFFERS_BYTES: usize = 2 << 30;
+
+/// Serves the coordinator at `address` for one run, and for any that follow at once.
+pub fn join(address: &str) -> Result<()> {
+    crate::plan::allow_all_files();
+    let advice = || format!("no benchmark is listening at {address}: start it first, with --listen");
+    let mut next = Some(std::net::TcpStream::connect(address).with_context(advice)?);
+    while let Some(stream) = next {
+        stream.set_nonblocking(true)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        if !LocalSet::new().block_on(&runtime, async { serve(TcpStream::from_std(stream)?).await })? {
+            break;
+        }
+        drop(runtime);
+        next = std::net::TcpStream::connect(address).ok();
+    }
+    Ok(())
+}
+
+/// Ends when the coordinator hangs up, and says whether it had any work.
+async fn serve(stream: TcpStream) -> Result<bool> {
+    let (mut inbox, outbox) = link::open(stream)?;
+    let share = loop {
+        match inbox.receive().await {
+            Ok(Order::TellTime) => outbox.send(&News::Time(clock::machine_ns(), crate::version())).await?,
+            Ok(Order::Take(share)) => break share,
+            _ => return Ok(false),
+        }
+    };
+    let worker = Rc::new(Worker::new(&share)?);
+    let team = match share.role {
+        Role::Producers => Team::Producers(Producers::connect(worker.clone()).await?),
+        Role::Readers => Team::Readers(Readers::new(worker.clone())),
+    };
+    outbox.send(&News::Done).await?;
+    tokio::select! {
+        _ = obey(&worker, &team, &mut inbox, &outbox) => {}
+        _ = report_regularly(&worker, &team, &outbox) => {}
+    }
+    Ok(true)
+}
+
+enum Team {
+    Producers(Rc<Producers>),
+    Readers(Rc<Readers>),
+}
+
+/// What every task of a worker can reach.
+struct Worker {
+    workload: Workload,
+    shard: Shard,
+    client: Client,
+    stream: String,
+    clock: Clock,
+    timetable: RefCell<Timetable>,
+    tick: RefCell<Tick>,
+    cpu_reported: Cell<Micros>,
+    failures: RefCell<Vec<String>>,
+}
+
+impl Worker {
+    fn new(share: &Share) -> Result<Self> {
+        let workload: Workload = serde_json::from_str(&share.workload)?;
+        let pool = PoolOptions {
+            routing: if share.dial_leaders { Routing::Direct } else { Routing::Relay },
+            buffer_bytes: buffer_bytes(workload.fleet.clients, PoolOptions::default().buffer_bytes),
+        };
+        let clock = Clock { epoch_ns: share.epoch_ns };
+        Ok(Self {
+            client: crate::client(&share.cluster, ClientOptions { pool, ..Default::default() })?,
+            shard: share.shard,
+            stream: share.stream.clone(),
+            clock,
+            timetable: RefCell::default(),
+            tick: RefCell::new(Tick::new(&workload, clock.now())),
+            cpu_reported: Cell::default(),
+            failures: RefCell::default(),
+            workload,
+        })
+    }
+
+    /// All that the coordinator has not been told yet.
+    fn news(&self, team: &Team) -> Vec<News> {
+        let mut news: Vec<News> = self.failures.take().into_iter().map(News::Failed).collect();
+        let mut tick = self.tick.replace(Tick::new(&self.workload, self.clock.now()));
+        let (cpu, phase) = (clock::cpu_time(), self.timetable.borrow().phase_at(tick.since));
+        tick.phase(phase).client_cpu = cpu - self.cpu_reported.replace(cpu);
+        match team {
+            Team::Producers(producers) => producers.report(&mut tick),
+            Team::Readers(readers) => readers.report(&mut tick, &mut news),
+        }
+        news.push(News::Tick(Box::new(tick)));
+        news
+    }
+}
+
+/// The buffer for one of so many clients or readers.
+fn buffer_bytes(sharers: u32, usual: usize) -> usize {
+    (BUFFERS_BYTES / sharers.max(1) as usize).clamp(256 << 10, usual)
+}
+
+async fn report_regularly(worker: &Worker, team: &Team, outbox: &Outbox) -> Result<()> {
+    loop {
+        worker.clock.sleep_until((worker.clock.now() + 1).next_multiple_of(TICK)).await;
+        for news in worker.news(team) {
+            outbox.send(&news).await?;
+        }
+    }
+}
+
+async fn obey(worker: &Worker, team: &Team, inbox: &mut Inbox, outbox: &Outbox) -> Result<()> {
+    loop {
+        let order = inbox.receive().await?;
+        if let Order::Start(start) = order {
+            worker.timetable.replace(Timetable::new(&worker.workload, start));
+        }
+        let answer = match team {
+            Team::Producers(producers) => producers.obey(order).await,
+            Team::Readers(readers) => readers.obey(order),
+        };
+        if let Some(answer) = answer {
+            for news in worker.news(team).into_iter().chain(answer).chain([News::Done]) {
+                outbox.send(&news).await?;
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! One worker's readers: who sits where, and the counting of what they are given.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use tidelog_client::Records;
+use tidelog_protocol::HashRange;
+use tokio::task::spawn_local;
+
+use super::{Worker, member};
+use crate::check::{Extent, Trail};
+use crate::clock::{Micros, SECOND};
+use crate::link::{AuditId, News, Order};
+use crate::measure::{Delivery, NearSeal, Tick};
+use crate::workload::{self, Mode};
+
+/// A group's member forgets the keys that it has had nothing of for this long. They have gone to others.
+const FORGET_AFTER: Micros = 60 * SECOND;
+
+pub struct Readers {
+    pub(super) worker: Rc<Worker>,
+    seats: Vec<Rc<Seat>>,
+    near_seal: RefCell<NearSeal>,
+    /// Rises with each delivery, even within a page, so that the audit can put them in order.
+    last_delivery_ns: Cell<u64>,
+}
+
+/// One member's place, which outlives its deaths.
+pub struct Seat {
+    pub spec: workload::Readers,
+    pub audit: AuditId,
+    /// Among all the run's readers.
+    pub number: usize,
+    pub range: HashRange,
+    /// Records a second.
+    pub slow: Option<f64>,
+    pub trail: RefCell<Trail>,
+    tidied: Cell<Micros>,
+}
+
+impl Readers {
+    pub(super) fn new(worker: Rc<Worker>) -> Rc<Self> {
+        let Worker { workload, shard, .. } = &*worker;
+        let members = workload.readers.iter().enumerate().flat_map(|(readers, spec)| {
+            (0..)
+                .zip(HashRange::ALL.slices(spec.members))
+                .map(move |(member, slice)| (readers, spec, member, slice))
+        });
+        let own = members.enumerate().filter(|(number, _)| shard.owns(*number as u32));
+        let seats = own.map(|(number, (readers, spec, member, slice))| {
+            let range = if spec.mode == Mode::Ranges { slice } else { HashRange::ALL };
+            Rc::new(Seat {
+                spec: spec.clone(),
+                audit: AuditId { readers, copy: member % spec.copies() },
+                number,
+                range,
+                slow: spec.slow.filter(|slow| member < slow.members).map(|slow| slow.rate),
+                trail: RefCell::new(Trail::new(workload, range)),
+                tidied: Cell::default(),
+            })
+        });
+        Rc::new(Self {
+            seats: seats.collect(),
+            near_seal: RefCell::default(),
+            last_delivery_ns: Cell::default(),
+            worker,
+        })
+    }
+
+    /// Gives what to answer with, if the order is one that is answered.
+    pub fn obey(self: &Rc<Self>, order: Order) -> Option<Vec<News>> {
+        match order {
+            Order::PlaceReaders => self.start(true),
+            Order::Start(_) => self.start(false),
+            Order::Seals(seals, known_until) => self.near_seal.borrow_mut().learn(&seals, known_until),
+            Order::HandIn => {
+                self.seats.iter().for_each(|seat| seat.trail.borrow_mut().end_runs(u64::MAX));
+                return Some(Vec::new());
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn start(self: &Rc<Self>, early: bool) {
+        for seat in self.seats.iter().filter(|seat| seat.spec.start_early() == early) {
+            spawn_local(member::occupy(self.clone(), seat.clone()));
+        }
+    }
+
+    pub fn report(&self, tick: &mut Tick, news: &mut Vec<News>) {
+        tick.near_seal = self.near_seal.borrow_mut().take();
+        let untidy =
+            |seat: &&Rc<Seat>| seat.spec.mode == Mode::Group && seat.tidied.get() + FORGET_AFTER < tick.since;
+        if let Some(seat) = self.seats.iter().find(untidy) {
+            seat.tidied.set(tick.since);
+            seat.trail.borrow_mut().end_runs((tick.since - FORGET_AFTER) * 1_000);
+        }
+        for seat in &self.seats {
+            news.extend(
+                seat.trail.borrow_mut().take_findings().map(|found| News::Findings(seat.audit, found)),
+            );
+        }
+    }
+
+    /// Checks and times what a member has just been given.
+    pub fn deliver(&self, seat: &Seat, records: &Records) {
+        let (tick, timetable) = (&mut *self.worker.tick.borrow_mut(), self.worker.timetable.borrow());
+        let (mut trail, mut near_seal) = (seat.trail.borrow_mut(), self.near_seal.borrow_mut());
+        let mut now_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get());
+        let (now, started) = (now_ns / 1_000, timetable.after(seat.spec.start_at));
+        let is_timed = !seat.spec.history && seat.slow.is_none();
+        let mut extent = None;
+        for saved in records.iter() {
+            now_ns += 1;
+            let (hash, here) = (saved.record.hash, Extent::of(saved.record.hash, saved.offset));
+            extent = Some(extent.map_or(here, |extent| here.with(extent)));
+            let Some(intended) = trail.deliver(&saved, now_ns).map(|reading| reading.intended) else {
+                continue;
+            };
+            let counts = &mut tick.readers[seat.audit.readers];
+            if intended < started {
+                (counts.backlog, counts.caught_up) = (counts.backlog + 1, now);
+            }
+            if let Some(phase) = timetable.phase_at(intended).filter(|_| is_timed) {
+                let wait = now.saturating_sub(intended);
+                counts.delivery.record(wait);
+                tick.phases[phase].delivery.record(wait);
+                near_seal.deliver(Delivery { hash, intended, wait });
+            }
+        }
+        self.last_delivery_ns.set(now_ns);
+        extent.into_iter().for_each(|extent| tick.extents.add(records.partition(), extent));
+        tick.readers[seat.audit.readers].records += records.len() as u64;
+        if !seat.spec.history {
+            tick.phase(timetable.phase_at(now)).delivered += records.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The vans behind one worker's producers: what each has sent, and what is waiting to go.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::{Rng, SeedableRng};
+use tidelog_protocol::{FastMap, Random};
+
+use crate::clock::Micros;
+use crate::fleet::{Key, Lane, Reading, Shard};
+use crate::link::Cohort;
+use crate::workload::Fleet;
+
+/// One record, from when it is due until it is answered. It is enough to make the record again.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    key: u32,
+    seq: u32,
+    /// It goes through the second producer of a shared key.
+    second: bool,
+    pub intended: Micros,
+}
+
+/// The second producer of a shared key.
+///
+/// It writes a lane of its own. But under `key_seq` a key has only one sequence, so there it *echoes*
+/// each record of the first, and only one of the two may be stored.
+#[derive(Debug)]
+struct Second {
+    producer: u32,
+    sent: u32,
+    /// Of the first lane and the second.
+    acknowledged: [u32; 2],
+}
+
+#[derive(Debug)]
+pub struct Vans {
+    fleet: Fleet,
+    shard: Shard,
+    keys: Vec<Key>,
+    seconds: FastMap<u32, Second>,
+    /// For each producer.
+    silent_until: Vec<Micros>,
+    /// The backlogs of silent producers, by when they speak again.
+    held: BTreeMap<Micros, Vec<Ticket>>,
+    /// To be submitted, in this order.
+    pub due: VecDeque<Ticket>,
+}
+
+impl Vans {
+    pub fn new(fleet: &Fleet, shard: Shard, keys: Vec<Key>, producers: usize) -> Self {
+        let shared = (0..).zip(&keys).filter(|(_, key)| key.serial < fleet.shared_keys);
+        let second = |key: &Key| Second {
+            producer: (key.producer + 1) % producers as u32,
+            sent: 0,
+            acknowledged: [0; 2],
+        };
+        let seconds = shared.map(|(n, key)| (n, second(key))).collect();
+        let (held, due) = Default::default();
+        Self { fleet: fleet.clone(), shard, keys, seconds, silent_until: vec![0; producers], held, due }
+    }
+
+    /// The key has a new reading. Says when it is to be sent, which a silence puts off.
+    #[inline]
+    pub fn offer(&mut self, key: usize, intended: Micros, random: &mut Random) -> Micros {
+        let Key { serial, sent, .. } = &mut self.keys[key];
+        let second =
+            (*serial < self.fleet.shared_keys).then(|| self.seconds.get_mut(&(key as u32))).flatten();
+        let echoed = second.is_some() && self.fleet.key_seq;
+        let second = second.filter(|_| !echoed && random.random());
+        let ticket = Ticket { key: key as u32, seq: 0, second: second.is_some(), intended };
+        let count = second.map_or(sent, |second| &mut second.sent);
+        let ticket = Ticket { seq: std::mem::replace(count, *count + 1), ..ticket };
+        if echoed {
+            self.queue(Ticket { second: true, ..ticket });
+        }
+        self.queue(ticket)
+    }
+
+    #[inline]
+    fn queue(&mut self, ticket: Ticket) -> Micros {
+        let until = self.silent_until[self.producer(ticket)];
+        if until > ticket.intended {
+            self.held.entry(until).or_default().push(Ticket { intended: until, ..ticket });
+        } else {
+            self.due.push_back(ticket);
+        }
+        until.max(ticket.intended)
+    }
+
+    #[inline]
+    pub fn producer(&self, ticket: Ticket) -> usize {
+        let key = &self.keys[ticket.key as usize];
+        (if ticket.second { self.seconds[&ticket.key].producer } else { key.producer }) as usize
+    }
+
+    pub fn is_echo(&self, ticket: Ticket) -> bool {
+        ticket.second && self.fleet.key_seq
+    }
+
+    /// The key's serial number, and the reading as it would be sent now.
+    #[inline]
+    pub fn reading(&self, ticket: Ticket) -> (u32, Reading) {
+        let Key { serial, lane, .. } = self.keys[ticket.key as usize];
+        let two_lanes = serial < self.fleet.shared_keys && !self.fleet.key_seq;
+        let after = two_lanes.then(|| self.seconds[&ticket.key].acknowledged[usize::from(!ticket.second)]);
+        let lane = if two_lanes && ticket.second { self.fleet.keys + serial } else { lane };
+        (serial, Reading { lane, seq: ticket.seq, after, intended: ticket.intended })
+    }
+
+    #[inline]
+    pub fn acknowledge(&mut self, ticket: Ticket) {
+        if let Some(second) = self.seconds.get_mut(&ticket.key) {
+            let count = &mut second.acknowledged[usize::from(ticket.second)];
+            *count = (ticket.seq + 1).max(*count);
+        }
+    }
+
+    /// The producers that `cohort` means. Those that are silent hear of nothing.
+    pub fn members(&self, cohort: Cohort, now: Micros) -> Vec<usize> {
+        let mut random = Random::seed_from_u64(cohort.seed ^ u64::from(self.shard.index));
+        let producers = 0..self.silent_until.len();
+        producers.filter(|n| random.random_bool(cohort.share) && self.silent_until[*n] <= now).collect()
+    }
+
+    pub fn silence(&mut self, producers: &[usize], until: Micros) {
+        producers.iter().for_each(|&producer| self.silent_until[producer] = until);
+    }
+
+    /// When the next backlog is to be sent.
+    pub fn next_release(&self) -> Option<Micros> {
+        self.held.keys().next().copied()
+    }
+
+    pub fn release(&mut self) {
+        self.due.extend(self.held.pop_first().into_iter().flat_map(|(_, backlog)| backlog));
+    }
+
+    /// These records' producers have died. Their vans move to other producers, and send them again
+    /// ahead of anything newer.
+    pub fn resend(&mut self, mut orphans: Vec<Ticket>, random: &mut Random) {
+        orphans.sort_unstable_by_key(|ticket| (ticket.key, ticket.second, ticket.seq));
+        let producers = self.silent_until.len() as u32;
+        for van in orphans.chunk_by(|a, b| a.key == b.key).filter(|van| !van[0].second && producers > 1) {
+            let producer = &mut self.keys[van[0].key as usize].producer;
+            *producer = (*producer + random.random_range(1..producers)) % producers;
+        }
+        orphans.into_iter().rev().for_each(|ticket| self.due.push_front(ticket));
+    }
+
+    /// Takes all that has not been submitted.
+    pub fn abandon(&mut self) -> Vec<Ticket> {
+        self.due.drain(..).chain(std::mem::take(&mut self.held).into_values().flatten()).collect()
+    }
+
+    /// How many records each lane has had, if any.
+    pub fn sent(&self) -> Vec<(Lane, u32)> {
+        let second_lane = |key: u32| self.fleet.keys + self.keys[key as usize].serial;
+        let seconds = self.seconds.iter().map(|(key, second)| (second_lane(*key), second.sent));
+        self.keys
+            .iter()
+            .map(|key| (key.lane, key.sent))
+            .chain(seconds)
+            .filter(|(_, sent)| *sent > 0)
+            .collect()
+    }
+}

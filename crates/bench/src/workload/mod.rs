@@ -1,0 +1,218 @@
+//! Workload files: what to run, and what to expect of it. `docs/benchmarking.md` describes each field.
+
+mod event;
+mod parse;
+
+use serde::{Deserialize, Serialize};
+
+pub use event::{Action, Event, Target};
+
+/// One benchmark.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub(crate) name: String,
+    #[serde(default = "one")]
+    /// All the keys, payloads, arrivals and choices of victims are drawn from this.
+    pub seed: u64,
+    #[serde(default)]
+    pub(crate) cluster: Cluster,
+    pub(crate) stream: Stream,
+    pub(crate) fleet: Fleet,
+    pub(crate) history: Option<History>,
+    #[serde(rename = "phase")]
+    pub(crate) phases: Vec<Phase>,
+    #[serde(default)]
+    pub(crate) readers: Vec<Readers>,
+    #[serde(default, rename = "event")]
+    pub(crate) events: Vec<Event>,
+    #[serde(default)]
+    pub(crate) expect: toml::Table,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    pub nodes: usize,
+    pub zones: Option<usize>,
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self { nodes: 3, zones: None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stream {
+    pub partitions: u32,
+    pub replicas: Option<u8>,
+    pub autoscale: Option<Autoscale>,
+    pub retention_mb: Option<u64>,
+    pub roll_mb: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Autoscale {
+    pub min: u32,
+    pub max: u32,
+    pub partition_rate: f64,
+}
+
+impl Autoscale {
+    /// How many partitions `rate` calls for.
+    pub fn ideal(&self, rate: f64) -> f64 {
+        (rate / self.partition_rate).clamp(self.min.into(), self.max.into())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub keys: u32,
+    pub producers: u32,
+    pub clients: u32,
+    pub record_bytes: Between<usize>,
+    #[serde(default)]
+    pub zipf: f64,
+    #[serde(default = "one")]
+    pub burst: u32,
+    #[serde(default)]
+    pub shared_keys: u32,
+    #[serde(default)]
+    pub key_seq: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct History {
+    pub cycles: u32,
+    pub peak: u32,
+    pub records_per_cycle: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub seconds: f64,
+    pub rate: Between<f64>,
+    pub hot: Option<HotKeys>,
+    pub hot_range: Option<HotRange>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HotKeys {
+    pub keys: u32,
+    pub share: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HotRange {
+    pub width: f64,
+    pub share: f64,
+}
+
+/// Readers that between them read the whole stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Readers {
+    pub name: String,
+    pub members: u32,
+    pub mode: Mode,
+    #[serde(default)]
+    pub from: Origin,
+    #[serde(default)]
+    pub start_at: f64,
+    #[serde(default)]
+    pub history: bool,
+    pub slow: Option<SlowMembers>,
+    pub restart_every: Option<f64>,
+}
+
+impl Readers {
+    /// Whether they take their places before the load begins.
+    pub fn start_early(&self) -> bool {
+        self.start_at == 0.0 && !self.history
+    }
+
+    /// How many times over they read the stream.
+    pub fn copies(&self) -> u32 {
+        if self.mode == Mode::All { self.members } else { 1 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    Group,
+    Ranges,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Origin {
+    #[default]
+    Start,
+    End,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowMembers {
+    pub members: u32,
+    pub rate: f64,
+}
+
+/// Two numbers, which may be written as one if they are the same.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "OneOrTwo<T>")]
+pub struct Between<T: Copy>(pub T, pub T);
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a number, or two as [first, second]")]
+enum OneOrTwo<T> {
+    One(T),
+    Two(T, T),
+}
+
+impl<T: Copy> From<OneOrTwo<T>> for Between<T> {
+    fn from(written: OneOrTwo<T>) -> Self {
+        match written {
+            OneOrTwo::One(both) => Self(both, both),
+            OneOrTwo::Two(first, second) => Self(first, second),
+        }
+    }
+}
+
+fn one<T: From<u8>>() -> T {
+    1.into()
+}
+
+impl Workload {
+    /// The same workload with every rate multiplied.
+    pub(crate) fn scaled(&self, factor: f64) -> Self {
+        let mut scaled = self.clone();
+        for Phase { rate, .. } in &mut scaled.phases {
+            *rate = Between(rate.0 * factor, rate.1 * factor);
+        }
+        scaled.stream.autoscale.iter_mut().for_each(|autoscale| autoscale.partition_rate *= factor);
+        scaled.readers.iter_mut().flat_map(|readers| &mut readers.slow).for_each(|slow| slow.rate *= factor);
+        scaled
+    }
+
+    /// The most records a second that any phase offers.
+    pub(crate) fn peak_rate(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.rate.0.max(phase.rate.1)).fold(0.0, f64::max)
+    }
+
+    /// How long the phases last.
+    pub(crate) fn seconds(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+}
