@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Request, Response};
+use tidelog_protocol::wire::{
+    CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Refusal, Request, Response,
+};
 use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
 
 use crate::Error;
@@ -40,7 +42,11 @@ impl Founding {
                 .take_answer(call)
                 .map_or(Ok(Some(Instant::NEVER)), |answer| Ok(answer.map(|_| None)?));
         }
-        if let Some(bounds) = self.opening.advance(now, home)? {
+        let opened = self.opening.advance(now, home).map_err(|error| match error {
+            Error::Refused(Refusal::UnknownStream(_)) => Error::StreamDeleted(self.stream.clone()),
+            other => other,
+        });
+        if let Some(bounds) = opened? {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
