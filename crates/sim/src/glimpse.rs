@@ -1,5 +1,7 @@
 //! What the checks, the nemesis and the scenarios can see of a replica.
 
+use std::fmt;
+
 use tidelog_node::{Phase, ReplicaView};
 use tidelog_protocol::{Digest, LogId, LogPosition, NodeId, Offset};
 
@@ -50,5 +52,21 @@ impl Glimpse {
             (&self.phase, self.leading_term, &self.voters)
                 != (&before.phase, before.leading_term, &before.voters)
         })
+    }
+}
+
+impl fmt::Display for Glimpse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { log, applied: LogPosition { term, index }, voters, content: (end, _), .. } = self;
+        write!(f, "{log:?} of {voters:?} at {term}/{index}")?;
+        match &self.phase {
+            Some(Phase::Reserved) => write!(f, ", reserved")?,
+            Some(Phase::Open) => write!(f, ", open at {end}")?,
+            Some(Phase::Frozen(intent, _)) => write!(f, ", frozen at {end} by intent {}", intent.id)?,
+            Some(Phase::Sealed(intent, _)) => write!(f, ", sealed at {end} by intent {}", intent.id)?,
+            None => {}
+        }
+        let roles = [(self.leading_term.is_some(), "leading"), (self.is_recovering, "recovering"), (self.is_demoted, "demoted")];
+        roles.iter().filter(|(has, _)| *has).try_for_each(|(_, role)| write!(f, ", {role}"))
     }
 }

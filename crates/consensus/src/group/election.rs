@@ -43,9 +43,14 @@ impl Group {
             self.stand_at = now + STAGGER * ahead as u32 + courtesy + reluctance;
         }
         if now >= self.stand_at {
-            self.stand_at = now + around.random.random_range(RETRY);
+            self.give_election_time(around);
             let _ = self.raw.campaign();
         }
+    }
+
+    /// It is about to stand, and must not spoil that election by starting another.
+    pub(super) fn give_election_time(&mut self, around: &mut Surroundings<'_>) {
+        self.stand_at = around.now.instant + around.random.random_range(RETRY);
     }
 
     fn has_just_voted(&self) -> bool {

@@ -127,6 +127,7 @@ impl Group {
         match &mut message {
             Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around.peers) => return,
             Raft::TakeOver if around.reluctant || !self.may_stand(around.peers) => return,
+            Raft::TakeOver => self.give_election_time(around),
             // The leader remembers more of our log than we do. It will hear of our new boot, but the
             // library would panic now, and entries that we do have may not be the ones it means.
             Raft::Heartbeat { commit, .. } if *commit > self.raw.raft.raft_log.last_index() => {

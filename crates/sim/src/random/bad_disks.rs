@@ -13,7 +13,8 @@ pub(super) struct BadDisks {
     /// None if there is no other copy to recover from.
     victim: Option<usize>,
     backup: Option<MemoryDisk>,
-    /// A rollback that leaves no trace is promised to be safe only under the strict setting.
+    /// A rollback that leaves no trace is promised to be safe only under the strict setting. That setting
+    /// in turn waits for every member after a start, so under it no incarnation may be lost.
     is_strict: bool,
     has_struck: bool,
 }
@@ -36,8 +37,8 @@ impl BadDisks {
         self.has_struck = true;
         match random.random_range(0..10) {
             0..2 => self.backup = Some(world.back_up(node)),
+            _ if self.is_strict => world.restore(node, backup, Restoration::Blocks),
             2..4 => world.wipe(node),
-            4..7 if self.is_strict => world.restore(node, backup, Restoration::Blocks),
             4..7 => world.restore(node, backup, Restoration::Files),
             _ => {
                 if random.chance(0.7) {

@@ -189,6 +189,17 @@ impl World {
     }
 }
 
+impl Drop for World {
+    /// A trace ends with how things stood, which is where the search for a cause begins.
+    fn drop(&mut self) {
+        for node in self.nodes() {
+            trace::set_scene(self.now, Some(Host::Node(node)));
+            tracing::info!("ends with map {:?}", self.map_on(node).map(|map| map.index()));
+            self.replicas_on(node).iter().for_each(|replica| tracing::info!("ends with {replica}"));
+        }
+    }
+}
+
 fn hand_over(arrival: Arrival, now: Now, endpoint: &mut dyn Endpoint, sockets: &mut Sockets<'_>) -> Checked {
     match arrival {
         Arrival::Accepted(_) => {}

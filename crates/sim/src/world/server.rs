@@ -136,7 +136,7 @@ impl World {
             for replica in replicas.iter().filter(|replica| !process.replicas.contains(replica)) {
                 self.checker.on_replica(process.id, replica)?;
                 if replica.is_a_milestone(process.replicas.iter().find(|before| before.log == replica.log)) {
-                    tracing::debug!("{replica:?}");
+                    tracing::debug!("{replica}");
                     self.milestone_on = Some(index);
                 }
             }
