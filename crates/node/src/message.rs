@@ -21,8 +21,10 @@ pub(crate) struct Hello {
     pub member: Member,
     pub boot: BootId,
     pub founding: Option<Founding>,
-    /// The latest mark that the sender holds of the node that it believes it is talking to.
-    pub witness: Option<(NodeId, Mark)>,
+    /// Whom the sender believes it is talking to. It does not know who a seed is.
+    pub to: Option<NodeId>,
+    /// The latest mark that the sender holds of that node.
+    pub witness: Option<Mark>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ impl Node {
 
     fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let base = &mut self.base;
-        if let Some((_, mark)) = hello.witness.filter(|(node, _)| *node == base.me)
+        if let Some(mark) = hello.witness.filter(|_| hello.to == Some(base.me))
             && base.suspicion.on_shown(mark, &mut base.store)
         {
             let now = base.now.instant;

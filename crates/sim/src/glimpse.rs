@@ -66,7 +66,11 @@ impl fmt::Display for Glimpse {
             Some(Phase::Sealed(intent, _)) => write!(f, ", sealed at {end} by intent {}", intent.id)?,
             None => {}
         }
-        let roles = [(self.leading_term.is_some(), "leading"), (self.is_recovering, "recovering"), (self.is_demoted, "demoted")];
+        let roles = [
+            (self.leading_term.is_some(), "leading"),
+            (self.is_recovering, "recovering"),
+            (self.is_demoted, "demoted"),
+        ];
         roles.iter().filter(|(has, _)| *has).try_for_each(|(_, role)| write!(f, ", {role}"))
     }
 }

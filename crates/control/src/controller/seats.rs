@@ -40,9 +40,10 @@ fn reseat(
     };
 
     // A newcomer that dies before it has joined would otherwise keep the group unsettled for ever.
-    let mut movable = wanted.iter().filter(|node| is_settled || !actual.contains(node));
-    if let Some(leaver) = movable.find(|it| matches!(survey.fitness(**it), Fitness::Gone | Fitness::Draining))
-    {
+    let movable = wanted.iter().filter(|node| is_settled || !actual.contains(node));
+    let first_that_is = |fitness| movable.clone().find(|node| survey.fitness(**node) == fitness);
+    // While a voter is gone, one that is merely draining may be all that keeps the majority.
+    if let Some(leaver) = first_that_is(Fitness::Gone).or_else(|| first_that_is(Fitness::Draining)) {
         let voters = if wanted.len() > FEWEST_VOTERS {
             with_newcomer(without(leaver)).unwrap_or_else(|| without(leaver))
         } else {

@@ -55,8 +55,8 @@ impl Links {
     }
 
     fn hello(&self, to: Option<NodeId>) -> Hello {
-        let witness = to.and_then(|node| Some((node, *self.witnessed.get(&node)?)));
-        Hello { member: self.me.clone(), boot: self.mark.boot, founding: self.founding.clone(), witness }
+        let witness = to.and_then(|node| self.witnessed.get(&node).copied());
+        Hello { member: self.me.clone(), boot: self.mark.boot, founding: self.founding.clone(), to, witness }
     }
 
     /// Answers a hello if it is the first word, and establishes the link if its sender belongs here.
@@ -65,7 +65,8 @@ impl Links {
         let is_expected = match self.conns.get(&conn) {
             Some(Conn::Accepted) => {
                 net.send(conn, &self.hello(Some(node)));
-                true
+                // One who wanted this address's last incarnation is about to hang up.
+                hello.to.is_none_or(|to| to == self.me.id)
             }
             // Whoever has taken over a node's address is somebody else, and its answers are not that node's.
             Some(Conn::Dialled(Some(expected))) => *expected == node,
