@@ -26,7 +26,7 @@ use tidelog_storage::Store;
 pub use group::{Committed, Group, Round};
 pub use inquiry::Trust;
 pub use membership::Membership;
-pub use message::Message;
+pub use message::{Message, Purpose};
 pub use replicated::{Replicated, StateMachine, Transition};
 pub use wreck::replay_wreck;
 

@@ -21,6 +21,37 @@ impl Message {
         let Body::Raft(_, Raft::Append { entries, .. }) = &self.0 else { return false };
         entries.iter().any(|entry| !entry.block.is_empty())
     }
+
+    /// What it is for.
+    pub fn purpose(&self) -> Purpose {
+        let Body::Raft(_, message) = &self.0 else { return Purpose::Inquiry };
+        match message {
+            Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::Snapshot(..) | Raft::TakeOver => {
+                Purpose::Lead
+            }
+            Raft::Appended { .. } | Raft::Rejected { .. } | Raft::HeartbeatAck { .. } => Purpose::Follow,
+            Raft::AskVote { .. } => Purpose::Stand,
+            Raft::Vote { trial: true, .. } => Purpose::TrialVote,
+            Raft::Vote { trial: false, .. } => Purpose::Vote,
+        }
+    }
+}
+
+/// The kinds of [`Message`], as far as a test needs to tell them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Whatever a leader sends.
+    Lead,
+    /// A follower's answer to that.
+    Follow,
+    /// A request for a vote, or for a trial vote.
+    Stand,
+    /// An answer that binds nobody.
+    TrialVote,
+    /// An answer that does.
+    Vote,
+    /// A question of a replica that has just started, or an answer to one.
+    Inquiry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,9 +25,11 @@ mod routing;
 mod seat;
 mod suspicion;
 mod vitals;
+mod wiretap;
 
 pub use config::Config;
-pub use message::describe_peer_frame;
 pub use node::Node;
-pub use tidelog_replica::{Phase, Tuning};
+pub use tidelog_consensus::Purpose;
+pub use tidelog_replica::{Phase, Signal, Tuning};
 pub use vitals::{Counters, ReplicaView, Vitals};
+pub use wiretap::{Gist, PeerFrame, describe_peer_frame};

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
 use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Request};
-use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, codec};
+use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId};
 use tidelog_replica::{Errand, Signal};
 use tidelog_storage::Mark;
 
@@ -76,14 +76,4 @@ pub(crate) enum Petition {
     Outcome(IntentId, Decision),
     /// A call that only the latest map can answer.
     Call(Call, Request),
-}
-
-/// Spells out a frame that one node sent another, for traces.
-pub fn describe_peer_frame(mut body: &[u8]) -> String {
-    if let Ok(hello) = codec::decode::<Hello>(body) {
-        return format!("{hello:?}");
-    }
-    let Ok(envelope) = codec::take::<Envelope>(&mut body) else { return "(not a peer frame)".into() };
-    let messages: Vec<PeerMessage> = std::iter::from_fn(|| codec::take(&mut body).ok()).collect();
-    format!("{envelope:?} {messages:?}")
 }

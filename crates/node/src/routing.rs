@@ -118,7 +118,7 @@ impl Node {
                 Verdict::Sealed { next_seq, routes: self.routes_for(&batch) }
             }
             // Nobody else has seen this batch, so nobody need be asked whether they stored it.
-            _ if batch.fresh && errand.hops == 0 => {
+            _ if batch.fresh && (errand.hops == 0 || !marks::rule("only the home node bounces a batch")) => {
                 Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
             }
             // A forced seal may have lost records that readers saw, so its file cannot say "not stored".

@@ -60,7 +60,10 @@ impl Suspicion {
         if registered_at(map, store).is_some_and(|registered_at| planned_at > registered_at) {
             return Trust::Fresh;
         }
-        if is_suspect(store) && store.log(id).last_index() == 0 {
+        if is_suspect(store)
+            && store.log(id).last_index() == 0
+            && marks::rule("a log that an old disk lacks is doubted")
+        {
             store.log(id).set_demoted(true);
         }
         if self.strict { Trust::Doubted } else { Trust::Restarted }

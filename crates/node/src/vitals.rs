@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Group;
 use tidelog_control::Map;
-use tidelog_protocol::{Block, BootId, Digest, LogId, NodeId, Offset};
+use tidelog_protocol::{Block, BootId, Digest, LogId, NodeId, Offset, PartitionId};
 use tidelog_replica::Phase;
 
 use crate::Node;
@@ -110,6 +110,11 @@ impl Node {
             subscriptions: self.feeds.subscriptions(),
             buffered_bytes: self.buffered_bytes + self.partitions.waiting_bytes,
         }
+    }
+
+    /// Whether it leads `partition`, and has proposed a step of a reshard that is not yet applied.
+    pub fn is_in_mid_step(&self, partition: PartitionId) -> bool {
+        self.partitions.replica(partition).is_some_and(|replica| replica.is_in_mid_step())
     }
 
     /// Every replica that it hosts.

@@ -24,6 +24,6 @@ pub use dice::{ms, secs};
 pub use glimpse::Glimpse;
 pub use history::{Answer, Place, Reading, Van, WriteId};
 pub use host::Host;
-pub use net::Weather;
+pub use net::{Catch, Letter, Trap, Weather};
 pub use run::{Marks, Run, watched};
 pub use world::{Damage, DiskSpeed, Producer, Restoration, Setup, World};

@@ -116,7 +116,7 @@ impl Group {
                 if !inquiry.has_asked(from) {
                     self.send(from, Body::Inquire, peers);
                 }
-                false
+                !marks::rule("a replica acknowledges nothing until it knows the term")
             }
             _ => self.replay_at == Instant::NEVER,
         }

@@ -64,9 +64,14 @@ impl Replica {
         }
     }
 
+    /// Whether it leads, and has proposed a step of a reshard that is not yet applied.
+    pub fn is_in_mid_step(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.resharding.holds_writes(&self.group))
+    }
+
     fn takes_writes(&self) -> bool {
-        let undisturbed = self.lead.as_ref().is_some_and(|lead| !lead.resharding.holds_writes(&self.group));
-        undisturbed && self.state.phase == Phase::Open && self.group.can_propose()
+        let is_held = self.is_in_mid_step() && marks::rule("nothing is appended behind a seal in flight");
+        self.lead.is_some() && !is_held && self.state.phase == Phase::Open && self.group.can_propose()
     }
 
     pub(super) fn serve_waiting(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {

@@ -9,6 +9,7 @@
 
 mod pipe;
 mod transit;
+mod traps;
 mod weather;
 
 use std::collections::VecDeque;
@@ -20,6 +21,8 @@ use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
 
 use self::pipe::{Pipe, PipeId, Segment};
 use self::transit::Transit;
+use self::traps::Snare;
+pub use self::traps::{Catch, Letter, Trap};
 pub use self::weather::Weather;
 use crate::Host;
 use crate::agenda::Agenda;
@@ -62,6 +65,7 @@ pub(crate) struct Net {
     ports: FastMap<Host, Port>,
     /// Nothing gets from the first to the second.
     cuts: FastSet<(Host, Host)>,
+    snares: Vec<Snare>,
     agenda: Agenda<Transit>,
     /// Hosts that have something new to look at.
     to_wake: Vec<Host>,
@@ -69,8 +73,8 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(weather: Weather, random: Random) -> Self {
-        let (fingerprint, now, pipes, ports, cuts, agenda, to_wake) = Default::default();
-        Self { weather, fingerprint, now, random, pipes, ports, cuts, agenda, to_wake }
+        let (fingerprint, now, pipes, ports, cuts, snares, agenda, to_wake) = Default::default();
+        Self { weather, fingerprint, now, random, pipes, ports, cuts, snares, agenda, to_wake }
     }
 
     pub fn set_time(&mut self, now: Instant) {

@@ -17,6 +17,10 @@ impl PipeId {
     pub fn reverse(self) -> Self {
         Self(self.0 ^ 1)
     }
+
+    pub fn is_the_diallers(self) -> bool {
+        self.0.is_multiple_of(2)
+    }
 }
 
 /// What travels through a pipe.

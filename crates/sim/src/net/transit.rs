@@ -44,6 +44,7 @@ impl Net {
             let header = &frame[..frame::HEADER_BYTES];
             self.fingerprint = xxh3_64_with_seed(header, self.fingerprint ^ self.now.0);
             self.pipes[id.0].frames_sent += 1;
+            let frame = self.sift(id, frame);
             if between_nodes && self.pipes[id.0].frames_sent > HANDSHAKE_FRAMES {
                 self.send_unreliably(id, frame);
             } else {

@@ -7,7 +7,7 @@ use rand::Rng;
 use tidelog_client::ReaderOptions;
 use tidelog_client::machine::founding_for;
 use tidelog_control::Map;
-use tidelog_node::Config;
+use tidelog_node::{Config, Node};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
 use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, StreamSettings};
 
@@ -96,6 +96,11 @@ impl World {
     /// The most advanced map that any node has had.
     pub fn map(&self) -> &Map {
         &self.checker.lineage.map
+    }
+
+    /// A running node.
+    pub fn node(&self, node: usize) -> Option<&Node> {
+        Some(&self.servers[node].process.as_ref()?.node)
     }
 
     /// A running node's own map.

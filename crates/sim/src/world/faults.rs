@@ -257,6 +257,7 @@ impl World {
     /// Ends every fault, but starts no node.
     pub fn calm(&mut self) {
         self.mend_all();
+        self.net.lift_all();
         self.set_weather(self.setup.weather.calmed());
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));
         for node in self.nodes() {

@@ -9,6 +9,7 @@ mod cpu;
 mod faults;
 mod server;
 mod setup;
+mod traps;
 
 use std::time::Duration;
 

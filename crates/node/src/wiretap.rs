@@ -1,0 +1,75 @@
+//! Looking into the frames that nodes send each other, for the simulator's traces and scenarios.
+
+use tidelog_consensus::Purpose;
+use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::{LogId, PartitionId};
+use tidelog_replica::Signal;
+
+use crate::message::{Envelope, Hello, PeerMessage, Petition};
+
+/// What a message between two nodes is about.
+#[derive(Clone, Debug)]
+pub enum Gist {
+    /// It is between the replicas of a group.
+    Raft(LogId, Purpose),
+    /// A client's write or question, on its way to this partition.
+    Errand(PartitionId),
+    /// An answer on its way back to a client.
+    Answer,
+    /// A step in a reshard, for this partition.
+    Signal(PartitionId, Signal),
+    /// A reshard's outcome, on its way to the controller.
+    Outcome,
+    /// Some of the map.
+    Map,
+    /// Anything else.
+    Other,
+}
+
+/// A frame between two nodes, taken apart. The envelope followed by any of the messages is a frame again.
+pub struct PeerFrame<'a> {
+    /// The encoded envelope.
+    pub envelope: &'a [u8],
+    /// The encoded messages.
+    pub messages: Vec<(Gist, &'a [u8])>,
+}
+
+impl<'a> PeerFrame<'a> {
+    /// Takes apart a frame that was sent after the handshake.
+    pub fn parse(mut body: &'a [u8]) -> Result<Self, Malformed> {
+        let (_, envelope) = take::<Envelope>(&mut body)?;
+        let mut messages = Vec::new();
+        while !body.is_empty() {
+            let (message, encoded) = take(&mut body)?;
+            messages.push((gist(message), encoded));
+        }
+        Ok(Self { envelope, messages })
+    }
+}
+
+fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    let start = *bytes;
+    Ok((codec::take(bytes)?, &start[..start.len() - bytes.len()]))
+}
+
+fn gist(message: PeerMessage) -> Gist {
+    match message {
+        PeerMessage::Raft(log, message) => Gist::Raft(log, message.purpose()),
+        PeerMessage::Errand(errand) => Gist::Errand(errand.partition()),
+        PeerMessage::Answer(..) => Gist::Answer,
+        PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
+        PeerMessage::Petition(_, petition) if matches!(*petition, Petition::Outcome(..)) => Gist::Outcome,
+        PeerMessage::Map(_) => Gist::Map,
+        _ => Gist::Other,
+    }
+}
+
+/// Spells out a frame that one node sent another, for traces.
+pub fn describe_peer_frame(mut body: &[u8]) -> String {
+    if let Ok(hello) = codec::decode::<Hello>(body) {
+        return format!("{hello:?}");
+    }
+    let Ok(envelope) = codec::take::<Envelope>(&mut body) else { return "(not a peer frame)".into() };
+    let messages: Vec<PeerMessage> = std::iter::from_fn(|| codec::take(&mut body).ok()).collect();
+    format!("{envelope:?} {messages:?}")
+}
