@@ -1,0 +1,11 @@
+//! Real processes, sockets and disks, driven from outside through the command line alone.
+
+#![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
+
+mod bad_input;
+mod faults;
+mod nodes;
+mod records;
+mod security;
+mod streams;
+mod support;

@@ -1,0 +1,149 @@
+//! Starting, founding, watching and stopping nodes.
+
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tidelog_local::EXIT_WITH_STDIN;
+
+use crate::support::{TestCluster, eventually, http_get, tidelog};
+
+/// Stops a cluster that would otherwise outlive a failed test.
+struct Down(String);
+
+impl Drop for Down {
+    fn drop(&mut self) {
+        tidelog(&format!("cluster down --dir {}", self.0)).run();
+    }
+}
+
+#[test]
+fn cluster_up_restarts_the_dead_and_down_stops_whoever_runs() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let down = Down(folder.path().display().to_string());
+    let up = || tidelog(&format!("cluster up --nodes 3 --dir {} --json", down.0)).json();
+    let listens = |node: &Value| TcpStream::connect(node["listen"].as_str().unwrap()).is_ok();
+    let first = up();
+    let status = tidelog(&format!("status --json --cluster {}", first["cluster"].as_str().unwrap())).json();
+    assert!(status["metadata"]["voters"].as_array().unwrap().contains(&status["metadata"]["leader"]));
+    assert_eq!(
+        (&status["nodes"][2]["address"], &status["nodes"][2]["up"]),
+        (&first["nodes"][2]["listen"], &json!(true))
+    );
+
+    for node in [&first["nodes"][0], &first["nodes"][1]] {
+        kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+        eventually("the node is gone", || (!listens(node)).then_some(()));
+    }
+    let argv: Vec<String> = serde_json::from_value(first["nodes"][1]["argv"].clone()).unwrap();
+    let mut by_hand = Command::new(&argv[0]).args(&argv[1..]).stderr(Stdio::null()).spawn().unwrap();
+    eventually("the node is back", || listens(&first["nodes"][1]).then_some(()));
+    let second = up();
+    assert_ne!(second["nodes"][0]["pid"], first["nodes"][0]["pid"]);
+    assert_eq!(second["nodes"][1]["pid"], by_hand.id());
+    assert_eq!(second["nodes"][2], first["nodes"][2]);
+
+    tidelog(&format!("cluster down --dir {}", down.0)).succeeds();
+    assert!(!second["nodes"].as_array().unwrap().iter().any(listens));
+    by_hand.wait().unwrap();
+}
+
+#[test]
+fn nodes_wait_to_be_founded_and_say_when_they_are_ready() {
+    let mut cluster = TestCluster::planned(3);
+    (0..3).for_each(|node| cluster.start(node).unwrap());
+    let http = cluster.nodes()[0].http.clone();
+    eventually("the node is alive", || {
+        TcpStream::connect(&http).ok().filter(|_| http_get(&http, "/healthz").contains(" 200 "))
+    });
+    assert!(http_get(&http, "/readyz").contains(" 503 "));
+    eventually("a node says that it has no cluster", || {
+        cluster.tidelog("status --timeout 0.5").run().stderr.contains("tidelog init").then_some(())
+    });
+
+    let founded = cluster.tidelog("init --json").json();
+    assert_eq!(cluster.tidelog("init --json").json(), founded, "a second init changes nothing");
+    eventually("the node is ready", || http_get(&http, "/readyz").contains(" 200 ").then_some(()));
+    let metrics = http_get(&http, "/metrics");
+    assert!(
+        metrics.contains("\ntidelog_metadata_requests_total ")
+            && metrics.contains("\ntidelog_redirects_total 0\n")
+    );
+}
+
+#[test]
+fn a_folder_and_a_port_serve_one_node() {
+    let mut cluster = TestCluster::with_stream(1, 1);
+    let (taken, free) = (cluster.nodes()[0].clone(), cluster.ports().take().unwrap());
+    let (taken_dir, free_dir) = (taken.dir.display(), cluster.folder().join("other"));
+    tidelog(&format!("node --dir {taken_dir} --listen {free}")).fails(1, "another node is already using");
+    for flags in [format!("--listen {}", taken.listen), format!("--listen {free} --http {}", taken.http)] {
+        tidelog(&format!("node --dir {} {flags}", free_dir.display())).fails(1, "already in use");
+    }
+    assert!(!free_dir.exists());
+
+    let squatter = TcpListener::bind(&free).unwrap();
+    let port = squatter.local_addr().unwrap().port();
+    tidelog(&format!("cluster up --nodes 1 --dir {} --base-port {port}", free_dir.display()))
+        .fails(1, "already in use");
+    cluster.tidelog("produce s").input("still here\n").succeeds();
+}
+
+#[test]
+fn a_node_of_another_cluster_is_refused() {
+    let (ours, mut theirs) = (TestCluster::with_stream(3, 1), TestCluster::running(1));
+    theirs.tidelog("stream create foreign --replicas 1").succeeds();
+    tidelog(&format!("init --cluster {},{}", ours.addresses(), theirs.addresses()))
+        .fails(1, "different clusters");
+
+    // Their folder takes the place of one of ours, address and all.
+    let mut ours = ours;
+    theirs.kill(0).unwrap();
+    ours.kill(2).unwrap();
+    let ids = |status: Value| {
+        status["nodes"].as_array().unwrap().iter().map(|it| it["id"].clone()).collect::<Vec<_>>()
+    };
+    let our_ids = ids(ours.status().unwrap());
+    ours.nodes_mut()[2].dir.clone_from(&theirs.nodes()[0].dir);
+    ours.start(2).unwrap();
+    eventually("the stranger is noticed", || {
+        (0..3).any(|node| ours.log(node).contains("another cluster")).then_some(())
+    });
+
+    let ask = |args: &str| ours.tidelog(&format!("{args} --cluster {}", ours.nodes()[0].listen));
+    assert_eq!(ids(ask("status --json").json()), our_ids);
+    assert_eq!(ask("stream list --json").json()["name"], "s");
+    ask("produce s").input("still here\n").succeeds();
+}
+
+#[test]
+fn a_flag_beats_the_environment_which_beats_the_config_file() {
+    let mut cluster = TestCluster::planned(0);
+    let [in_file, in_env, in_flag] = [(); 3].map(|()| cluster.ports().take().unwrap());
+    let (dir, file) = (cluster.folder().join("node"), cluster.folder().join("node.toml"));
+    let settings = format!(
+        "dir = {dir:?}\nlisten = {in_file:?}\nhttp = {in_file:?}\nseeds = [{in_flag:?}]\nzone = 'z'\nlog-format = 'json'\nstrict_recovery = true"
+    );
+    std::fs::write(&file, settings).unwrap();
+    let command = format!("node --config {}", file.display());
+    let node = tidelog(&format!("{command} --listen {in_flag}"))
+        .env("TIDELOG_LISTEN", &in_env)
+        .env("TIDELOG_HTTP", &in_env);
+    let node = node.env(EXIT_WITH_STDIN, "true").spawn();
+    tidelog(&format!("init --cluster {in_flag} --timeout 60")).succeeds();
+    assert!(http_get(&in_env, "/healthz").contains(" 200 "));
+    eventually("it shows its zone", || {
+        (tidelog(&format!("status --json --cluster {in_flag}")).json()["nodes"][0]["zone"] == "z")
+            .then_some(())
+    });
+    node.signal(Signal::TERM);
+    let log = node.finish().succeeded().stderr;
+    assert!(
+        log.lines().all(|line| serde_json::from_str::<Value>(line).is_ok())
+            && log.contains(r#""message":"stopped""#)
+    );
+
+    std::fs::write(&file, "zome = 'z'").unwrap();
+    tidelog(&command).fails(2, "`zome` is not a setting");
+}

@@ -1,0 +1,115 @@
+//! A cluster that cleans up after itself, and shows its logs when a test fails.
+
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tidelog_local::Cluster;
+
+use super::run::PROGRAM;
+use super::{PATIENCE, Run, eventually};
+
+/// Its helpers speak of the stream `s`.
+pub struct TestCluster {
+    cluster: Cluster,
+    folder: TempDir,
+}
+
+impl TestCluster {
+    /// Nodes that have not been started.
+    pub fn planned(nodes: usize) -> Self {
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let mut cluster = Cluster::new(PROGRAM, folder.path()).unwrap();
+        cluster.add_nodes(nodes).unwrap();
+        Self { cluster, folder }
+    }
+
+    pub fn running(nodes: usize) -> Self {
+        let mut cluster = Self::planned(nodes);
+        cluster.up().unwrap();
+        cluster
+    }
+
+    pub fn with_stream(nodes: usize, partitions: usize) -> Self {
+        let cluster = Self::running(nodes);
+        cluster
+            .tidelog(&format!("stream create s --partitions {partitions} --replicas {}", nodes.min(3)))
+            .succeeds();
+        cluster
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn tidelog(&self, args: &str) -> Run {
+        Run::new(self.command(), args).env("TIDELOG_TIMEOUT", "60")
+    }
+
+    /// The open partitions, from left to right.
+    pub fn open(&self) -> Vec<Value> {
+        self.tidelog("stream describe s --json").json()["partitions"].as_array().unwrap().clone()
+    }
+
+    /// Splits, merges or rolls, and gives what that printed, whatever the outcome.
+    pub fn reshard(&self, args: &str) -> Value {
+        let ran = self.tidelog(&format!("partition {args} --json")).run();
+        let answer = ran.json().remove(0);
+        assert_eq!(ran.code, Some(if answer["outcome"] == "done" { 0 } else { 1 }), "{ran:?}");
+        answer
+    }
+
+    pub fn node_named(&self, address: &Value) -> Option<usize> {
+        self.node_at(address.as_str()?)
+    }
+
+    pub fn nodes_named(&self, addresses: &Value) -> Vec<usize> {
+        addresses.as_array().unwrap().iter().map(|address| self.node_named(address).unwrap()).collect()
+    }
+
+    /// The open partition at this place from the left, and the node that leads it.
+    pub fn led(&self, place: usize) -> (Value, usize) {
+        eventually("the partition has a leader", || {
+            let partition = self.open().remove(place);
+            self.node_named(&partition["leader"]).map(|leader| (partition, leader))
+        })
+    }
+
+    #[track_caller]
+    pub fn expect_healthy(&self) {
+        self.wait_until_healthy(PATIENCE).unwrap();
+    }
+
+    pub fn log(&self, node: usize) -> String {
+        std::fs::read_to_string(self.nodes()[node].log_path()).unwrap_or_default()
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for (n, node) in self.nodes().iter().enumerate() {
+                eprintln!("--- node {n} at {}\n{}", node.listen, node.log_tail(40));
+            }
+        } else if let Some(log) =
+            (0..self.nodes().len()).map(|n| self.log(n)).find(|log| log.contains("panicked"))
+        {
+            panic!("a node has panicked:\n{log}");
+        }
+    }
+}
