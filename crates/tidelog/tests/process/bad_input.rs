@@ -63,6 +63,7 @@ fn bad_lines_are_refused_and_the_rest_go_on() {
         answers.len() == 4 && answers.iter().all(|it| it["outcome"] == "refused" && it["reason"].is_string())
     );
     assert_eq!(cluster.tidelog("consume s --until-end").succeeds(), "a\tgood");
+    assert_eq!(cluster.tidelog("produce s --json").input(lines[2].clone()).json()["outcome"], "refused");
     cluster.tidelog("produce s").input("a fine\n{\n").fails(1, "line 2 is refused");
 }
 

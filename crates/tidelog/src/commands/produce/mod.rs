@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use tidelog_client::{ProducerHandle, ProducerPool, Write};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -109,18 +110,20 @@ impl Producer {
     async fn answer(&self, mut refusals: mpsc::Receiver<(u64, String)>, answers: &mut Answers) -> Result<()> {
         let (mut outcomes, mut refused) = (Vec::new(), Vec::new());
         let mut stall = pin!(self.explain_stall());
-        loop {
+        let mut is_fed = false;
+        while !is_fed {
             tokio::select! {
-                // Outcomes come first, so that none is left when the feeder has finished.
-                biased;
                 () = self.pool.outcomes(&mut outcomes) => stall.set(self.explain_stall()),
-                count = refusals.recv_many(&mut refused, QUEUED_BAD_LINES) => if count == 0 { return Ok(()) },
+                count = refusals.recv_many(&mut refused, QUEUED_BAD_LINES) => is_fed = count == 0,
                 () = &mut stall => {}
             }
+            // A wait looks again only after the pool's next turn, and the feeder may finish before that.
+            let _ = self.pool.outcomes(&mut outcomes).now_or_never();
             outcomes.drain(..).for_each(|(line, outcome)| answers.give(line, outcome.into()));
             refused.drain(..).for_each(|(line, reason)| answers.give(line, Answer::Refused { reason }));
             answers.flush().await?;
         }
+        Ok(())
     }
 
     /// Never returns. It speaks once, when records have been waiting for a while.
