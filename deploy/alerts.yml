@@ -1,0 +1,52 @@
+# Example Prometheus rules, for one cluster scraped as job="tidelog". The thresholds are starting points.
+groups:
+  - name: tidelog
+    rules:
+      - alert: TidelogHasNoController
+        expr: (sum(tidelog_controller) or vector(0)) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The metadata group has no leader. Records flow, but nothing is repaired or resharded.
+
+      - alert: TidelogGroupsHaveNoLeader
+        expr: tidelog_leaderless_groups > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is cut off, or some partitions have lost their majority."
+
+      - alert: TidelogDiskIsFull
+        expr: tidelog_disk_full == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses records. Add room or nodes, or shorten retention."
+
+      - alert: TidelogNodeIsDown
+        expr: up{job="tidelog"} == 0 or tidelog_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or outside the cluster. Check `tidelog status`."
+
+      - alert: TidelogNodeIsStillRecovering
+        expr: tidelog_recovering_groups > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up since it started, and does not vote."
+
+      - alert: TidelogIsSlowingProducers
+        expr: rate(tidelog_busy_refusals_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps pushing back on producers. Add nodes."
+
+      - alert: TidelogLoopIsNearlyFull
+        expr: rate(tidelog_loop_busy_seconds_total[5m]) > 0.8
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has little slack left for a neighbour's failure. Add nodes."
