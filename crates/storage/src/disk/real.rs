@@ -32,6 +32,8 @@ struct Files {
     /// Kept open until they are synced, because the kernel may forget a failed write-back with the
     /// file's last descriptor.
     unsynced: FastMap<FileName, Arc<File>>,
+    /// Counts renames and removals. A file that was opened during one may no longer have its name.
+    forgotten: u64,
 }
 
 impl RealDisk {
@@ -50,7 +52,7 @@ impl RealDisk {
             Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(path)),
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
-        let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default() };
+        let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default(), forgotten: 0 };
         Ok(Self { path, folder, files: Mutex::new(files), quota: Mutex::default() })
     }
 
@@ -58,18 +60,23 @@ impl RealDisk {
         self.path.join(name.to_string())
     }
 
-    /// The lock is held while opening, so that a rename cannot leave a stale descriptor in the cache.
+    /// Creating a file can take milliseconds, so the lock that the write-ahead log needs is not held for it.
     fn file(&self, name: FileName, create: bool) -> io::Result<Arc<File>> {
         let mut files = lock(&self.files);
         if let Some(file) = files.cached.get(name).or_else(|| files.unsynced.get(&name).cloned()) {
             return Ok(file);
         }
-        let file = OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name))?;
+        let forgotten = files.forgotten;
+        drop(files);
+        let file =
+            Arc::new(OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name))?);
         if matches!(name, FileName::Wal(_)) {
             system::bypass_cache(&file);
         }
-        let file = Arc::new(file);
-        files.cached.insert(name, file.clone(), 1);
+        let mut files = lock(&self.files);
+        if files.forgotten == forgotten {
+            files.cached.insert(name, file.clone(), 1);
+        }
         Ok(file)
     }
 
@@ -97,6 +104,7 @@ impl RealDisk {
         let mut files = lock(&self.files);
         let last_holders = (files.cached.get(name), files.unsynced.remove(&name));
         files.cached.remove(&name);
+        files.forgotten += 1;
         drop(files);
         drop(last_holders);
     }
@@ -162,8 +170,8 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
-        let file = self.file(name, true).map_err(Fatal)?;
-        lock(&self.files).unsynced.remove(&name);
+        let unsynced = lock(&self.files).unsynced.remove(&name);
+        let file = unsynced.map_or_else(|| self.file(name, true), Ok).map_err(Fatal)?;
         file.sync_data().map_err(Fatal)
     }
 

@@ -27,7 +27,16 @@ impl Damage {
     }
 
     /// Where a repair should start.
-    pub fn take_place(&mut self, partition: PartitionId) -> u64 {
-        self.places.remove(&partition).unwrap_or(0)
+    pub fn place(&self, partition: PartitionId) -> u64 {
+        self.places.get(&partition).copied().unwrap_or(0)
+    }
+
+    /// A repair has got this far and needs help. If it is given up, the next one should not start over.
+    pub fn resume_at(&mut self, partition: PartitionId, at: u64) {
+        self.places.entry(partition).and_modify(|place| *place = at);
+    }
+
+    pub fn forget(&mut self, partition: PartitionId) {
+        self.places.remove(&partition);
     }
 }

@@ -7,6 +7,8 @@ mod reads;
 mod repairs;
 mod replay;
 mod room;
+mod salvage;
+mod scrub;
 mod segments;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,8 +20,9 @@ use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 
 use self::basics::Boot;
 use self::reads::Shelf;
-pub use self::repairs::{ScrubCursor, Upkeep};
+pub use self::repairs::Upkeep;
 use self::room::Room;
+pub use self::scrub::ScrubCursor;
 use crate::error::WriteError;
 use crate::log::{Image, Shared};
 use crate::wal::{Op, Writer};
@@ -90,31 +93,6 @@ pub struct Store {
 }
 
 impl Store {
-    fn new(
-        shared: Rc<Shared>,
-        writer: Writer,
-        basics: Basics,
-        boot: Boot,
-        logs: BTreeMap<LogId, Log>,
-        sealed: BTreeSet<PartitionId>,
-    ) -> Self {
-        Self {
-            wal_capacity_bytes: writer.capacity_bytes(),
-            writer: Some(writer),
-            shelf: Shelf::new(&shared.options),
-            shared,
-            basics,
-            boot,
-            logs,
-            sealed,
-            room: Room::default(),
-            next_snapshot_file: 0,
-            jobs: Vec::new(),
-            events: VecDeque::new(),
-            counters: Counters::default(),
-        }
-    }
-
     /// The node's incarnation.
     pub fn node(&self) -> NodeId {
         self.basics.node
@@ -220,7 +198,7 @@ impl Store {
         self.drop_log(id);
         if let LogId::Partition(partition) = id {
             self.shelf.forget(partition);
-            self.shared.damage.borrow_mut().take_place(partition);
+            self.shared.damage.borrow_mut().forget(partition);
             if self.sealed.remove(&partition) || was_sealing {
                 self.delete(FileName::Sealed(partition));
             }

@@ -89,13 +89,20 @@ impl Scan {
     }
 
     /// A writer that carries on after the last whole write, if there is one.
-    pub fn into_writer(self, options: &Options, manifest: Manifest) -> Option<Writer> {
+    pub fn writer(&self, options: &Options, manifest: &Manifest) -> Option<Writer> {
         let (last, extent, oldest_needed) = self.last?;
         let mut newest_writes = FastMap::default();
         for (write, extents) in self.extents.range(..=last) {
             newest_writes.extend(extents.iter().map(|extent| (extent.file.number, *write)));
         }
-        Some(Writer::resume(self.disk, options, manifest, extent.end(), newest_writes, oldest_needed))
+        Some(Writer::resume(
+            self.disk.clone(),
+            options,
+            manifest.clone(),
+            extent.end(),
+            newest_writes,
+            oldest_needed,
+        ))
     }
 
     fn index(&mut self, file: WalFile) -> io::Result<()> {

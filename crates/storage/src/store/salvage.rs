@@ -1,0 +1,116 @@
+//! Reading whatever is in the folder, and judging what may be missing from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidelog_protocol::{LogId, NodeId, PartitionId, marks};
+
+use super::replay::Replay;
+use crate::error::WriteError;
+use crate::wal::{Manifest, Scan};
+use crate::{Disk, FileName, OpenError, Options, Snapshot};
+
+/// All that could be made of a folder. Logs that may have lost something are demoted, in memory so far.
+pub struct Salvage {
+    /// The newest copy, or else one that names the write-ahead files that are there.
+    pub manifest: Manifest,
+    pub manifests_agree: bool,
+    /// Nothing said whose folder this is, so it is a new node's.
+    pub is_new: bool,
+    /// Something that was durable may be gone. That goes for a new folder too.
+    pub is_broken: bool,
+    pub scan: Scan,
+    pub replay: Replay,
+    pub sealed: BTreeSet<PartitionId>,
+    /// Logs whose sealed file was in place, with the crash coming before their removal.
+    pub superseded: Vec<LogId>,
+    /// The snapshots that stand in for entries.
+    pub snapshots: BTreeMap<LogId, Snapshot>,
+}
+
+impl Salvage {
+    pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
+        let files = disk.list()?;
+        make_durable(&**disk, &files)?;
+        let loaded = Manifest::load(&**disk)?;
+        let wal_files = match &loaded {
+            Some((manifest, _)) => manifest.files.clone(),
+            None => Scan::unlisted(&**disk, &files)?,
+        };
+        let scan = Scan::new(disk.clone(), &wal_files)?;
+        let mut replay = Replay::run(&scan, options)?;
+        let mut sealed: BTreeSet<_> = files.iter().filter_map(sealed_partition).collect();
+
+        let named_in_wal = replay.basics.as_ref().map(|basics| basics.node);
+        let is_new = loaded.is_none() && named_in_wal.is_none();
+        if is_new {
+            replay = Replay::default();
+            set_aside(&**disk, std::mem::take(&mut sealed))?;
+        }
+        let node = named_in_wal.unwrap_or(new_node);
+        let (manifest, manifests_agree) =
+            loaded.unwrap_or((Manifest { revision: 0, node, files: wal_files }, false));
+
+        let is_sealed = |id: &LogId| matches!(id, LogId::Partition(partition) if sealed.contains(partition));
+        let superseded = replay.logs.extract_if(.., |id, _| is_sealed(id)).map(|(id, _)| id).collect();
+        let (snapshots, lost_snapshot) = load_snapshots(&**disk, &mut replay);
+        demote(&mut replay, scan.is_suspect());
+        let is_broken =
+            scan.is_suspect() || replay.last_lost.is_some() || replay.basics.is_none() || lost_snapshot;
+        Ok(Self { manifest, manifests_agree, is_new, is_broken, scan, replay, sealed, superseded, snapshots })
+    }
+}
+
+/// A process that was killed leaves changes that can be read but would not survive a loss of power.
+fn make_durable(disk: &dyn Disk, files: &[FileName]) -> Result<(), WriteError> {
+    for file in files.iter().filter(|file| matches!(file, FileName::Manifest(_) | FileName::Wal(_))) {
+        disk.sync(*file)?;
+    }
+    Ok(disk.sync_folder()?)
+}
+
+fn sealed_partition(file: &FileName) -> Option<PartitionId> {
+    if let FileName::Sealed(partition) = file { Some(*partition) } else { None }
+}
+
+/// Sealed files of unknown origin may be another cluster's, and may be the last copies. So they are neither
+/// served nor deleted.
+fn set_aside(disk: &dyn Disk, sealed: BTreeSet<PartitionId>) -> Result<(), WriteError> {
+    for partition in sealed {
+        disk.rename(FileName::Sealed(partition), FileName::Orphan(partition))?;
+    }
+    Ok(disk.sync_folder()?)
+}
+
+/// Reads the snapshots that stand in for entries, and says whether one was lost along with its log.
+fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snapshot>, bool) {
+    let (mut snapshots, mut lost) = (BTreeMap::new(), false);
+    for (id, content) in replay.logs.iter_mut().filter(|(id, _)| !matches!(id, LogId::Partition(_))) {
+        match content.outline.snapshot.as_ref().map(|stored| stored.read(disk)) {
+            Some(Some(snapshot)) => drop(snapshots.insert(*id, snapshot)),
+            Some(None) => {
+                marks::reached("storage: snapshot lost");
+                lost = true;
+                content.outline.snapshot = None;
+                if content.outline.compacted.index > 0 {
+                    content.outline.demoted = true;
+                    content.reset(None);
+                }
+            }
+            None => {}
+        }
+    }
+    (snapshots, lost)
+}
+
+fn demote(replay: &mut Replay, all: bool) {
+    let touched: BTreeSet<_> =
+        replay.logs.keys().copied().filter(|id| all || replay.is_touched(*id)).collect();
+    if touched.is_empty() || !marks::rule("demote what damage touched") {
+        return;
+    }
+    tracing::warn!(logs = touched.len(), "the data folder is damaged or is a copy; its logs must catch up");
+    for (_, content) in replay.logs.iter_mut().filter(|(id, _)| touched.contains(id)) {
+        content.outline.demoted = true;
+    }
+}
