@@ -75,15 +75,14 @@ impl Ledger {
     }
 
     fn answer_heartbeat(&self, key: &GroupKey, beat: &Heartbeat) -> GroupResponse {
-        let group = self.groups.get(key);
-        let seated = group.filter(|group| group.has(beat));
-        match seated.and_then(|group| group.assignment(beat.member, self.index)) {
-            Some(assignment) => GroupResponse::Assigned(assignment),
-            None if group.is_none() && matches!(beat.tenure, Tenure::Joining(_)) && !beat.leaving => {
-                GroupResponse::Missing
-            }
-            None => GroupResponse::Dismissed { cleanly: self.left_cleanly.contains(&beat.member) },
+        let group = self.groups.get(key).filter(|group| group.has(beat));
+        if let Some(assignment) = group.and_then(|group| group.assignment(beat.member, self.index)) {
+            return GroupResponse::Assigned(assignment);
         }
+        // The group may exist by now, if a later step of the same entry has made it.
+        let cleanly = self.left_cleanly.contains(&beat.member);
+        let wants_in = matches!(beat.tenure, Tenure::Joining(_)) && !beat.leaving && !cleanly;
+        if wants_in { GroupResponse::Missing } else { GroupResponse::Dismissed { cleanly } }
     }
 
     fn step(&mut self, step: &Step) -> Result<(), Refusal> {

@@ -107,6 +107,15 @@ fn a_replaced_members_commits_are_refused() {
 }
 
 #[test]
+fn a_member_that_asks_just_before_the_group_is_made_is_not_told_that_it_was_replaced() {
+    let (mut shard, mut orders) = (Shard::with_group(), Vec::new());
+    for change in [GroupChange::Heartbeat(joining(1)), GroupChange::Create(RangeMap::default())] {
+        shard.coordinator.on_request(shard.now, CALL, GroupRequest::Change(key("new"), change), &mut orders);
+    }
+    assert_eq!(shard.turn(orders), Some(Ok(GroupResponse::Missing)));
+}
+
+#[test]
 fn only_the_owner_commits() {
     let mut shard = Shard::with_group();
     let (_, second) = (shard.join(1), shard.join(2));

@@ -147,7 +147,7 @@ impl Cluster {
         Ok(match request {
             Request::Members => Response::Members((1..=NODES).map(NodeId).map(member).collect()),
             _ if self.stream_deleted => return Err(Refusal::UnknownStream("readings".into())),
-            Request::Resolve(name) => {
+            Request::Resolve(name) | Request::ResolveAfresh(name) => {
                 let (hash, created_at, settings) = Default::default();
                 Response::Resolve(
                     Stream { id: STREAM, name, hash, created_at, settings },

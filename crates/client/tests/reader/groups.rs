@@ -147,6 +147,7 @@ fn two_thousand_members_settle_in_seconds_and_all_get_work() {
     group.expect_each_record_once();
     assert!(group.world.clients.values().all(|client| client.app.count > 0));
     assert!(group.world.cluster.entries - entries <= 51, "heartbeats share entries");
+    assert_eq!(group.sink.borrow().expulsions, 0);
 }
 
 #[test]
@@ -275,7 +276,8 @@ fn storm(seed: u64, deaths: bool) {
     group.join();
 
     let sink = group.sink.clone();
-    if stores_place || (!deaths && sink.borrow().expulsions == 0) {
+    if stores_place || !deaths {
+        assert!(deaths || sink.borrow().expulsions == 0);
         return group.expect_each_record_once();
     }
     // After a death, a key starts again from an earlier record. It never skips one.

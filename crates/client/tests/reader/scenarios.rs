@@ -123,6 +123,23 @@ fn a_tail_leaves_a_paused_leader_and_finds_the_next() {
 }
 
 #[test]
+fn a_tail_goes_back_to_a_leader_only_once_that_answers() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let leader = world.cluster.lineage.parts[&PartitionId(1)].partition.replicas[0];
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(1000);
+    world.cluster.ailing.insert(leader, Ailment::Paused);
+    world.run_ms(1000);
+    for _ in 0..300 {
+        world.cluster.lineage.write(1);
+        world.run_ms(100);
+        assert!(world.has_read_all(reader, ALL), "it left a follower that was serving it");
+    }
+    world.cluster.ailing.clear();
+    world.run_until(5000, |world| world.cluster.serving().eq([leader]));
+}
+
+#[test]
 fn deep_lineage_is_fetched_ahead_and_leaves_a_small_checkpoint() {
     let lineage = daily_cycles(32, 256, 1000);
     let (depth, partitions) = (32 * 16, lineage.parts.len());

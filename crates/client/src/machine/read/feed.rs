@@ -271,20 +271,24 @@ impl Feed {
         }
         let settles_at =
             if self.failing_since.is_some() { quiet_since + SETTLED_AFTER } else { Instant::NEVER };
-        let hint =
-            self.hint.filter(|leader| *leader != node && supplies.holders.trusts(supplies.now, *leader));
-        self.hint = hint;
-        let Some(leader) = known.holders.iter().find(|holder| Some(holder.id) == hint) else {
-            return settles_at;
-        };
-        if self.heed_hints_from > supplies.now {
-            return settles_at.min(self.heed_hints_from);
+        settles_at.min(self.heed_hint(node, known, supplies))
+    }
+
+    /// Moves from `node` to the leader. A follower is only a little slower, so the leader must answer first.
+    fn heed_hint(&mut self, node: NodeId, known: &Known, supplies: &mut Supplies) -> Instant {
+        let leader = known.holders.iter().find(|holder| Some(holder.id) == self.hint && holder.id != node);
+        let (Some(leader), now) = (leader, supplies.now) else { return Instant::NEVER };
+        if self.heed_hints_from > now {
+            return self.heed_hints_from;
+        }
+        if !supplies.holders.trusts(now, leader.id) || !supplies.holders.probe(leader, supplies.net) {
+            return now + BETWEEN_HINTS;
         }
         marks::reached("reader moved to the leader");
-        self.heed_hints_from = supplies.now + BETWEEN_HINTS;
+        self.heed_hints_from = now + BETWEEN_HINTS;
         self.pause(supplies.holders);
         self.subscribe(leader, supplies);
-        settles_at
+        Instant::NEVER
     }
 
     fn fail(&mut self, now: Instant) {

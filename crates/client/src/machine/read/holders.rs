@@ -30,6 +30,14 @@ struct Connection {
     link: Link,
     subscriptions: usize,
     last_used: Instant,
+    has_answered: bool,
+}
+
+impl Connection {
+    fn dial(holder: &Member, net: &mut dyn Network) -> Self {
+        let link = Link::dial(&holder.address, net);
+        Self { link, subscriptions: 0, last_used: Instant::NEVER, has_answered: false }
+    }
 }
 
 impl Holders {
@@ -46,6 +54,16 @@ impl Holders {
         self.distrusted_until.insert(node, now + DISTRUST_FOR);
     }
 
+    /// Whether `holder` has answered on the present connection. If there is none, it is dialled and pinged.
+    pub fn probe(&mut self, holder: &Member, net: &mut dyn Network) -> bool {
+        let connection = self.connections.entry(holder.id).or_insert_with(|| {
+            let connection = Connection::dial(holder, net);
+            net.send(connection.link.conn(), &ClientFrame::Ping);
+            connection
+        });
+        connection.has_answered
+    }
+
     pub fn subscribe(
         &mut self,
         holder: &Member,
@@ -54,11 +72,7 @@ impl Holders {
         credit: u32,
         net: &mut dyn Network,
     ) -> SubscriptionId {
-        let connection = self.connections.entry(holder.id).or_insert_with(|| Connection {
-            link: Link::dial(&holder.address, net),
-            subscriptions: 0,
-            last_used: Instant::NEVER,
-        });
+        let connection = self.connections.entry(holder.id).or_insert_with(|| Connection::dial(holder, net));
         self.last_id += 1;
         let (id, Leg { partition, range }) = (SubscriptionId(self.last_id), leg);
         net.send(
@@ -96,11 +110,12 @@ impl Holders {
         self.subscriptions.get(&id).map(|(leg, _)| *leg)
     }
 
-    /// Call this for every frame that arrives.
-    pub fn heard(&mut self, conn: ConnId) {
-        if let Some(connection) = self.connections.values_mut().find(|it| it.link.conn() == conn) {
+    /// Call this for every frame that arrives. It gives whether that is the connection's first.
+    pub fn heard(&mut self, conn: ConnId) -> bool {
+        self.connections.values_mut().find(|it| it.link.conn() == conn).is_some_and(|connection| {
             connection.link.heard();
-        }
+            !std::mem::replace(&mut connection.has_answered, true)
+        })
     }
 
     /// Gives up on the node at the end of `conn`, and on every subscription there.
@@ -118,7 +133,7 @@ impl Holders {
             net.send(conn, &ClientFrame::Unsubscribe(id));
         }
         let (mut wake, mut silent) = (Instant::NEVER, Vec::new());
-        self.connections.retain(|_, Connection { link, subscriptions, last_used }| {
+        self.connections.retain(|_, Connection { link, subscriptions, last_used, .. }| {
             let in_use = *subscriptions > 0;
             *last_used = if in_use { Instant::NEVER } else { now.min(*last_used) };
             let close_at = *last_used + KEEP_IDLE_FOR;

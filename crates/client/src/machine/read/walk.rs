@@ -139,7 +139,9 @@ impl Walk {
 
     /// Takes in a frame that the home connection had no use for.
     pub fn on_frame(&mut self, now: Instant, conn: ConnId, frame: NodeFrame, net: &mut dyn Network) {
-        self.holders.heard(conn);
+        if self.holders.heard(conn) {
+            self.sweep_at = AT_ONCE;
+        }
         let is_sound = match frame {
             NodeFrame::Push(id, push) => self.on_push(now, id, push).is_ok(),
             NodeFrame::Pong => true,
