@@ -30,6 +30,7 @@ impl Node {
                 .partitions
                 .extend(logs.filter_map(|log| if let LogId::Partition(id) = log { Some(id) } else { None }));
             touched.partitions.extend(self.base.store.sealed().chain(self.map.map().placed_on(self.base.me)));
+            touched.partitions.extend(self.archive.lacking());
         }
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
