@@ -19,8 +19,12 @@ use super::{Answer, Backoff, Link};
 
 /// How long a node may get nothing done before it is left, give or take a fifth.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The same for a node that says that it reaches no other. It may still lead partitions of one replica.
+const PATIENCE_WITH_A_LONER: Duration = Duration::from_millis(200);
 /// How many nodes are remembered besides the seeds.
 const MAX_LEARNED: usize = 16;
+/// This many failures in a row count as every node having failed, however many there are.
+const MAX_LAP: usize = 6;
 
 /// A connection to some node of the cluster, and the calls that are made over it.
 ///
@@ -37,6 +41,7 @@ pub struct Home {
     dialled_at: Instant,
     has_spoken: bool,
     patience: Duration,
+    is_loner: bool,
     redial_at: Instant,
     /// Counts the links lost since a node last spoke.
     backoff: Backoff,
@@ -74,6 +79,7 @@ impl Home {
             dialled_at: Instant(0),
             has_spoken: false,
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
+            is_loner: false,
             redial_at: Instant(0),
             backoff: Backoff::default(),
             discovery: Discovery::Spread,
@@ -171,7 +177,8 @@ impl Home {
     /// Says that something sent through this home has got nowhere `since` then. Enough of that, and it moves.
     pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
         let has_alternative = self.seeds.len() + self.learned.len() > 1;
-        if has_alternative && self.link.is_some() && now - since.max(self.dialled_at) >= self.patience {
+        let patience = if self.is_loner { PATIENCE_WITH_A_LONER } else { self.patience };
+        if has_alternative && self.link.is_some() && now - since.max(self.dialled_at) >= patience {
             marks::reached("client left a home that got nothing done");
             self.hang_up(net);
         }
@@ -211,6 +218,7 @@ impl Home {
     }
 
     fn learn(&mut self, members: Vec<Member>, net: &mut dyn Network) {
+        self.is_loner = members.len() <= 1;
         let Some(drawn) = members.first() else { return };
         let must_move = self.discovery == Discovery::Spread && !self.seeds.contains(&drawn.address);
         self.discovery = Discovery::Remember;
@@ -228,12 +236,15 @@ impl Home {
         self.cursor %= self.seeds.len() + self.learned.len();
         let address =
             self.seeds.get(self.cursor).unwrap_or_else(|| &self.learned[self.cursor - self.seeds.len()]);
-        let link = Link::dial(address, net).after_failures(self.backoff.failures());
+        // Until every node has failed, it is likelier that some are down than that the network is slow.
+        let laps =
+            usize::from(self.backoff.failures()) / (self.seeds.len() + self.learned.len()).min(MAX_LAP);
+        let link = Link::dial(address, net).after_failures(laps as u8);
         if self.discovery != Discovery::Off {
             let id = *self.members_call.insert(self.calls.fresh_id());
             net.send(link.conn(), &ClientFrame::Call(id, Request::Members));
         }
-        (self.link, self.dialled_at, self.has_spoken) = (Some(link), now, false);
+        (self.link, self.dialled_at, self.has_spoken, self.is_loner) = (Some(link), now, false, false);
         self.calls.start_over();
     }
 

@@ -8,7 +8,8 @@ use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Page, PageWriter};
 
 /// How soon a reader hears that the partition has moved on without a record for it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
-const MAX_PAGE_BYTES: usize = 1 << 20;
+/// A reader hears nothing until a whole page has arrived, and takes a long silence for a lost node.
+const MAX_PAGE_BYTES: usize = 256 << 10;
 /// Credit is the reader's word. This is the limit on what a reader that does not read can make us hold.
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
