@@ -13,6 +13,8 @@ pub enum Host {
     Gateway(usize),
     /// Runs a reader.
     Consumer(usize),
+    /// Runs a member of a consumer group.
+    Worker(usize),
     /// Makes administrative calls.
     Operator,
 }
@@ -39,6 +41,7 @@ impl fmt::Display for Host {
             Self::Node(index) => write!(f, "n{index}"),
             Self::Gateway(index) => write!(f, "gateway{index}"),
             Self::Consumer(index) => write!(f, "consumer{index}"),
+            Self::Worker(index) => write!(f, "worker{index}"),
             Self::Operator => f.write_str("operator"),
         }
     }

@@ -6,12 +6,13 @@
 //! | P2 Order | [`order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
-//! | P5 Checkpoints | [`checkpoints`] | deliveries and checkpoints |
+//! | P5 Checkpoints | [`checkpoints`], [`groups`] | deliveries and checkpoints |
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
 //! | P7 Resent readings | [`resent`] | answers and deliveries |
 
 mod agreement;
 mod checkpoints;
+mod groups;
 mod lineage;
 mod majority;
 mod order;
@@ -21,7 +22,7 @@ mod sealed;
 
 use std::fmt;
 
-use tidelog_protocol::{LogId, NodeId};
+use tidelog_protocol::{FastMap, LogId, NodeId, StreamId};
 
 pub(crate) use self::checkpoints::Sink;
 pub(crate) use self::lineage::{Fate, check_listing};
@@ -98,7 +99,8 @@ pub(crate) struct Checker {
     pub lineage: lineage::Lineage,
     pub uptime: majority::Uptime,
     pub agreement: agreement::Agreement,
-    pub seals: sealed::Seals,
+    seals: sealed::Seals,
+    groups: FastMap<StreamId, groups::GroupRecord>,
 }
 
 impl Checker {

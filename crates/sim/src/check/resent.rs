@@ -1,6 +1,6 @@
 //! P7: a reading that carries its van's own number is stored once, however often it is sent.
 
-use tidelog_protocol::StreamId;
+use tidelog_protocol::{Instant, StreamId};
 
 use super::{Checked, Checker};
 use crate::history::Write;
@@ -22,6 +22,24 @@ impl Checker {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// The cluster has said which is a key's last number. That must have been sent, and must be no lower
+    /// than any that was saved before the question. Each numbered van keeps to one stream.
+    pub fn check_last_key_seq(&self, key: &[u8], asked_at: Instant, last: Option<u64>) -> Checked {
+        let numbered = self.history.writes.iter().filter(|write| write.reading.key_seq.is_some());
+        let own: Vec<_> = numbered.filter(|write| write.reading.van.key() == key).collect();
+        let saved = own.iter().filter(|write| write.saved_in().is_some() && write.answered_at < asked_at);
+        let saved = saved.filter_map(|write| write.reading.key_seq).max();
+        let was_sent = last.is_none() || own.iter().any(|write| write.reading.key_seq == last);
+        let is_current = last >= saved || self.lineage.has_deleted_any();
+        let key = key.escape_ascii();
+        require!(
+            Resent,
+            was_sent && is_current,
+            "{key}'s last number is given as {last:?}, after {saved:?} was saved"
+        );
         Ok(())
     }
 

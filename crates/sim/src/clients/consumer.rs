@@ -8,7 +8,7 @@ use tidelog_client::machine::{Home, Reader};
 use tidelog_client::{Error, ReaderOptions, Start};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Checkpoint, Instant};
+use tidelog_protocol::{Checkpoint, Instant, StreamId};
 
 use super::{Client, Moment};
 use crate::check::{Checked, Checker, Sink};
@@ -167,17 +167,21 @@ impl Consumer {
 
     fn on_error(&mut self, error: Error, checker: &Checker) -> Checked {
         tracing::debug!("stopped: {error}");
-        let has_cause = match &error {
-            Error::StreamDeleted(_) | Error::OtherStream(_) | Error::Refused(Refusal::UnknownStream(_)) => {
-                let own = self.sink.as_ref().map(|sink| sink.checkpoint.stream);
-                own.map_or(checker.lineage.has_deleted_any(), |stream| checker.lineage.is_deleted(stream))
-            }
-            Error::Expired { .. } => checker.lineage.has_expired_any(),
-            _ => false,
-        };
+        let has_cause = has_cause(&error, self.sink.as_ref().map(|sink| sink.checkpoint.stream), checker);
         require!(Checkpoints, has_cause, "{} stopped without cause: {error}", self.host);
         self.progress = Progress::Failed(error);
         Ok(())
+    }
+}
+
+/// Whether a reader of `stream`, if it got as far as knowing which, had a right to stop.
+pub(super) fn has_cause(error: &Error, stream: Option<StreamId>, checker: &Checker) -> bool {
+    match error {
+        Error::StreamDeleted(_) | Error::OtherStream(_) | Error::Refused(Refusal::UnknownStream(_)) => {
+            stream.map_or(checker.lineage.has_deleted_any(), |stream| checker.lineage.is_deleted(stream))
+        }
+        Error::Expired { .. } => checker.lineage.has_expired_any(),
+        _ => false,
     }
 }
 

@@ -88,7 +88,10 @@ fn check_has_cause(id: WriteId, reason: Reason, checker: &Checker) -> Checked<Re
     let has_cause = match &reason {
         Reason::Deadline => write.deadline.is_some(),
         Reason::EarlierGivenUp => true,
-        Reason::OutOfSequence { expected } => write.reading.key_seq.is_some_and(|own| own != *expected),
+        Reason::OutOfSequence { expected } => {
+            checker.check_last_key_seq(&write.reading.van.key(), write.sent_at, expected.checked_sub(1))?;
+            write.reading.key_seq.is_some_and(|own| own != *expected)
+        }
         Reason::Expired => checker.lineage.has_expired_any(),
         Reason::StreamDeleted => checker.lineage.has_deleted_any(),
         Reason::Cluster(refusal) => {

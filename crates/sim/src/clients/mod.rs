@@ -3,6 +3,7 @@
 mod consumer;
 mod gateway;
 mod operator;
+mod worker;
 
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::{Instant, Now};
@@ -11,6 +12,7 @@ pub(crate) use self::consumer::Consumer;
 pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::operator::Operator;
+pub(crate) use self::worker::Worker;
 use crate::check::{Checked, Checker};
 
 pub(crate) trait Client {

@@ -13,7 +13,7 @@ use crate::require;
 
 pub(crate) struct Operator {
     home: Home,
-    pub open: BTreeMap<CallId, Request>,
+    pub open: BTreeMap<CallId, (Instant, Request)>,
     pub answers: BTreeMap<CallId, Answer>,
 }
 
@@ -22,10 +22,10 @@ impl Operator {
         Self { home, open: BTreeMap::new(), answers: BTreeMap::new() }
     }
 
-    pub fn call(&mut self, request: Request) -> CallId {
+    pub fn call(&mut self, now: Instant, request: Request) -> CallId {
         let call = self.home.call(request.clone());
         tracing::debug!("{call:?}: {request:?}");
-        self.open.insert(call, request);
+        self.open.insert(call, (now, request));
         call
     }
 }
@@ -38,7 +38,11 @@ impl Client for Operator {
     fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
         while let Some((call, answer)) = self.home.next_answer() {
             tracing::debug!("{call:?}: {answer:?}");
+            let Some((asked_at, request)) = self.open.remove(&call) else { continue };
             match &answer {
+                Ok(Response::LastKeySeq(last)) if let Request::LastKeySeq { key, .. } = &request => {
+                    checker.check_last_key_seq(key, asked_at, *last)?;
+                }
                 Ok(Response::Admin(AdminResponse::Description(listing))) => check_listing(listing)?,
                 Ok(Response::Admin(AdminResponse::Resharded(ReshardOutcome::Done(children)))) => {
                     for child in children {
@@ -53,7 +57,6 @@ impl Client for Operator {
                 }
                 _ => {}
             }
-            self.open.remove(&call);
             self.answers.insert(call, answer);
         }
         Ok(self.home.turn(moment.local, net))

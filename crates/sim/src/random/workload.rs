@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::machine::{PoolOptions, Routing};
-use tidelog_client::{ReaderOptions, Start};
+use tidelog_client::{GroupOptions, ReaderOptions, Start};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Request, Reshard};
 use tidelog_protocol::{
     Autoscale, Checkpoint, HashFunction, HashRange, Instant, KeyHash, Random, Retention, StreamSettings,
@@ -16,16 +16,22 @@ use crate::{Checked, Host, Producer, Reading, Van, World};
 
 const STREAMS: [&str; 2] = ["vans", "alerts"];
 const MAX_CONSUMERS: usize = 8;
+const MAX_WORKERS: usize = 3;
+/// Vans from this one on number their readings.
+const FIRST_NUMBERED_VAN: u32 = 1000;
 const MAX_PARTITIONS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 enum Deed {
     Write,
+    WriteNumbered,
+    AskLastNumber,
     Reshard,
     Describe,
     AddConsumer,
     RestartConsumer,
     RestartGateway,
+    StirGroup,
     RecreateStream,
     Drain,
 }
@@ -37,7 +43,10 @@ pub(super) struct Workload {
     pub streams: &'static [&'static str],
     pub producers: Vec<Producer>,
     pub vans: u32,
+    /// The producers of the first stream, which alone has numbered vans.
+    numbering: Vec<Producer>,
     consumers: usize,
+    workers: usize,
     replicas: u8,
     deadline_share: f64,
     longest_padding_bytes: u64,
@@ -58,7 +67,9 @@ impl Workload {
             streams: &STREAMS[..if random.chance(0.2) { 2 } else { 1 }],
             producers: Vec::new(),
             vans: random.magnitude(2, 40) as u32,
+            numbering: Vec::new(),
             consumers: 0,
+            workers: 0,
             replicas,
             deadline_share: random.one_of([0.0, 0.0, 0.1, 0.9]),
             longest_padding_bytes: random.magnitude(2, 2048),
@@ -78,6 +89,9 @@ impl Workload {
     fn plan(&mut self, now: Instant) {
         for (deed, share_of_runs, shortest, longest) in [
             (Deed::Write, 1.0, ms(15), ms(300)),
+            (Deed::WriteNumbered, 0.4, ms(20), ms(300)),
+            (Deed::AskLastNumber, 0.3, ms(100), secs(2)),
+            (Deed::StirGroup, 0.3, ms(200), secs(3)),
             (Deed::Reshard, 0.9, ms(100), secs(3)),
             (Deed::Describe, 0.5, ms(200), secs(3)),
             (Deed::AddConsumer, 0.8, secs(1), secs(6)),
@@ -103,6 +117,14 @@ impl Workload {
             self.agenda.add(world.now() + self.random.up_to(pause), (deed, pause));
             match deed {
                 Deed::Write => self.write(world),
+                Deed::WriteNumbered => self.write_numbered(world),
+                Deed::AskLastNumber => {
+                    world.call(Request::LastKeySeq {
+                        stream: STREAMS[0].into(),
+                        key: self.numbered_van().key().into(),
+                    });
+                }
+                Deed::StirGroup => self.stir_group(world),
                 Deed::Reshard => self.reshard(world),
                 Deed::Describe => self.describe(world),
                 Deed::AddConsumer => self.add_consumer(world),
@@ -146,7 +168,10 @@ impl Workload {
             routing: self.random.one_of([Routing::Relay, Routing::Relay, Routing::Direct]),
             buffer_bytes: self.random.magnitude(8 << 10, 1 << 20) as usize,
         };
-        self.producers.extend(world.add_gateway(&streams, options, None));
+        for (producer, stream) in world.add_gateway(&streams, options, None).into_iter().zip(streams) {
+            self.producers.push(producer);
+            self.numbering.extend((stream == STREAMS[0]).then_some(producer));
+        }
     }
 
     /// Any producer writes for any van, so keys are shared.
@@ -159,6 +184,45 @@ impl Workload {
                 Reading { van: Van(random.random_range(0..self.vans)), key_seq: None, padding_bytes };
             let deadline = random.chance(self.deadline_share).then(|| random.span(ms(2), secs(4)));
             world.write(producer, reading, deadline);
+        }
+    }
+
+    fn numbered_van(&mut self) -> Van {
+        Van(FIRST_NUMBERED_VAN + self.random.random_range(0..self.vans))
+    }
+
+    /// A van sends its next few readings through any gateway, starting from about the last that it knows
+    /// to be saved. So most are sent several times, by different producers at once.
+    fn write_numbered(&mut self, world: &mut World) {
+        let (van, random) = (self.numbered_van(), &mut self.random);
+        let Some(&producer) = random.any_of(&self.numbering) else { return };
+        let saved =
+            world.checker.history.writes.iter().filter(|it| it.reading.van == van && it.saved_in().is_some());
+        let last = saved.filter_map(|write| write.reading.key_seq).max().unwrap_or(10);
+        let first = (last + random.one_of([0, 1, 2, 2, 2, 2, 3])).saturating_sub(1);
+        for key_seq in first..first + random.random_range(1..=4) {
+            let deadline = random.chance(self.deadline_share).then(|| random.span(ms(2), secs(4)));
+            world.write(producer, Reading { key_seq: Some(key_seq), ..van.into() }, deadline);
+        }
+    }
+
+    /// A member joins, commits, leaves or dies.
+    fn stir_group(&mut self, world: &mut World) {
+        let worker = self.random.random_range(0..MAX_WORKERS);
+        if worker >= self.workers {
+            let options = GroupOptions {
+                auto_commit: self.random.chance(0.7),
+                eager: self.random.chance(0.3),
+                buffer_bytes: self.random.magnitude(4 << 10, 1 << 20) as usize,
+                ..GroupOptions::default()
+            };
+            self.workers = world.add_worker(STREAMS[0], options) + 1;
+            return;
+        }
+        match self.random.random_range(0..5) {
+            0 => world.restart_worker(worker),
+            1 => world.dismiss_worker(worker),
+            _ => world.commit_worker(worker),
         }
     }
 

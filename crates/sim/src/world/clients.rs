@@ -27,7 +27,7 @@ pub struct Producer {
 
 impl World {
     /// A connection to any node, or to one alone.
-    fn home(&mut self, pinned: Option<usize>) -> Home {
+    pub(super) fn home(&mut self, pinned: Option<usize>) -> Home {
         let seeds: Vec<_> = (0..self.servers.len()).map(|node| Host::Node(node).address()).collect();
         match pinned {
             Some(node) => Home::pinned(seeds[node].clone(), self.random.fork()),
@@ -136,7 +136,8 @@ impl World {
 
     /// What some consumer is still waiting for.
     pub fn consumer_lag(&self) -> Option<String> {
-        self.consumers.iter().find_map(|consumer| consumer.lag(&self.checker))
+        let of_readers = self.consumers.iter().find_map(|consumer| consumer.lag(&self.checker));
+        of_readers.or_else(|| self.workers.iter().find_map(|worker| worker.lag(&self.checker)))
     }
 
     /// Runs the checks that need the whole history.
@@ -148,7 +149,10 @@ impl World {
     /// Every client's machine.
     pub fn clients(&self) -> impl Iterator<Item = Host> + use<> {
         let gateways = (0..self.gateways.len()).map(Host::Gateway);
-        gateways.chain((0..self.consumers.len()).map(Host::Consumer)).chain([Host::Operator])
+        gateways
+            .chain((0..self.consumers.len()).map(Host::Consumer))
+            .chain((0..self.workers.len()).map(Host::Worker))
+            .chain([Host::Operator])
     }
 
     /// Replaces the operator by one who talks to any node, or to one alone. Open calls are dropped.
@@ -161,12 +165,17 @@ impl World {
     /// Has the operator ask something, again and again until it is answered.
     pub fn call(&mut self, request: Request) -> CallId {
         self.wake(Host::Operator);
-        self.operator.as_mut().expect("an operator is seated").call(request)
+        self.operator.as_mut().expect("an operator is seated").call(self.now, request)
     }
 
     /// What the operator is still waiting for.
     pub fn operator_lag(&self) -> Option<String> {
-        self.operator.as_ref()?.open.values().next().map(|request| format!("{request:?} is not answered"))
+        self.operator
+            .as_ref()?
+            .open
+            .values()
+            .next()
+            .map(|(_, request)| format!("{request:?} is not answered"))
     }
 
     /// The answer to a call, if it has come.

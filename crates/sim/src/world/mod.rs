@@ -10,6 +10,7 @@ mod faults;
 mod server;
 mod setup;
 mod traps;
+mod workers;
 
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use self::server::Server;
 pub use self::setup::{DiskSpeed, Setup};
 use crate::agenda::Agenda;
 use crate::check::{Checked, Checker};
-use crate::clients::{Client, Consumer, Gateway, Operator};
+use crate::clients::{Client, Consumer, Gateway, Operator, Worker};
 use crate::dice::Dice;
 use crate::net::{Arrival, Net, Sockets};
 use crate::{Host, require, trace};
@@ -43,6 +44,7 @@ pub struct World {
     servers: Vec<Server>,
     gateways: Vec<Gateway>,
     consumers: Vec<Consumer>,
+    workers: Vec<Worker>,
     operator: Option<Operator>,
     pub(crate) checker: Checker,
     /// The node whose turn it just was, if a replica there was born, elected or changed its phase.
@@ -54,7 +56,7 @@ impl World {
     pub fn new(setup: Setup, seed: u64) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let net = Net::new(setup.weather, random.fork());
-        let (now, turns, cpus, servers, gateways, consumers, operator, checker, milestone_on) =
+        let (now, turns, cpus, servers, gateways, consumers, workers, operator, checker, milestone_on) =
             Default::default();
         trace::set_scene(now, None);
         Self {
@@ -67,6 +69,7 @@ impl World {
             servers,
             gateways,
             consumers,
+            workers,
             operator,
             checker,
             milestone_on,
@@ -168,6 +171,7 @@ impl World {
             }
             Host::Gateway(index) => &mut self.gateways[index],
             Host::Consumer(index) => &mut self.consumers[index],
+            Host::Worker(index) => &mut self.workers[index],
             Host::Operator => self.operator.as_mut().expect("it was woken"),
         };
         let mut sockets = self.net.sockets(host);

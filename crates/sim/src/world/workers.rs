@@ -1,0 +1,42 @@
+//! Starting and stopping the members of consumer groups.
+
+use tidelog_client::GroupOptions;
+
+use super::World;
+use crate::Host;
+use crate::clients::Worker;
+
+impl World {
+    /// Starts a member of `stream`'s one group.
+    pub fn add_worker(&mut self, stream: &str, options: GroupOptions) -> usize {
+        let (index, home) = (self.workers.len(), self.home(None));
+        tracing::info!("worker{index} starts on {stream}");
+        self.workers.push(Worker::start(Host::Worker(index), home, stream.into(), options));
+        self.begin_process(Host::Worker(index));
+        index
+    }
+
+    /// Kills a worker, and starts a new member in its place.
+    pub fn restart_worker(&mut self, index: usize) {
+        tracing::info!("worker{index} restarts");
+        let (host, home) = (Host::Worker(index), self.home(None));
+        let Worker { stream, options, .. } = &self.workers[index];
+        self.workers[index] = Worker::start(host, home, stream.clone(), options.clone());
+        self.net.process_ended(host);
+        self.begin_process(host);
+    }
+
+    /// Has a worker commit all that it has been given.
+    pub fn commit_worker(&mut self, index: usize) {
+        tracing::debug!("worker{index} commits");
+        self.workers[index].commit();
+        self.wake(Host::Worker(index));
+    }
+
+    /// Has a worker commit and leave its group.
+    pub fn dismiss_worker(&mut self, index: usize) {
+        tracing::info!("worker{index} leaves");
+        self.workers[index].leave();
+        self.wake(Host::Worker(index));
+    }
+}
