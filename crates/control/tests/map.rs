@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidelog_control::{Change, Edit, Map, NewStream, Plan, Registration, Standing};
+use tidelog_control::{Change, Edit, Map, NewStream, Plan, Registration, Remains, Salvage, Standing};
 use tidelog_protocol::wire::{Founding, Nonce, Reshard};
 use tidelog_protocol::*;
 
@@ -67,6 +67,19 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
         34..37 => Change::Rehome { add: vec![(any, node)], drop: Vec::new() },
         37..41 => Change::Rehome { add: Vec::new(), drop: vec![(any, node)] },
         41 => Change::Expire { stream, through: any },
+        42..45 => asked(Edit::Condemn(open[left])),
+        45..52 => {
+            let survivor = |id| Remains {
+                partition: id,
+                start: Some(0),
+                is_sealed: c.index(2) == 0,
+                ending: ending(id),
+            };
+            let remains =
+                map.intent_of(open[left]).map(|intent| survivor(intent.decider)).into_iter().collect();
+            let replicas = [group.clone(), group.clone()];
+            Change::Salvage(Salvage { partition: open[left], remains, replicas, at: Timestamp(0) })
+        }
         _ => publish(Decision::Sealed(intent.into_iter().flat_map(Intent::parents).map(ending).collect())),
     }
 }
@@ -135,7 +148,7 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset) {
 
 proptest! {
     #[test]
-    fn invariants_hold(steps in prop::collection::vec((0..64_u8, any::<[Index; 3]>()), 0..200)) {
+    fn invariants_hold(steps in prop::collection::vec((0..72_u8, any::<[Index; 3]>()), 0..200)) {
         let mut map = founded();
         for (kind, choices) in steps {
             let before = map.clone();

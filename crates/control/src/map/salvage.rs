@@ -109,9 +109,11 @@ impl Map {
         let is_child = |id| intent.children.iter().any(|child| child.id == id);
         let opened = || remains.iter().filter(|it| is_child(it.partition)).filter_map(|it| it.start);
         if opened().next().is_none() && !remains.iter().any(|it| it.is_sealed) {
+            marks::reached("forced seal rolled an intent back");
             self.publish(intent.id, &Decision::Aborted, at, applied);
             return intent.parents().collect();
         }
+        marks::reached("forced seal finished an intent");
         let endings = intent.parents().map(|id| self.best_ending(id, remains)).collect();
         self.publish(intent.id, &Decision::Sealed(endings), at, applied);
         // A child that opened knows where its parents really ended, which their survivors may not.

@@ -103,6 +103,10 @@ impl Lineage {
         self.iter().any(|known| known.fate == Fate::Expired)
     }
 
+    pub fn has_forced_any(&self) -> bool {
+        self.partitions.keys().any(|id| self.map.is_condemned(*id))
+    }
+
     pub fn has_deleted_any(&self) -> bool {
         self.iter().any(|known| known.fate == Fate::Deleted)
     }

@@ -27,7 +27,8 @@ impl Checker {
                 self.check_stays_ended(parent)?;
             }
         }
-        let is_child = self.lineage.get(id).is_some_and(|known| !known.partition.parents.is_empty());
+        let is_child =
+            self.lineage.get(id).is_some_and(|known| !self.lineage.map.was_born_open(&known.partition));
         if is_child && replica.phase != Some(Phase::Reserved) {
             require!(
                 Sealed,
@@ -61,7 +62,8 @@ impl Checker {
             let id = known.partition.id;
             let is_in_two_minds = known.fate == Fate::Aborted && self.seals.children.contains(&id);
             require!(Sealed, !is_in_two_minds, "the map dropped p{id}, whose parents are sealed");
-            if let Some(published) = known.partition.ending {
+            // A forced seal is made in the map, and no log commits it.
+            if let Some(published) = known.partition.ending.filter(|_| !self.lineage.map.is_condemned(id)) {
                 let sealed = self.seals.parents.get(&id).map(|(_, ending)| *ending);
                 require!(
                     Sealed,
