@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Routing, Write};
-use tidelog_protocol::wire::{ClientFrame, Refusal, Request};
+use tidelog_protocol::wire::{ClientFrame, NodeFrame, Refusal, Request};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, marks};
 
 use crate::model::STREAM;
@@ -256,4 +256,16 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
     };
     assert_eq!(times_stored(), 1);
     assert_eq!(marks::watch(Some("a bounce speaks only for one attempt"), times_stored).0, 2);
+}
+
+#[test]
+fn revoked_credentials_end_the_wait() {
+    let (mut world, producer) = start(1);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(10);
+    world.tell(&NodeFrame::Denied("revoked".into()));
+    world.run_ms(10);
+    let denied = Reason::Cluster(Box::new(Refusal::Denied("revoked".into())));
+    assert_eq!(world.outcomes[&0], Outcome::Unknown(denied));
 }

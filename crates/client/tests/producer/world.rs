@@ -112,6 +112,13 @@ impl World {
         }
     }
 
+    /// Has every node that the pool is connected to say `frame`.
+    pub fn tell(&mut self, frame: &NodeFrame) {
+        for conn in self.net.open.keys().copied().collect::<Vec<_>>() {
+            self.after_ms(1, Event::AtClient(conn, frame.clone()));
+        }
+    }
+
     pub fn batches(&self) -> impl Iterator<Item = (&Address, &Batch)> {
         self.heard.iter().flat_map(|(node, frame)| {
             let batches = if let ClientFrame::Produce(batches) = frame { &batches[..] } else { &[] };

@@ -205,6 +205,19 @@ impl<T> Pool<T> {
         }
     }
 
+    /// No other node would let the pool in either, so its records would wait for ever.
+    fn on_denied(&mut self, why: &str) {
+        let refusal = Refusal::Denied(why.into());
+        let reason = Reason::Cluster(Box::new(refusal.clone()));
+        for producer in self.producers.with_records() {
+            // One that is still looking for its stream gets the refusal as its answer.
+            if self.producers[producer].target().is_some() {
+                self.abandon(producer, &reason, refusal.clone());
+                self.producers.remove_if_finished(producer);
+            }
+        }
+    }
+
     fn expire(&mut self, now: Instant) {
         let mut next = Instant::NEVER;
         for handle in self.producers.with_records() {
@@ -219,6 +232,9 @@ impl<T> Pool<T> {
 impl<T> Endpoint for Pool<T> {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let Ok(frame) = codec::decode(body) else { return self.on_closed(now, conn, net) };
+        if let NodeFrame::Denied(why) = &frame {
+            self.on_denied(why);
+        }
         if let Some(NodeFrame::Receipt(receipt)) = self.home.receive(now.instant, conn, frame, net) {
             self.on_receipt(now.instant, receipt);
         }
