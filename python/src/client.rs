@@ -1,9 +1,11 @@
 //! The way into a cluster.
 
+use std::path::PathBuf;
+
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidelog_client::protocol::{HashRange, KeyHash, StreamSettings};
-use tidelog_client::{ClientOptions, Error, GroupOptions, ReaderOptions, Start};
+use tidelog_client::{ClientOptions, Credentials, Error, GroupOptions, PoolOptions, ReaderOptions, Start};
 
 use crate::call::Call;
 use crate::errors::{self, raise};
@@ -16,9 +18,12 @@ pub struct Client(tidelog_client::Client);
 #[pymethods]
 impl Client {
     #[new]
-    fn new(cluster: &str, timeout: f64, buffer_bytes: usize) -> PyResult<Self> {
-        let mut options = ClientOptions::default();
-        (options.call_timeout, options.pool.buffer_bytes) = (errors::duration(timeout)?, buffer_bytes);
+    fn new(cluster: &str, timeout: f64, buffer_bytes: usize, credentials: Option<PathBuf>) -> PyResult<Self> {
+        let credentials = credentials.map(Credentials::load).transpose();
+        let credentials = credentials.map_err(|bad| PyValueError::new_err(bad.to_string()))?;
+        let pool = PoolOptions { buffer_bytes, ..PoolOptions::default() };
+        let options = ClientOptions { call_timeout: errors::duration(timeout)?, credentials, pool };
+
         tidelog_client::Client::with_options(cluster, options).map(Self).map_err(raise)
     }
 
@@ -32,6 +37,11 @@ impl Client {
     fn delete_stream(&self, name: String) -> Call {
         let client = self.0.clone();
         Call::new(async move { client.admin().delete_stream(&name).await.map_err(raise) })
+    }
+
+    fn last_key_seq(&self, stream: String, key: &[u8]) -> Call {
+        let (client, key) = (self.0.clone(), key.to_vec());
+        Call::new(async move { client.admin().last_key_seq(&stream, key).await.map_err(raise) })
     }
 
     fn producer(&self, stream: String) -> Call {

@@ -11,6 +11,7 @@ use tidelog_client::{Error, Outcome, Reason};
 import_exception!(tidelog.errors, TidelogError);
 import_exception!(tidelog.errors, Timeout);
 import_exception!(tidelog.errors, Closed);
+import_exception!(tidelog.errors, AccessDenied);
 import_exception!(tidelog.errors, StreamNotFound);
 import_exception!(tidelog.errors, StreamExists);
 import_exception!(tidelog.errors, RecordRefused);
@@ -29,6 +30,7 @@ pub fn raise(error: Error) -> PyErr {
             StreamNotFound::new_err(message)
         }
         Error::Refused(Refusal::StreamExists(_)) => StreamExists::new_err(message),
+        Error::Refused(Refusal::Denied(_)) => AccessDenied::new_err(message),
         Error::Expired { .. } => CheckpointExpired::new_err(message),
         Error::OtherStream(_) | Error::OtherRange { .. } => BadCheckpoint::new_err(message),
         Error::Expelled => Replaced::new_err(message),

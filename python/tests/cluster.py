@@ -13,8 +13,8 @@ ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("TIDELOG_PROGRAM", ROOT / "target/debug/tidelog")
 
 
-def run(*args):
-    done = subprocess.run([PROGRAM, *map(str, args), "--json"], stdout=subprocess.PIPE, timeout=120)
+def run(*args, after=()):
+    done = subprocess.run([PROGRAM, *map(str, args), "--json", *after], stdout=subprocess.PIPE, timeout=120)
     return json.loads(done.stdout or "null")
 
 
@@ -26,13 +26,13 @@ def wait_until(condition, what, seconds=90):
 
 
 class Cluster:
-    def __init__(self, folder):
-        self.folder = folder
+    def __init__(self, folder, *node_flags):
+        self.folder, self.node_flags = folder, node_flags
         self.pids = []
 
     def up(self):
         """Start the nodes that are not running, and give all their addresses."""
-        started = run("cluster", "up", "--nodes", 3, "--dir", self.folder)
+        started = run("cluster", "up", "--nodes", 3, "--dir", self.folder, after=["--", *self.node_flags])
         self.pids = [node["pid"] for node in started["nodes"]]
         return started["cluster"]
 

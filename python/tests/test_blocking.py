@@ -7,6 +7,7 @@ import time
 
 import pytest
 import tidelog
+from cluster import PROGRAM, Cluster
 
 
 def send_all(client, stream, numbers):
@@ -81,6 +82,7 @@ def test_a_key_seq_is_stored_once_whoever_sends_it(client, stream):
             assert refused.value.expected == 6
     with client.reader(stream, until_end=True) as reader:
         assert [record.key_seq for records in reader for record in records] == [5]
+    assert (client.last_key_seq(stream, "van"), client.last_key_seq(stream, "other")) == (5, None)
 
 
 def test_an_outage_fills_the_buffer_and_passes_deadlines(cluster, stream):
@@ -156,6 +158,22 @@ def test_a_wrong_address_is_reported():
     for open_it in (client.producer, client.reader):
         with pytest.raises(tidelog.Timeout, match="127.0.0.1:1"):
             open_it("readings")
+
+
+def test_a_secured_cluster_needs_credentials(tmp_path, monkeypatch):
+    subprocess.run([PROGRAM, "certs", "--dir", tmp_path, "--hosts", "127.0.0.1"], check=True)
+    secured = Cluster(tmp_path / "cluster", f"--identity={tmp_path / 'node-127.0.0.1.toml'}")
+    try:
+        with monkeypatch.context() as environment:
+            environment.setenv("TIDELOG_CREDENTIALS", str(tmp_path / "admin.toml"))
+            addresses = secured.up()
+        client = tidelog.Client(addresses, credentials=tmp_path / "admin.toml")
+        client.create_stream("readings")
+        send_all(client, "readings", range(10))
+        with pytest.raises(tidelog.AccessDenied):
+            tidelog.Client(addresses).producer("readings")
+    finally:
+        secured.down()
 
 
 BLOCKING_WAIT = """

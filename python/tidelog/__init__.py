@@ -13,6 +13,7 @@ with client.reader("readings", until_end=True) as reader:
 from . import aio
 from .blocking import Client, Delivery, GroupMember, Producer, Reader
 from .errors import (
+    AccessDenied,
     BadCheckpoint,
     CheckpointExpired,
     Closed,
@@ -29,6 +30,7 @@ from .values import ALL_HASHES, Event, Expelled, Gained, HashRange, Lost, Record
 
 __all__ = [
     "ALL_HASHES",
+    "AccessDenied",
     "BadCheckpoint",
     "CheckpointExpired",
     "Client",

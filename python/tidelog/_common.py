@@ -10,17 +10,24 @@ from .values import Event, Expelled, Gained, HashRange, Lost, Record
 
 class ClientBase:
     def __init__(
-        self, cluster: str | None = None, *, timeout: float = 30, buffer_bytes: int = 32 << 20
+        self,
+        cluster: str | None = None,
+        *,
+        credentials: str | os.PathLike[str] | None = None,
+        timeout: float = 30,
+        buffer_bytes: int = 32 << 20,
     ) -> None:
         """A way into the cluster that has a node at any of `cluster`'s addresses, given as "A,B,C".
 
-        By default that is `$TIDELOG_CLUSTER`. `timeout` limits, in seconds, opening things, committing and
-        changing streams. `buffer_bytes` limits each producer's records that have no outcome yet.
+        By default that is `$TIDELOG_CLUSTER`. A secured cluster needs a `credentials` file, by default
+        `$TIDELOG_CREDENTIALS`. `timeout` limits, in seconds, opening things, committing and changing
+        streams. `buffer_bytes` limits each producer's records that have no outcome yet.
         """
         cluster = cluster or os.environ.get("TIDELOG_CLUSTER")
         if not cluster:
             raise ValueError('name a node, as in Client("127.0.0.1:7000"), or set TIDELOG_CLUSTER')
-        self._native = _native.Client(cluster, timeout, buffer_bytes)
+        credentials = credentials or os.environ.get("TIDELOG_CREDENTIALS")
+        self._native = _native.Client(cluster, timeout, buffer_bytes, credentials)
 
 
 class ProducerBase:

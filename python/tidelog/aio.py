@@ -26,6 +26,10 @@ class Client(ClientBase):
         """Delete a stream and all its records."""
         await finish(self._native.delete_stream(name))
 
+    async def last_key_seq(self, stream: str, key: bytes | str) -> int | None:
+        """The last `key_seq` saved for `key`, or None if there is none."""
+        return await finish(self._native.last_key_seq(stream, as_bytes(key)))
+
     async def producer(self, stream: str) -> Producer:
         """Start writing to a stream, or raise `StreamNotFound`."""
         return Producer(await finish(self._native.producer(stream)))

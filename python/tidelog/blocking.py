@@ -20,6 +20,10 @@ class Client(ClientBase):
         """Delete a stream and all its records."""
         self._native.delete_stream(name).wait()
 
+    def last_key_seq(self, stream: str, key: bytes | str) -> int | None:
+        """The last `key_seq` saved for `key`, or None if there is none."""
+        return self._native.last_key_seq(stream, as_bytes(key)).wait()
+
     def producer(self, stream: str) -> Producer:
         """Start writing to a stream, or raise `StreamNotFound`."""
         return Producer(self._native.producer(stream).wait())

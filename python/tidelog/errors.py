@@ -13,6 +13,10 @@ class Closed(TidelogError):
     """The producer, reader or member has been closed."""
 
 
+class AccessDenied(TidelogError):
+    """The credentials are missing or revoked, or lack the right."""
+
+
 class StreamNotFound(TidelogError):
     """There is no such stream, or it has been deleted."""
 
