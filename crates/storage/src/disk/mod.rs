@@ -3,6 +3,7 @@
 //! A change to a file is durable after [`Disk::sync`], and a file's name after [`Disk::sync_folder`].
 //! Until then a crash may keep any part of it, but a sector is only ever old or new.
 
+mod drag;
 mod memory;
 mod name;
 mod quota;

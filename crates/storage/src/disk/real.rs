@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 use tidelog_protocol::{FastMap, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::drag::Drag;
 use super::quota::Quota;
 use super::{Disk, FileName, Space};
 use crate::cache::Cache;
@@ -25,6 +26,7 @@ pub struct RealDisk {
     folder: File,
     files: Mutex<Files>,
     quota: Mutex<Quota>,
+    drag: Drag,
 }
 
 struct Files {
@@ -53,7 +55,7 @@ impl RealDisk {
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
         let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default(), forgotten: 0 };
-        Ok(Self { path, folder, files: Mutex::new(files), quota: Mutex::default() })
+        Ok(Self { path, folder, files: Mutex::new(files), quota: Mutex::default(), drag: Drag::default() })
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
@@ -172,6 +174,7 @@ impl Disk for RealDisk {
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
         let unsynced = lock(&self.files).unsynced.remove(&name);
         let file = unsynced.map_or_else(|| self.file(name, true), Ok).map_err(Fatal)?;
+        self.drag.wait();
         file.sync_data().map_err(Fatal)
     }
 
@@ -198,6 +201,7 @@ impl Disk for RealDisk {
         let stats = rustix::fs::fstatvfs(&self.folder)?;
         let mut quota = lock(&self.quota);
         quota.refresh(&self.path)?;
+        self.drag.refresh(&self.path);
         let (free_bytes, total_bytes) = (stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize);
         Ok(quota.cap(Space { free_bytes, total_bytes }))
     }

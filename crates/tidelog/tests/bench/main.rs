@@ -1,0 +1,74 @@
+//! `tidelog bench`, from outside. Nothing here asserts a speed.
+
+#![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidelog");
+const SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/bench/small.toml");
+
+fn bench(dir: &TempDir, settings: &[&str]) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(["bench", SMALL, "--workers", "4", "--dir"]).arg(dir.path());
+    command.args(settings.iter().flat_map(|setting| ["--set", setting]));
+    command
+}
+
+/// Gives the exit code and the report, having checked that no record went wrong and nothing is left.
+fn run(settings: &[&str]) -> (Option<i32>, Value) {
+    let dir = TempDir::new().unwrap();
+    let output = bench(&dir, settings).arg("--json").stderr(Stdio::inherit()).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["errors"].as_object().unwrap().values().all(|count| *count == 0), "{report}");
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    (output.status.code(), report)
+}
+
+#[test]
+fn a_run_accounts_for_every_record_and_every_reshard() {
+    let (code, report) = run(&[]);
+    assert_eq!(code, Some(0), "{report}");
+    assert_eq!(report["readers"][0]["records"], report["saved"]);
+    assert!(report["readers"][1]["restarts"].as_u64() > Some(0));
+    assert!(report["history"][0]["records"].as_u64() > Some(2_000));
+    assert!(report["reshard_wait_ms"]["count"].as_u64() > Some(0));
+    assert_eq!(report["reshard_pause_ms"]["count"], 2);
+    assert_eq!(report["lineage_depth"].as_u64().map(|depth| depth >= 3), Some(true));
+    assert!(report["network_bytes_per_saved_byte"].as_f64() > Some(3.0));
+}
+
+#[test]
+fn resent_readings_are_stored_once_through_a_kill_and_a_cut() {
+    let events = "event=[{at=1, do='restart-producers', share=0.5, count=6, over=3},
+        {at=1, do='isolate', target='leader', for=1}, {at=3, do='kill', target='any', for=1}]";
+    let (code, report) = run(&["fleet.key_seq=true", "readers.group.restart_every=4", events]);
+    assert_eq!(code, Some(0), "{report}");
+    assert_eq!(report["events"].as_array().unwrap().len(), 8);
+}
+
+#[test]
+fn a_missed_expectation_and_an_event_without_a_target_each_fail_the_run() {
+    let (code, report) = run(&["expect={'phases.*.saved_per_s'=1}", "phase.*.seconds=1"]);
+    assert_eq!((code, &report["expect"][0]["held"]), (Some(1), &false.into()));
+    let (code, report) = run(&["event=[{at=0, do='kill', target='resharding-leader'}]", "phase.*.seconds=1"]);
+    assert_eq!((code, report["failures"].as_array().unwrap().len()), (Some(1), 1));
+}
+
+#[test]
+fn ctrl_c_leaves_no_node_and_no_folder() {
+    let dir = TempDir::new().unwrap();
+    let mut child = bench(&dir, &["phase.*.seconds=100"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let dashboard = progress.find_map(|line| Some(line.split_once("http://")?.1.replace('/', ""))).unwrap();
+    progress.find(|line| line.contains("rise")).unwrap();
+    Command::new("sh").args(["-c", &format!("kill -INT {}", child.id())]).status().unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(130));
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    assert!(std::net::TcpStream::connect(dashboard).is_err());
+    // The workers share its standard error, which ends only when they have too.
+    progress.for_each(drop);
+}
