@@ -152,6 +152,10 @@ impl World {
         self.wait_out(deadline, Self::problem)?;
         self.audit(deadline + RECOVERY_TIME)?;
         self.wait_out(deadline + RECOVERY_TIME, |world| Ok(world.consumer_lag()))?;
+        let sealed = self.sealed_partitions();
+        self.wait_out(deadline + RECOVERY_TIME, |world| {
+            Ok(sealed.iter().find_map(|id| world.file_trouble(*id)))
+        })?;
         self.review()
     }
 

@@ -7,6 +7,7 @@ mod clients;
 mod cluster;
 mod cpu;
 mod faults;
+mod files;
 mod server;
 mod setup;
 mod traps;
