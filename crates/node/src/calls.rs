@@ -61,11 +61,11 @@ impl Node {
 
     fn some_members(&mut self) -> Vec<Member> {
         let links = &self.base.links;
-        let usable = self
-            .map
-            .map()
-            .nodes()
-            .filter(|it| !it.superseded && !it.draining && links.is_reachable(it.member.id));
+        // A node that reaches nobody says so, and does not name those that it has merely not tried.
+        let is_alone = links.connected().next().is_none();
+        let is_up = |node| if is_alone { node == self.base.me } else { links.is_reachable(node) };
+        let usable =
+            self.map.map().nodes().filter(|it| !it.superseded && !it.draining && is_up(it.member.id));
         let mut chosen = usable.choose_multiple(&mut self.base.random, MAX_MEMBERS);
         rand::seq::SliceRandom::shuffle(&mut chosen[..], &mut self.base.random);
         chosen.into_iter().map(|node| node.member.clone()).collect()

@@ -239,7 +239,10 @@ impl Home {
         // Until every node has failed, it is likelier that some are down than that the network is slow.
         let laps =
             usize::from(self.backoff.failures()) / (self.seeds.len() + self.learned.len()).min(MAX_LAP);
-        let link = Link::dial(address, net).after_failures(laps as u8);
+        let mut link = Link::dial(address, net).after_failures(laps as u8);
+        if self.backoff.failures() > 0 {
+            link.doubt();
+        }
         if self.discovery != Discovery::Off {
             let id = *self.members_call.insert(self.calls.fresh_id());
             net.send(link.conn(), &ClientFrame::Call(id, Request::Members));

@@ -28,6 +28,8 @@ pub struct Link {
 #[derive(Clone, Copy, Debug)]
 enum Watch {
     Idle,
+    /// It is to be pinged without waiting for it to be quiet.
+    Doubted,
     QuietSince(Instant),
     PingedAt(Instant),
 }
@@ -44,6 +46,11 @@ impl Link {
     #[must_use]
     pub fn after_failures(self, failures: u8) -> Self {
         Self { pong_within: PONG_WITHIN + PONG_WITHIN * u32::from(failures.min(4)) / 2, ..self }
+    }
+
+    /// Pings it at once. Where one node has just been lost, others often have.
+    pub fn doubt(&mut self) {
+        self.watch = Watch::Doubted;
     }
 
     /// The connection.
@@ -66,7 +73,8 @@ impl Link {
         self.watch = match self.watch {
             _ if !waiting => Watch::Idle,
             Watch::Idle => Watch::QuietSince(now),
-            Watch::QuietSince(since) if now - since >= QUIET_BEFORE_PING => {
+            Watch::QuietSince(since) if now - since < QUIET_BEFORE_PING => self.watch,
+            Watch::QuietSince(_) | Watch::Doubted => {
                 net.send(self.conn, &ClientFrame::Ping);
                 Watch::PingedAt(now)
             }
@@ -77,7 +85,7 @@ impl Link {
             unchanged => unchanged,
         };
         Ok(match self.watch {
-            Watch::Idle => Instant::NEVER,
+            Watch::Idle | Watch::Doubted => Instant::NEVER,
             Watch::QuietSince(since) => since + QUIET_BEFORE_PING,
             Watch::PingedAt(at) => at + self.pong_within,
         })
