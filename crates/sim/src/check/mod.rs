@@ -46,8 +46,6 @@ pub enum Promise {
     Agreement,
     /// P7: a van's number is stored once.
     Resent,
-    /// P8: queues and memory are bounded.
-    Bounded,
     /// Once all faults have ended, everything is answered, delivered and repaired.
     Recovery,
     /// No state machine panics, spins or stops without cause.

@@ -1,8 +1,10 @@
 //! Disks that lose or garble what they had synced.
 //!
-//! No system survives that on a majority, so each run has one machine whose disk may lie, again and again.
+//! No system survives that on a majority. So a run has either one machine whose disk may lie in any way,
+//! again and again, or two that each have one bit flipped.
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use tidelog_protocol::Random;
 use tidelog_storage::MemoryDisk;
 
@@ -10,49 +12,77 @@ use crate::dice::Dice;
 use crate::{Damage, Restoration, Setup, World};
 
 pub(super) struct BadDisks {
-    /// None if there is no other copy to recover from.
-    victim: Option<usize>,
-    backup: Option<MemoryDisk>,
+    plan: Plan,
+    /// The nodes that cannot be counted towards a majority.
+    pub spoilt: Vec<usize>,
+}
+
+enum Plan {
+    /// There is no other copy to recover from.
+    Spare,
+    Flip(Vec<usize>),
+    Ruin(usize, MemoryDisk),
     /// A rollback that leaves no trace is promised to be safe only under the strict setting. That setting
     /// in turn waits for every member after a start, so under it no incarnation may be lost.
-    is_strict: bool,
-    has_struck: bool,
+    RollBack(usize, MemoryDisk),
 }
 
 impl BadDisks {
-    pub fn new(world: &World, setup: &Setup, random: &mut Random) -> Self {
-        let victim = Some(random.one_of(world.nodes())).filter(|_| world.nodes().len() >= 3);
-        let backup = victim.map(|victim| world.back_up(victim));
-        Self { victim, backup, is_strict: setup.config.strict_recovery, has_struck: false }
+    pub fn new(world: &World, setup: &Setup, replicas: u8, random: &mut Random) -> Self {
+        let victim = random.one_of(world.nodes());
+        let plan = match () {
+            _ if replicas < 3 => Plan::Spare,
+            _ if setup.config.strict_recovery => Plan::RollBack(victim, world.back_up(victim)),
+            _ if random.chance(0.15) => Plan::Flip(world.nodes().choose_multiple(random, 2)),
+            _ => Plan::Ruin(victim, world.back_up(victim)),
+        };
+        Self { plan, spoilt: Vec::new() }
     }
 
-    /// The node that cannot be counted towards a majority.
-    pub fn spoilt(&self) -> Option<usize> {
-        self.victim.filter(|_| self.has_struck)
+    /// The node that could be lost altogether without going beyond the promises.
+    pub fn victim(&self) -> Option<usize> {
+        if let Plan::Ruin(node, _) = self.plan { Some(node) } else { None }
     }
 
-    /// Returns the node, which may need starting.
+    /// Returns the node that was struck, which may need starting.
     pub fn strike(&mut self, world: &mut World, random: &mut Random) -> Option<usize> {
-        let (node, backup) = (self.victim?, self.backup.as_ref()?);
-        self.has_struck = true;
-        match random.random_range(0..10) {
-            0..2 => self.backup = Some(world.back_up(node)),
-            _ if self.is_strict => world.restore(node, backup, Restoration::Blocks),
-            2..4 => world.wipe(node),
-            4..7 => world.restore(node, backup, Restoration::Files),
-            _ => {
-                if random.chance(0.7) {
-                    world.kill(node);
-                }
-                for _ in 0..random.magnitude(1, 4) {
-                    world.damage(
-                        node,
-                        None,
-                        random.one_of([Damage::Flip, Damage::Garble, Damage::Cut, Damage::Lose]),
-                    );
-                }
+        let node = match &mut self.plan {
+            Plan::Spare => return None,
+            Plan::Ruin(node, backup) | Plan::RollBack(node, backup) if random.chance(0.2) => {
+                *backup = world.back_up(*node);
+                return None;
             }
-        }
+            Plan::Flip(nodes) => nodes.pop().inspect(|node| damage(world, *node, &[Damage::Flip], random))?,
+            Plan::RollBack(node, backup) => {
+                world.restore(*node, backup, Restoration::Blocks);
+                *node
+            }
+            Plan::Ruin(node, backup) => {
+                ruin(world, *node, backup, random);
+                *node
+            }
+        };
+        self.spoilt.push(node);
         Some(node)
     }
+}
+
+fn ruin(world: &mut World, node: usize, backup: &MemoryDisk, random: &mut Random) {
+    match random.random_range(0..10) {
+        0..2 => world.wipe(node),
+        2..5 => world.restore(node, backup, Restoration::Files),
+        5 => world.restore(node, backup, Restoration::DeclaredBlocks),
+        _ => {
+            let kinds = [Damage::Flip, Damage::Garble, Damage::Cut, Damage::Lose];
+            let kinds: Vec<_> = (0..random.magnitude(1, 4)).map(|_| random.one_of(kinds)).collect();
+            damage(world, node, &kinds, random);
+        }
+    }
+}
+
+fn damage(world: &mut World, node: usize, kinds: &[Damage], random: &mut Random) {
+    if random.chance(0.7) {
+        world.kill(node);
+    }
+    kinds.iter().for_each(|kind| world.damage(node, None, *kind));
 }

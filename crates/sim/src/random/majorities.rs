@@ -18,11 +18,11 @@ use crate::{Checked, Host, Van, World, require};
 
 const RESUME_WITHIN: Duration = secs(5);
 
-/// `spoilt` is a node whose disk has lied, which counts towards no majority.
+/// The `spoilt` nodes have disks that lied, and count towards no majority.
 pub(super) fn demand_writes(
     world: &mut World,
     workload: &Workload,
-    spoilt: Option<usize>,
+    spoilt: &[usize],
     random: &mut Random,
 ) -> Checked {
     let Some(core) = choose_core(world, spoilt, random) else { return Ok(()) };
@@ -57,10 +57,10 @@ pub(super) fn demand_writes(
 }
 
 /// Nodes that hold a majority of every group, and of which none could be spared.
-fn choose_core(world: &World, spoilt: Option<usize>, random: &mut Random) -> Option<BTreeSet<usize>> {
+fn choose_core(world: &World, spoilt: &[usize], random: &mut Random) -> Option<BTreeSet<usize>> {
     let groups = groups(world);
     let is_enough = |core: &BTreeSet<usize>| groups.iter().all(|group| holds_majority(core, group, world));
-    let mut candidates: Vec<_> = world.nodes().filter(|node| Some(*node) != spoilt).collect();
+    let mut candidates: Vec<_> = world.nodes().filter(|node| !spoilt.contains(node)).collect();
     candidates.shuffle(random);
     let mut core = Some(candidates.iter().copied().collect()).filter(is_enough)?;
     for node in candidates {

@@ -3,7 +3,7 @@
 //! 1. A cluster is founded.
 //! 2. The [`workload`] and the [`nemesis`] act in turn, for some seconds.
 //! 3. Only [majorities] are healed, and writes must resume within five seconds.
-//! 4. Everything is healed, and everything must be answered, delivered and repaired.
+//! 4. Everything is healed, but for one machine at times, and everything must be answered, delivered and repaired.
 //!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
@@ -18,6 +18,7 @@ mod workload;
 use rand::{Rng, SeedableRng};
 use tidelog_protocol::Random;
 
+use self::bad_disks::BadDisks;
 use self::nemesis::Nemesis;
 use self::workload::Workload;
 use crate::dice::{Dice, secs};
@@ -52,8 +53,10 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     let mut world = World::new(setup.clone(), random.random());
     world.found(nodes, founders)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
-    let mut nemesis = Nemesis::new(&world, &setup, random.fork());
-    let storm_ends_at = world.now() + secs(1) + random.up_to(secs(10));
+    let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
+    let mut nemesis = Nemesis::new(&world, bad_disks, random.fork());
+    let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
+    let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
     while world.now() < storm_ends_at {
         world.step(workload.next_at().min(nemesis.next_at()).min(storm_ends_at))?;
         nemesis.act(&mut world)?;
@@ -61,7 +64,10 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     }
     // The strict setting gives up P4 on purpose.
     if !setup.config.strict_recovery {
-        majorities::demand_writes(&mut world, &workload, nemesis.bad_disks.spoilt(), &mut random)?;
+        majorities::demand_writes(&mut world, &workload, &nemesis.bad_disks.spoilt, &mut random)?;
+        if world.nodes().len() > usize::from(workload.replicas).max(founders) && random.chance(0.15) {
+            nemesis.bad_disks.victim().into_iter().for_each(|node| world.scrap(node));
+        }
     }
     world.heal()?;
     workload.end(&mut world);

@@ -12,7 +12,7 @@ use tidelog_protocol::{Instant, Random};
 use super::bad_disks::BadDisks;
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Host, Setup, World};
+use crate::{Checked, Host, World};
 
 const MAX_NODES: usize = 8;
 
@@ -81,7 +81,7 @@ pub(super) struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(world: &World, setup: &Setup, mut random: Random) -> Self {
+    pub fn new(world: &World, bad_disks: BadDisks, mut random: Random) -> Self {
         let kinds = FAULTS.iter().filter(|(_, share)| random.chance(*share)).map(|(kind, _)| *kind).collect();
         let mut agenda = Agenda::default();
         agenda.add(world.now() + random.up_to(secs(1)), Event::Strike);
@@ -91,7 +91,7 @@ impl Nemesis {
             longest_pause: random.span(ms(300), secs(5)),
             longest_fault: random.span(ms(300), secs(10)),
             ambush_chance: random.one_of([0.0, 0.01, 0.03, 0.1]),
-            bad_disks: BadDisks::new(world, setup, &mut random),
+            bad_disks,
             faults: 0,
             random,
         }

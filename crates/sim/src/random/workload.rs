@@ -47,7 +47,7 @@ pub(super) struct Workload {
     numbering: Vec<Producer>,
     consumers: usize,
     workers: usize,
-    replicas: u8,
+    pub replicas: u8,
     deadline_share: f64,
     longest_padding_bytes: u64,
     longest_burst: u64,
@@ -60,6 +60,7 @@ impl Workload {
         let replicas = match world.nodes().len() {
             1 => 1,
             5.. if random.chance(0.25) => 5,
+            _ if random.chance(0.06) => random.random_range(1..=2),
             _ => 3,
         };
         let mut workload = Self {

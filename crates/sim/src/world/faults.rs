@@ -33,12 +33,14 @@ pub enum Restoration {
     Files,
     /// Block by block, so that only another node can tell.
     Blocks,
+    /// The same, but the operator says so from then on.
+    DeclaredBlocks,
 }
 
 impl World {
-    /// Starts a node, unless it is running.
+    /// Starts a node, unless it is running or scrapped.
     pub fn start(&mut self, node: usize) -> Checked {
-        if self.is_running(node) {
+        if self.is_running(node) || self.servers[node].is_scrapped {
             return Ok(());
         }
         let (host, now) = (Host::Node(node), self.now);
@@ -84,6 +86,13 @@ impl World {
         self.end_process(node);
         self.net.power_lost(Host::Node(node));
         self.servers[node].reboot(&mut self.random);
+    }
+
+    /// The machine is gone for good.
+    pub fn scrap(&mut self, node: usize) {
+        self.cut_power(node);
+        tracing::info!("n{node} is scrapped");
+        self.servers[node].is_scrapped = true;
     }
 
     /// SIGTERM. The node stops when it says that it may.
@@ -233,6 +242,7 @@ impl World {
         disk.crash(&mut self.random);
         disk.set_capacity(None);
         self.servers[node].disk = Arc::new(disk);
+        self.servers[node].config.suspect_disk |= how == Restoration::DeclaredBlocks;
     }
 
     /// Damages `file`, or any one file, whether or not the node is running.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rand::Rng;
 use tidelog_node::{Config, Node};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
@@ -27,6 +26,8 @@ pub(super) struct Server {
     pub is_disk_failing: bool,
     /// The node may not start, but must not stop.
     pub is_disk_full: bool,
+    /// Nothing ever starts on it again.
+    pub is_scrapped: bool,
 }
 
 pub(super) struct Process {
@@ -43,8 +44,8 @@ pub(super) struct Process {
 
 impl Server {
     pub fn new(config: Config) -> Self {
-        let (disk, process, stalled_until, is_disk_failing, is_disk_full) = Default::default();
-        Self { config, disk, process, stalled_until, is_disk_failing, is_disk_full }
+        let (disk, process, stalled_until, is_disk_failing, is_disk_full, is_scrapped) = Default::default();
+        Self { config, disk, process, stalled_until, is_disk_failing, is_disk_full, is_scrapped }
     }
 
     /// What was not synced is lost or torn.
@@ -81,7 +82,7 @@ impl Process {
 
     /// The process ends, with its jobs begun and perhaps half done.
     pub fn die(mut self, disk: &MemoryDisk, random: &mut Random) {
-        disk.fail_after(random.random_range(0..6));
+        disk.fail_after(random.one_of([0, 1, 1, 1, 2, 3, 4, 6]));
         while let Some(job) = self.jobs.pop() {
             drop(job.run());
         }

@@ -69,6 +69,9 @@ impl Setup {
         };
         config.tuning.piece_bytes = random.magnitude(64, 64 << 10) as usize;
         config.tuning.snapshot_after_bytes = random.magnitude(512, 1 << 20);
+        if random.chance(0.2) {
+            config.memory_bytes = random.magnitude(128 << 10, 2 << 20) as usize;
+        }
         config.strict_recovery = random.chance(0.1);
         let control = &mut config.control;
         control.gone_after = control.down_after + random.span(ms(100), secs(8));

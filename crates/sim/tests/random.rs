@@ -1,0 +1,35 @@
+//! A short random search, and proof that its seeds replay.
+
+use tidelog_sim::random::{replay_command, simulate};
+use tidelog_sim::watched;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    for seed in 0..40 {
+        if let Err(violation) = watched(None, || simulate(seed)).verdict {
+            panic!("seed {seed}: {violation}\nreplay: {}", replay_command(seed));
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| {
+        let run = watched(None, || simulate(seed));
+        (run.verdict, run.ended_at, run.marks)
+    };
+    for seed in 40..50 {
+        // Another thread has other addresses and other hash keys, should anything depend on those.
+        let elsewhere = std::thread::scope(|scope| scope.spawn(|| run(seed)).join().unwrap());
+        assert_eq!(run(seed), elsewhere, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_panic_is_reported_like_any_other_failure() {
+    let violation = watched::<()>(None, || panic!("out of range")).verdict.unwrap_err();
+    assert!(
+        violation.detail.contains("random.rs") && violation.detail.contains("out of range"),
+        "{violation}"
+    );
+}
