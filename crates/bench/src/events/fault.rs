@@ -47,13 +47,7 @@ impl Director {
             stage.nodes.signal(&nodes, Signal::CONT)?;
         }
         drop((turn, aiming));
-        let detail = happening.detail.as_deref().unwrap_or_default();
-        stage.say(format_args!(
-            "         * {} {} {}: {detail}",
-            event.action,
-            event.target,
-            happening.nodes.join(",")
-        ));
+        self.announce(&happening);
 
         stage.clock.sleep_until(self.undoing(scene, happening.at)).await;
         happening.until = stage.clock.now();

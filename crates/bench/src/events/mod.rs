@@ -49,7 +49,7 @@ struct Director {
     aiming: tokio::sync::Mutex<()>,
     /// Events that wait, for health or for a reshard, take their turns in order.
     awaiting_health: tokio::sync::Mutex<()>,
-    ambushes: tokio::sync::Mutex<ambush::Lookout>,
+    ambushing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -80,8 +80,8 @@ struct Scene {
 
 /// Returns once every event has happened and been undone, and the cluster has healed or time is up.
 pub async fn play(stage: Arc<Stage>, deadline: Micros) -> Result<Vec<Happening>> {
-    let (state, aiming, awaiting_health, ambushes) = Default::default();
-    let director = Arc::new(Director { stage: stage.clone(), state, aiming, awaiting_health, ambushes });
+    let (state, aiming, awaiting_health, ambushing) = Default::default();
+    let director = Arc::new(Director { stage: stage.clone(), state, aiming, awaiting_health, ambushing });
     let occurrences = stage.workload.events.iter().flat_map(|event| event.times().map(move |at| (event, at)));
     let mut scenes = JoinSet::new();
     for (number, (event, at)) in
@@ -169,6 +169,12 @@ impl Director {
         }
     }
 
+    fn announce(&self, Happening { action, target, nodes, detail, .. }: &Happening) {
+        let whom = (action.is_fault() && *target != Target::Any).then(|| target.to_string());
+        let words: Vec<_> = whom.iter().chain(nodes).chain(detail).map(String::as_str).collect();
+        self.stage.say(format_args!("    * {action}: {}", words.join(", ")));
+    }
+
     /// When something that began `at` is to be undone.
     fn undoing(&self, scene: &Scene, at: Micros) -> Micros {
         scene.event.lasts.map_or(Micros::MAX, |lasts| at + micros(lasts)).min(self.stage.timetable().end())
@@ -179,8 +185,9 @@ impl Director {
         let happening = self.begin(scene);
         let added = block_in_place(|| self.stage.nodes.add(scene.event.nodes.unwrap_or(0)))?;
         let nodes = self.stage.nodes.addresses()[added].to_vec();
-        self.stage.say(format_args!("         * added {}", nodes.join(", ")));
-        Ok(Happening { nodes, healing_from: Some(happening.at), ..happening })
+        let happening = Happening { nodes, healing_from: Some(happening.at), ..happening };
+        self.announce(&happening);
+        Ok(happening)
     }
 
     async fn disturb_fleet(&self, scene: &mut Scene) -> Result<Happening> {
@@ -194,7 +201,8 @@ impl Director {
             Order::Restart(cohort)
         };
         self.stage.crew.tell(Role::Producers, order).await?;
-        self.stage.say(format_args!("         * {} ({:.0}%)", happening.action, cohort.share * 100.0));
+        happening.detail = Some(format!("{:.0}% of the producers", cohort.share * 100.0));
+        self.announce(&happening);
         Ok(happening)
     }
 }

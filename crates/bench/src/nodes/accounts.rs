@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_protocol::{FastMap, FastSet};
 
-use super::sockets::sockets;
+use super::sockets::{Socket, sockets};
 
 /// A paused node must not hold up the others' figures for long.
 const SCRAPE_PATIENCE: Duration = Duration::from_millis(250);
@@ -86,7 +86,6 @@ impl Accounts {
     /// Takes the last figures of nodes that are about to be killed.
     pub fn close(&self, nodes: &[usize]) {
         let books = &mut *self.books();
-        books.count_traffic();
         for (process, mut statement) in books.running.extract_if(.., |(p, _)| nodes.contains(&p.node)) {
             read_proc(process.pid, &mut statement);
             books.closed = books.closed + statement.usage;
@@ -99,15 +98,16 @@ impl Accounts {
 
     /// Brings every figure up to date. It blocks.
     pub fn statement(&self) -> Statement {
-        {
-            let books = &mut *self.books();
-            books.running.iter_mut().for_each(|(process, statement)| _ = read_proc(process.pid, statement));
-            books.count_traffic();
+        for (process, statement) in &mut self.books().running {
+            read_proc(process.pid, statement);
         }
+        // These two are slow, and a kill must not wait for them.
+        let sockets = sockets(None);
         let scrape = |process: Process| Some((process.pid, scrape(&process.http)?));
         let pages: FastMap<u32, String> = self.processes().into_iter().filter_map(scrape).collect();
 
         let books = &mut *self.books();
+        sockets.into_iter().for_each(|sockets| books.count_traffic(sockets));
         let mut total = Statement { usage: books.closed, rss_mb: 0.0 };
         total.usage.network_bytes += books.connection_bytes.values().sum::<u64>() as f64;
         for (process, Statement { usage, rss_mb }) in &mut books.running {
@@ -128,8 +128,7 @@ impl Accounts {
 impl Books {
     /// Every connection ends at a node's listening port, so counting that end counts each byte once.
     /// What a connection carried between the last count and its closing is missed.
-    fn count_traffic(&mut self) {
-        let Ok(sockets) = sockets(None) else { return };
+    fn count_traffic(&mut self, sockets: Vec<Socket>) {
         let ports: FastSet<u16> = self.running.iter().map(|(process, _)| process.listen_port).collect();
         let accepted = sockets.into_iter().filter(|socket| ports.contains(&socket.local_port));
         let mut gone = std::mem::take(&mut self.connection_bytes);

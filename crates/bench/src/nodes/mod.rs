@@ -120,7 +120,6 @@ impl Nodes {
     /// Kills them all at one moment, and waits until they are gone.
     pub fn kill(&self, nodes: &[usize]) -> Result<()> {
         let mut cluster = self.cluster();
-        nodes.iter().try_for_each(|&node| cluster.pause(node))?;
         self.accounts.close(nodes);
         nodes.iter().try_for_each(|&node| cluster.signal(node, Signal::KILL))?;
         nodes.iter().try_for_each(|&node| cluster.kill(node))

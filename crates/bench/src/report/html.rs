@@ -56,10 +56,10 @@ impl Plots {
     ) -> Self {
         let timetable = stage.timetable();
         let point = |start: Micros| {
-            let second = tally.second(start);
+            let (second, at) = (tally.second(start), timetable.elapsed_s(start + SECOND / 2));
             let (before, after) = (statements.get(&start), statements.get(&(start + SECOND)));
             Point {
-                at: timetable.elapsed_s(start + SECOND / 2),
+                at,
                 offered: second.offered,
                 saved: second.saved,
                 delivered: second.delivered,
@@ -72,7 +72,7 @@ impl Plots {
                     .workload
                     .stream
                     .autoscale
-                    .map(|autoscale| autoscale.ideal(second.offered as f64)),
+                    .map(|autoscale| autoscale.ideal(stage.workload.rate_at(at))),
                 cores: before.zip(after).map(|(before, after)| (after.usage - before.usage).cpu_s),
                 rss_mb: after.map(|after| after.rss_mb),
             }

@@ -211,6 +211,17 @@ impl Workload {
         self.phases.iter().map(|phase| phase.rate.0.max(phase.rate.1)).fold(0.0, f64::max)
     }
 
+    /// The records a second that are offered so many seconds into the phases.
+    pub(crate) fn rate_at(&self, mut seconds: f64) -> f64 {
+        for Phase { rate, seconds: length, .. } in &self.phases {
+            if seconds <= *length {
+                return rate.0 + (rate.1 - rate.0) * seconds / length;
+            }
+            seconds -= length;
+        }
+        0.0
+    }
+
     /// How long the phases last.
     pub(crate) fn seconds(&self) -> f64 {
         self.phases.iter().map(|phase| phase.seconds).sum()
