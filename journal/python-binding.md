@@ -26,3 +26,9 @@ records arrive, and gets each record once. Waking asyncio through a Unix socket 
 - **The billing example keeps an offset in each van's row**, not a checkpoint for each worker. Checkpoints need a fence for
   each hash range to stop a replaced worker, and ranges split and join as workers come and go. An offset for each van needs
   one `WHERE` clause.
+
+## Does the billing test bite?
+
+We removed each guard once. Without `key_seq`, vans that drove 40 readings were billed for 54. Without the `WHERE` clause,
+the woken worker billed its 15 stale readings. But that run got through the stage that kills a worker after billing, so
+the stage proved nothing: the group's commit had beaten the kill. The worker there now kills itself between the two.

@@ -13,7 +13,8 @@ import pytest
 from cluster import ROOT, wait_until
 
 EXAMPLE = ROOT / "examples/billing"
-VANS, EACH, ROUND = 60, 110, 600
+WORKER, GATEWAY = EXAMPLE / "worker.py", EXAMPLE / "gateway.py"
+VANS, EACH, ROUND = 60, 1000, 600
 
 
 class Depot:
@@ -28,14 +29,13 @@ class Depot:
         self.driven, self.unacknowledged = {}, {}
 
     def start(self, script, *args, **pipes):
-        argv = [sys.executable, EXAMPLE / script, "--stream", self.stream, *args]
-        self.processes.append(subprocess.Popen(argv, text=True, **pipes))
+        self.processes.append(subprocess.Popen([sys.executable, script, *args], text=True, **pipes))
         return self.processes[-1]
 
     def start_worker(self):
         log = self.folder / f"worker-{len(self.processes)}.log"
         with log.open("w") as out:
-            worker = self.start("worker.py", "--database", self.database, stdout=out)
+            worker = self.start(WORKER, f"--stream={self.stream}", f"--database={self.database}", stdout=out)
         worker.said = lambda: log.read_text().splitlines()
         return worker
 
@@ -45,7 +45,9 @@ class Depot:
             self.unacknowledged[reading["van"], reading["seq"]] = reading
             metres, count = self.driven.get(reading["van"], (0, 0))
             self.driven[reading["van"]] = (metres + reading["metres"], count + 1)
-        gateway = self.start("gateway.py", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        gateway = self.start(
+            GATEWAY, f"--stream={self.stream}", stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
         gateway.stdin.writelines(json.dumps(reading) + "\n" for reading in self.unacknowledged.values())
         gateway.stdin.close()
         during()
@@ -114,9 +116,12 @@ def test_the_totals_come_out_exactly_right(cluster, stream, depot):
     depot.drive()
     depot.wait_until_billed()
 
-    # One worker dies just after billing, perhaps before its commit, and one just before billing.
-    workers.pop().kill()
-    workers.append(depot.start_worker())
+    # One worker dies between billing and committing to the group, and one just before billing.
+    doomed = depot.start(ROOT / "python/tests/doomed_worker.py", stream, depot.database)
+    wait_until(lambda: depot.drive() or doomed.poll() is not None, "the doomed worker has billed")
+    assert doomed.returncode == -signal.SIGKILL
+    depot.drive()
+    depot.wait_until_billed()
     workers.remove(catch_one_with_a_batch_in_hand(depot, workers, signal.SIGKILL))
     workers.append(depot.start_worker())
     depot.drive(during=lambda: cluster.merge(stream), kill_gateway=True)

@@ -1,9 +1,10 @@
-//! Real processes, sockets and disks, driven from outside through the command line alone.
+//! Real processes, sockets and disks, driven from outside through the command line and the client library.
 
 #![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
 
 mod bad_input;
 mod faults;
+mod library;
 mod nodes;
 mod records;
 mod security;
