@@ -31,4 +31,5 @@ records arrive, and gets each record once. Waking asyncio through a Unix socket 
 
 We removed each guard once. Without `key_seq`, vans that drove 40 readings were billed for 54. Without the `WHERE` clause,
 the woken worker billed its 15 stale readings. But that run got through the stage that kills a worker after billing, so
-the stage proved nothing: the group's commit had beaten the kill. The worker there now kills itself between the two.
+the stage proved nothing: the group's commit had beaten the kill. The worker there now kills itself between the two, and
+without the clause that stage fails.

@@ -5,9 +5,8 @@ import runpy
 import signal
 import sys
 
-from cluster import ROOT
-
 import tidelog
+from cluster import ROOT
 
 worker = runpy.run_path(ROOT / "examples/billing/worker.py")
 stream, database = sys.argv[1:]

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 
 import pytest
+
 import tidelog
 from tidelog import aio
 

@@ -10,6 +10,7 @@ import subprocess
 import sys
 
 import pytest
+
 from cluster import ROOT, wait_until
 
 EXAMPLE = ROOT / "examples/billing"

@@ -6,6 +6,7 @@ import threading
 import time
 
 import pytest
+
 import tidelog
 from cluster import PROGRAM, Cluster
 
