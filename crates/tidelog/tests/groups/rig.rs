@@ -29,7 +29,7 @@ pub struct Rig {
 
 impl Rig {
     pub async fn new(nodes: usize, partitions: u32, keys: usize) -> Result<Self> {
-        let dir = tempfile::tempdir()?;
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
         let mut cluster = Cluster::new(env!("CARGO_BIN_EXE_tidelog"), dir.path())?;
         cluster.add_nodes(nodes)?;
         cluster.up()?;
