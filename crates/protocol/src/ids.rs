@@ -96,6 +96,12 @@ pub enum LogId {
     Partition(PartitionId),
 }
 
+impl From<PartitionId> for LogId {
+    fn from(partition: PartitionId) -> Self {
+        Self::Partition(partition)
+    }
+}
+
 /// Where a node can be dialled, as `HOST:PORT`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address(Arc<str>);

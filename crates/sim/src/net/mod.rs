@@ -139,6 +139,12 @@ impl Net {
         self.pipes[pipe.0].stalled_until = until;
     }
 
+    /// The far ends of `host`'s open connections.
+    pub fn peers_of(&self, host: Host) -> impl Iterator<Item = Host> {
+        let conns = self.ports.get(&host).into_iter().flat_map(|port| &port.conns);
+        conns.filter(|pipe| self.pipes[pipe.0].conn.is_some()).map(|pipe| self.pipes[pipe.reverse().0].from)
+    }
+
     fn port(&mut self, host: Host) -> &mut Port {
         self.ports.entry(host).or_default()
     }

@@ -146,6 +146,13 @@ impl World {
         self.consumers.iter().try_for_each(|consumer| consumer.check_nothing_is_skipped(&self.checker))
     }
 
+    /// The nodes that a client has a connection to.
+    pub fn connected_to(&self, client: Host) -> impl Iterator<Item = usize> {
+        self.net
+            .peers_of(client)
+            .filter_map(|peer| if let Host::Node(node) = peer { Some(node) } else { None })
+    }
+
     /// Every client's machine.
     pub fn clients(&self) -> impl Iterator<Item = Host> + use<> {
         let gateways = (0..self.gateways.len()).map(Host::Gateway);

@@ -1,0 +1,315 @@
+//! Disks that go back in time, under a partition, the metadata group and consumer groups' state alike.
+//!
+//! Throughout, `a` leads, `a` and `b` commit something that `c` never gets, and `b`'s disk goes back.
+
+use tidelog_node::Purpose;
+use tidelog_protocol::RangeMap;
+use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, Nonce, Request};
+
+use crate::script::*;
+
+/// What a Raft group keeps.
+#[derive(Clone, Copy, Debug)]
+enum Kept {
+    Records,
+    Metadata,
+    GroupState,
+}
+
+const EVERY_KIND: [Kept; 3] = [Kept::Records, Kept::Metadata, Kept::GroupState];
+
+impl Kept {
+    fn log(self, s: &Stage) -> LogId {
+        match self {
+            Self::Records => P1.into(),
+            Self::Metadata => METADATA,
+            Self::GroupState => LogId::Ledger(reset_group(s).shard(s.map().ledgers().len() as u32)),
+        }
+    }
+
+    /// Demands that something new is committed within five seconds.
+    #[track_caller]
+    fn commit(self, s: &mut Stage) {
+        match self {
+            Self::Records => _ = s.save(Van(1)),
+            Self::Metadata => s.create(&format!("made-at-{}", s.now().0)),
+            Self::GroupState => s.demand(Request::Group(reset_group(s))),
+        }
+    }
+}
+
+fn reset_group(s: &Stage) -> GroupRequest {
+    let stream = s.map().stream_named(STREAM).map(|stream| stream.id).unwrap_or_default();
+    let change = GroupChange::Reset(Nonce(s.now().0), RangeMap::default());
+    GroupRequest::Change(GroupKey { stream, name: "billing".into() }, change)
+}
+
+/// What `c` knows of the writes that `b` has forgotten.
+#[derive(Clone, Copy)]
+enum Witness {
+    /// It was down.
+    None,
+    /// It missed the entries, but has heard from `b` since.
+    Lagging,
+}
+
+/// Leaves `a` dead, `c` running, and `b` with an old disk and yet to start.
+fn roll_back(s: &mut Stage, kept: Kept, how: Restoration, witness: Witness) -> [usize; 3] {
+    let log = kept.log(s);
+    let [a, b, c] = s.members(log);
+    let lag = s.hold(appends(log).to(c));
+    if let Witness::None = witness {
+        s.kill(c);
+    }
+    let backup = s.back_up(b);
+    kept.commit(s);
+    s.wait(ms(500));
+    s.cut_power(a);
+    s.restore(b, &backup, how);
+    s.lift(lag);
+    s.start(c);
+    [a, b, c]
+}
+
+/// Demands that the group has no leader until `a` is back, and takes writes soon after.
+#[track_caller]
+fn refuses_without(s: &mut Stage, a: usize, kept: Kept) {
+    let log = kept.log(s);
+    let is_led = s.comes_true(secs(6), |world| world.leader_of(log).is_some());
+    s.expect(Promise::Agreement, !is_led, format_args!("{log:?} has a leader that lacks a committed entry"));
+    s.start(a);
+    kept.commit(s);
+}
+
+#[test]
+fn a_copied_folder_does_not_elect_a_laggard() {
+    for kept in EVERY_KIND {
+        Scenario::of(3, 1)
+            .needs("a doubted replica hears every member")
+            .needs("suspect a copied folder")
+            .needs("demote what damage touched")
+            .reaches("demoted replica caught up")
+            .play(|s| {
+                let [a, b, _] = roll_back(s, kept, Restoration::Files, Witness::None);
+                s.start(b);
+                refuses_without(s, a, kept);
+            });
+    }
+}
+
+#[test]
+fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
+    for kept in EVERY_KIND {
+        Scenario::of(3, 1).needs("a peer's mark exposes an old disk").play(|s| {
+            let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Witness::Lagging);
+            s.start(b);
+            refuses_without(s, a, kept);
+        });
+    }
+}
+
+#[test]
+fn an_exposed_disk_loses_power_before_it_has_noted_that() {
+    Scenario::of(3, 1).reaches("a peer's mark exposed an old disk").play(|s| {
+        let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Witness::Lagging);
+        s.start(b);
+        s.stall_disk(b, ms(500));
+        s.wait(ms(400));
+        s.cut_power(b);
+        s.start(b);
+        refuses_without(s, a, Kept::Records);
+    });
+}
+
+#[test]
+fn an_old_disk_has_never_heard_of_the_partition() {
+    Scenario::of(3, 1).needs("a log that an old disk lacks is doubted").play(|s| {
+        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+        let child = s.rolled(P1);
+        let [a, b, c] = s.members(child);
+        s.kill(c);
+        s.save(Van(1));
+        s.cut_power(a);
+        s.restore(b, &backups[b], Restoration::Files);
+        s.start(b);
+        s.start(c);
+        let is_led = s.comes_true(secs(6), |world| world.leader_of(child.into()).is_some());
+        s.expect(Promise::Agreement, !is_led, "the child has a leader that lacks a saved record");
+    });
+}
+
+/// To `b` and `c`, this is exactly an honest restart with `a` dead, which P4 says they must get over.
+#[test]
+fn a_rollback_that_leaves_no_trace_loses_a_record() {
+    Scenario::of(3, 1).play_and_break(Promise::Agreement, |s| {
+        let [_, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Witness::None);
+        s.start(b);
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn strict_recovery_survives_a_rollback_that_leaves_no_trace() {
+    for kept in EVERY_KIND {
+        Scenario::of(3, 1).with_nodes(|node| node.strict_recovery = true).play(|s| {
+            let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Witness::None);
+            s.start(b);
+            refuses_without(s, a, kept);
+        });
+    }
+}
+
+#[test]
+fn the_only_witness_restarts_and_forgets() {
+    Scenario::of(3, 1)
+        .needs("a replica inquires after every start")
+        .needs("no vote goes to a log behind the best answer")
+        .play(|s| {
+            let [a, b, c] = s.members(P1);
+            s.kill(c);
+            let backup = s.back_up(b);
+            s.save(Van(1));
+            s.cut_power(a);
+            s.restore(b, &backup, Restoration::Blocks);
+
+            // Only `c` gets to ask for votes.
+            let candidacies =
+                s.hold(raft_to(Purpose::Stand, P1).from(a).or(raft_to(Purpose::Stand, P1).from(b)));
+            s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+            [a, b, c].into_iter().for_each(|node| s.start(node));
+            s.wait(secs(3));
+            s.lift(candidacies);
+            s.save(Van(1));
+        });
+}
+
+#[test]
+fn an_acknowledgement_outlives_the_disk_that_it_spoke_for() {
+    for arrives_first in [true, false] {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, c] = s.members(P1);
+            s.write_through(a);
+            s.save(Van(1));
+            s.hold(appends(P1).to(c));
+            let (backup, ack) = (s.back_up(b), s.hold(acks(P1).from(b)));
+            s.send(Van(1));
+            s.catch(ack);
+            s.pause(Host::Node(b));
+            s.lift(ack);
+            if arrives_first {
+                s.deliver(ack);
+                s.wait(ms(5));
+            }
+            s.cut_power(b);
+            s.restore(b, &backup, Restoration::Blocks);
+            s.hold(appends(P1).to(b));
+            s.start(b);
+            s.wait(ms(50));
+            s.deliver(ack);
+            s.wait(ms(5));
+            s.cut_power(a);
+            s.wait(secs(3));
+        });
+    }
+}
+
+#[test]
+fn a_follower_goes_back_under_a_leader_that_stays() {
+    Scenario::of(3, 1).needs("a leader forgets what an old boot acknowledged").play(|s| {
+        let [_, b, c] = s.members(P1);
+        let backup = s.back_up(b);
+        s.save_everywhere();
+        s.save_everywhere();
+        s.wait(ms(100));
+        s.restore(b, &backup, Restoration::Blocks);
+        s.start(b);
+        s.wait(secs(1));
+        s.kill(c);
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn an_old_disk_meets_the_leader_that_it_helped_to_depose() {
+    Scenario::of(3, 1).needs("a replica acknowledges nothing until it knows the term").play(|s| {
+        let [deposed, b, c] = s.members(P1);
+        let backup = s.back_up(b);
+        s.isolate(deposed);
+        s.pause(Host::Node(deposed));
+        s.save(Van(1));
+        s.cut_power(c);
+        s.restore(b, &backup, Restoration::Files);
+
+        s.mend(&[Host::Node(deposed)], &[Host::Node(b)]);
+        s.hold(raft_to(Purpose::Inquiry, P1));
+        s.start(b);
+        s.resume(Host::Node(deposed));
+        s.write_through(deposed);
+        s.send(Van(2));
+        s.wait(secs(2));
+    });
+}
+
+#[test]
+fn an_old_disk_is_asked_for_a_second_vote_in_one_term() {
+    Scenario::of(5, 1)
+        .with_stream(|stream| stream.replicas = 5)
+        .needs("the highest term counts as voted in")
+        .play(|s| {
+            let [old, a, b, c, d] = s.members(P1);
+            let stand = || raft_to(Purpose::Stand, P1);
+            s.hold(
+                stand().except(stand().from(a).to(b)).except(stand().from(a).to(d)).except(stand().from(c)),
+            );
+            s.hold(stand().from(c).to(a).or(stand().from(c).to(d)).or(appends(P1).from(c).to(a)));
+            let (second_candidacy, last_vote) =
+                (s.hold(stand().from(c)), s.hold(raft_to(Purpose::Vote, P1).from(d)));
+
+            // `a` has `b`'s vote, and `d`'s is on its way.
+            let (backup, first_vote) = (s.back_up(b), s.copy(raft_to(Purpose::Vote, P1).from(b)));
+            s.kill(old);
+            s.start(old);
+            s.catch(first_vote);
+            s.catch(last_vote);
+            s.wait(ms(1));
+            s.restore(b, &backup, Restoration::Blocks);
+            s.start(b);
+            s.wait(ms(120));
+            s.hold(raft(P1).to(a));
+            s.pause(Host::Node(a));
+
+            s.lift(second_candidacy);
+            s.comes_true(ms(600), |world| world.leader_of(P1.into()) == Some(c));
+            s.deliver(last_vote);
+            s.calm();
+            s.wait(ms(100));
+        });
+}
+
+#[test]
+fn one_node_is_dead_for_good_and_the_others_restart() {
+    for (kept, dead) in EVERY_KIND.into_iter().flat_map(|kept| [0, 1].map(|place| (kept, place))) {
+        Scenario::of(3, 1).reaches("inquiry settled for a majority").play(|s| {
+            let members = s.members::<3>(kept.log(s));
+            kept.commit(s);
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.nodes().filter(|node| *node != members[dead]).for_each(|node| s.start(node));
+            kept.commit(s);
+        });
+    }
+}
+
+/// A replica asks its own group where it stands, and never the metadata group.
+#[test]
+fn one_node_is_dead_and_a_voter_that_the_metadata_group_needs_restarts() {
+    Scenario::of(3, 1).play(|s| {
+        let [dead, restarted, _] = s.members(METADATA);
+        s.cut_power(dead);
+        Kept::Metadata.commit(s);
+        s.kill(restarted);
+        s.start(restarted);
+        let restarted_at = s.now();
+        EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+        s.expect(Promise::Majority, s.now() - restarted_at < secs(5), "recovery takes over 5 s");
+    });
+}

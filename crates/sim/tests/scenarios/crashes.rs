@@ -1,0 +1,117 @@
+//! Each participant crashes at each step of a split and of a merge, under load.
+//!
+//! The victim stays down. The reshard must finish or roll back, and writes resume, within five seconds.
+
+use crate::script::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Victim {
+    DecidersLeader,
+    DecidersFollower,
+    PartnersLeader,
+    ChildsLeader,
+    Controller,
+    ProducersHome,
+    /// They all start again at once.
+    Everyone,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Crash {
+    /// Peers know at once, and the disk keeps what it was given.
+    Kill,
+    /// Peers hear nothing, and the disk keeps only what it had synced.
+    PowerLoss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Split,
+    Merge,
+}
+
+const STEPS: [Step; 11] = [
+    Step::Planned,
+    Step::Reserved,
+    Step::Inheriting,
+    Step::Freezing,
+    Step::Frozen,
+    Step::Sealing,
+    Step::Sealed,
+    Step::Opening,
+    Step::Opened,
+    Step::Published,
+    Step::Dissolving,
+];
+
+fn crash_at_every_step(kind: Kind, victim: Victim) {
+    let has = |step: &Step| kind == Kind::Merge || !matches!(step, Step::Freezing | Step::Frozen);
+    for step in STEPS.into_iter().filter(has) {
+        for crash in [Crash::Kill, Crash::PowerLoss] {
+            Scenario::of(5, 2)
+                .with_nodes(|node| node.tuning.piece_bytes = 512)
+                .variant(format!("{crash:?} of {victim:?} at {step:?} of a {kind:?}"))
+                .play(|s| crash_at(s, kind, step, victim, crash));
+        }
+    }
+}
+
+fn crash_at(s: &mut Stage, kind: Kind, step: Step, victim: Victim, crash: Crash) {
+    let ([decider, follower, _], partner) = (s.members(P1), s.leader(P2));
+    let controller = s.leader(METADATA);
+    s.start_traffic();
+
+    let reshard = if kind == Kind::Split { s.split(P1) } else { s.merge(P1, P2) };
+    s.reach(&reshard, step);
+    let preferred = s.nodes_of(&reshard.0.children[0].replicas)[0];
+    let victims = match victim {
+        Victim::DecidersLeader => vec![decider],
+        Victim::DecidersFollower => vec![follower],
+        Victim::PartnersLeader => vec![partner],
+        Victim::ChildsLeader => vec![s.leader_of(reshard.child().into()).unwrap_or(preferred)],
+        Victim::Controller => vec![controller],
+        Victim::ProducersHome => vec![s.home_of_traffic()],
+        Victim::Everyone => s.nodes().collect(),
+    };
+    for node in &victims {
+        match crash {
+            Crash::Kill => s.kill(*node),
+            Crash::PowerLoss => s.cut_power(*node),
+        }
+    }
+    if victim == Victim::Everyone {
+        victims.into_iter().for_each(|node| s.start(node));
+    }
+
+    let crashed_at = s.now();
+    let has_opened = s.ends(&reshard);
+    s.save_everywhere();
+    s.expect(Promise::Majority, s.now() - crashed_at < secs(5), "writes take over 5 s to resume");
+    let was_decided = STEPS.iter().skip_while(|it| **it != Step::Sealed).any(|it| *it == step);
+    s.expect(Promise::Sealed, has_opened || !was_decided, "a committed seal was rolled back");
+}
+
+macro_rules! tests {
+    ($($name:ident: $kind:ident, $victim:ident;)+) => {$(
+        #[test]
+        fn $name() {
+            crash_at_every_step(Kind::$kind, Victim::$victim);
+        }
+    )+};
+}
+
+tests! {
+    a_split_loses_the_parents_leader: Split, DecidersLeader;
+    a_split_loses_a_follower_of_the_parent: Split, DecidersFollower;
+    a_split_loses_a_childs_leader: Split, ChildsLeader;
+    a_split_loses_the_controller: Split, Controller;
+    a_split_loses_a_producers_home: Split, ProducersHome;
+    a_split_loses_every_node: Split, Everyone;
+    a_merge_loses_the_deciders_leader: Merge, DecidersLeader;
+    a_merge_loses_a_follower_of_the_decider: Merge, DecidersFollower;
+    a_merge_loses_the_partners_leader: Merge, PartnersLeader;
+    a_merge_loses_the_childs_leader: Merge, ChildsLeader;
+    a_merge_loses_the_controller: Merge, Controller;
+    a_merge_loses_a_producers_home: Merge, ProducersHome;
+    a_merge_loses_every_node: Merge, Everyone;
+}

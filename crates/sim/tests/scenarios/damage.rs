@@ -1,0 +1,82 @@
+//! Flipped bits, and files that are cut short or lost.
+
+use tidelog_sim::Damage;
+use tidelog_storage::{Disk, FileName};
+
+use crate::script::*;
+
+/// Leaves records in sealed files, in an open partition's segment, and in the write-ahead log.
+fn fill(s: &mut Stage) {
+    let some_records = |s: &mut Stage| (0..12).for_each(|_| s.save_everywhere());
+    some_records(s);
+    s.rolled(P1);
+    some_records(s);
+    s.dissolved(P1);
+}
+
+fn damage_each(s: &mut Stage, node: usize, damage: Damage, picks: impl Fn(&FileName) -> bool) {
+    let files: Vec<_> = s.back_up(node).list().unwrap_or_default().into_iter().filter(picks).collect();
+    s.expect(Promise::Scenario, !files.is_empty(), format_args!("n{node} has no such file"));
+    files.into_iter().for_each(|file| s.damage(node, Some(file), damage));
+}
+
+#[test]
+fn every_file_of_a_minority_is_damaged() {
+    for damage in [Damage::Flip, Damage::Garble, Damage::Cut, Damage::Lose] {
+        Scenario::of(3, 1).play(|s| {
+            fill(s);
+            let victim = s.leader(METADATA);
+            s.kill(victim);
+            damage_each(s, victim, damage, |file| !matches!(file, FileName::Manifest(_)));
+            s.start(victim);
+            s.save_everywhere();
+        });
+    }
+}
+
+#[test]
+fn a_voters_snapshots_are_bad() {
+    Scenario::of(3, 1)
+        .with_nodes(|node| node.tuning.snapshot_after_bytes = 512)
+        .reaches("storage: snapshot lost")
+        .play(|s| {
+            fill(s);
+            let [victim, ..] = s.members::<3>(METADATA);
+            s.nodes().for_each(|node| s.kill(node));
+            damage_each(s, victim, Damage::Garble, |file| matches!(file, FileName::Snapshot(_)));
+            s.nodes().for_each(|node| s.start(node));
+            s.save_everywhere();
+            let has_stream = |world: &tidelog_sim::World| {
+                world.map_on(victim).is_some_and(|map| map.stream_named(STREAM).is_some())
+            };
+            let is_back = s.comes_true(secs(5), has_stream);
+            s.expect(Promise::Recovery, is_back, "the node has lost the stream");
+        });
+}
+
+#[test]
+fn a_bit_flips_in_the_log_of_every_replica_at_once() {
+    Scenario::of(3, 1).play(|s| {
+        fill(s);
+        for node in s.nodes() {
+            s.kill(node);
+            damage_each(s, node, Damage::Flip, |_| true);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+    });
+}
+
+#[test]
+fn each_replicas_log_is_garbled_in_turn() {
+    Scenario::of(3, 1).play(|s| {
+        fill(s);
+        for node in s.nodes() {
+            s.kill(node);
+            damage_each(s, node, Damage::Cut, |file| matches!(file, FileName::Wal(_)));
+            s.start(node);
+            s.save_everywhere();
+            s.wait(secs(2));
+        }
+    });
+}

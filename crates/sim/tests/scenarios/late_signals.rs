@@ -1,0 +1,104 @@
+//! Signals of one reshard that turn up during the next, or after everything is over.
+
+use crate::script::*;
+
+fn merging() -> Scenario {
+    Scenario::of(5, 2)
+}
+
+/// Has a merge rolled back because its `Freeze` is held up. The partner hears nothing of that either.
+fn abort_unheard(s: &mut Stage) -> [tidelog_sim::Trap; 2] {
+    s.assume_apart(P1, P2);
+    let traps = [signals!(Freeze), signals!(Decided)].map(|mail| s.hold(mail));
+    let merge = s.merge(P1, P2);
+    s.rolls_back(&merge);
+    s.wait(ms(50));
+    traps.iter().for_each(|trap| s.lift(*trap));
+    traps
+}
+
+#[test]
+fn a_thaw_and_a_freeze_arrive_during_the_next_merge() {
+    merging().needs("an older thaw leaves a newer freeze alone").play(|s| {
+        let [late_freeze, late_thaw] = abort_unheard(s);
+        s.start_traffic();
+        let frozen = s.hold(signals!(Frozen));
+        let merge = s.merge(P1, P2);
+        s.catch(frozen);
+        s.deliver(late_thaw);
+        s.deliver(late_freeze);
+        s.wait(ms(20));
+        s.release(frozen);
+        s.succeeds(&merge);
+    });
+}
+
+/// A seal is proposed only for the attempt in hand, so all that can come late is what would lead to one.
+#[test]
+fn the_makings_of_a_seal_arrive_two_aborts_later() {
+    merging().play(|s| {
+        s.assume_apart(P1, P2);
+        let (prepared, frozen) = (s.copy(signals!(Prepared)), s.hold(signals!(Frozen)));
+        for _ in 0..2 {
+            let merge = s.merge(P1, P2);
+            s.rolls_back(&merge);
+            s.save_everywhere();
+        }
+        s.release(prepared);
+        s.release(frozen);
+        s.wait(ms(100));
+        let van = s.van_in(P1);
+        let partition = s.save(van);
+        s.expect(Promise::Sealed, partition == P1, "an aborted merge was sealed after all");
+    });
+}
+
+#[test]
+fn a_freeze_arrives_after_its_thaw() {
+    merging().needs("an intent below the floor is ignored").play(|s| {
+        s.assume_apart(P1, P2);
+        s.assume_apart(P1, METADATA);
+        s.hold(outcomes());
+        let (late_freeze, thaw) = (s.hold(signals!(Freeze)), s.copy(signals!(Decided)));
+        s.merge(P1, P2);
+        s.catch(thaw);
+        s.wait(ms(20));
+
+        // Nobody could tell the partner a second time.
+        s.hold(signals!(Decided));
+        s.release(late_freeze);
+        s.wait(ms(20));
+        s.save_everywhere();
+    });
+}
+
+#[test]
+fn a_freeze_arrives_after_its_decider_has_dissolved() {
+    merging()
+        .needs("a frozen parent asks the map")
+        .reaches("frozen parent learnt of the abort from the map")
+        .play(|s| {
+            let [late_freeze, _] = abort_unheard(s);
+            s.rolled(P1);
+            s.dissolved(P1);
+            s.deliver(late_freeze);
+            s.wait(ms(20));
+            s.save_everywhere();
+        });
+}
+
+/// No message makes a replica. Only the node's own map does, and that never goes back.
+#[test]
+fn a_dissolved_child_is_reserved_and_opened_again() {
+    Scenario::of(5, 1).play(|s| {
+        let duplicates = s.copy(Mail::about(|_| true));
+        let child = s.rolled(P1);
+        s.save(Van(1));
+        s.rolled(child);
+        s.dissolved(child);
+        s.release(duplicates);
+        let is_back = s.comes_true(secs(1), |world| world.replicas_of(child.into()).count() > 0);
+        s.expect(Promise::Sealed, !is_back, "a dissolved partition has a replica again");
+        s.save(Van(1));
+    });
+}

@@ -1,0 +1,17 @@
+//! Scripted runs of the simulator: each one stages a race or a fault that is known to be dangerous.
+//!
+//! A scenario is a few lines against a [`script::Stage`]. Every promise is checked all the while, and at
+//! the end everything is healed and read back. `docs/counterexamples.md` says what each is about.
+//!
+//! To watch one: `TRACE=info cargo test -p tidelog-sim --test scenarios NAME -- --nocapture`.
+
+mod bad_disks;
+mod coverage;
+mod crashes;
+mod damage;
+mod late_signals;
+mod producers;
+mod readers;
+mod script;
+mod sealing;
+mod writes;

@@ -1,0 +1,190 @@
+//! Readers meet seals, empty parents, stale leaders and retention.
+
+use tidelog_client::Error;
+use tidelog_control::Standing;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Request};
+use tidelog_protocol::{Checkpoint, wire};
+use tidelog_sim::Progress;
+
+use crate::script::*;
+
+fn origin(s: &Stage) -> Checkpoint {
+    Checkpoint::origin(
+        s.map().stream_named(STREAM).map(|stream| stream.id).unwrap_or_default(),
+        HashRange::ALL,
+    )
+}
+
+fn from(checkpoint: Checkpoint) -> ReaderOptions {
+    ReaderOptions { start: Start::Checkpoint(checkpoint), ..ReaderOptions::default() }
+}
+
+#[test]
+fn a_frozen_parent_is_asked_for_the_end_while_its_child_takes_writes() {
+    Scenario::of(5, 2).needs("a frozen parent tells no end").play(|s| {
+        s.assume_apart(P1, P2);
+        s.assume_apart(P1, METADATA);
+        let ([left, right], partner) = ([P1, P2].map(|parent| s.van_in(parent)), s.leader(P2));
+        let news = s.hold(signals!(Decided).or(outcomes()));
+        let merge = s.merge(P1, P2);
+        s.reach(&merge, Step::Opened);
+        s.save(left);
+        s.save(right);
+
+        let range = s.range_of(P2);
+        let consumer = s.read_to_end_through(partner, range);
+        s.wait(ms(500));
+        s.lift(news);
+        s.stopped(consumer);
+    });
+}
+
+#[test]
+fn a_deposed_leader_is_asked_for_the_end() {
+    Scenario::of(3, 1).needs("only a confirmed leader tells the end").play(|s| {
+        let old = s.leader(P1);
+        s.isolate(old);
+        s.pause(Host::Node(old));
+        s.save(Van(1));
+        s.resume(Host::Node(old));
+        let consumer = s.read_to_end_through(old, HashRange::ALL);
+        s.wait(ms(500));
+        s.mend_all();
+        s.stopped(consumer);
+    });
+}
+
+#[test]
+fn an_empty_parent_stands_between_a_slow_grandparent_and_its_child() {
+    Scenario::of(7, 1).needs("an empty parent waits for its own parents").play(|s| {
+        let holders = s.members::<3>(P1).map(Host::Node);
+        s.save(Van(1));
+        let empty = s.rolled(P1);
+        let grandchild = s.rolled(empty);
+        let last = s.send(Van(1));
+        s.saved(last);
+        let leader = s.leader(grandchild);
+        s.assume(!holders.contains(&Host::Node(leader)));
+
+        let consumer = s.read(ReaderOptions::default());
+        s.cut(&[Host::Consumer(consumer)], &holders);
+        s.wait(secs(4));
+        s.mend_all();
+        s.delivered(consumer, last);
+    });
+}
+
+#[test]
+fn a_reader_resumes_with_two_offsets_in_one_merged_child() {
+    Scenario::of(3, 2)
+        .needs("each record is held against its own hash's offset")
+        .needs("a checkpoint never falls")
+        .play(|s| {
+            let ([left, right], ahead) = ([P1, P2].map(|parent| s.van_in(parent)), s.range_of(P1));
+            s.save(right);
+            let merge = s.merge(P1, P2);
+            s.succeeds(&merge);
+            for van in [left, right, left, right] {
+                s.save(van);
+            }
+
+            // As if a reader of the left half had got well ahead, and then handed it over.
+            let mut checkpoint = origin(s);
+            checkpoint.next.raise(ahead, 7);
+            let consumer = s.read(from(checkpoint));
+            for van in [right, left, left, right] {
+                let write = s.send(van);
+                s.saved(write);
+                s.wait(ms(20));
+                s.resume_from_checkpoint(consumer);
+            }
+        });
+}
+
+#[test]
+fn retention_deletes_what_a_checkpoint_still_needs() {
+    Scenario::of(3, 1)
+        .with_stream(|stream| stream.retention.age = Some(secs(2)))
+        .needs("retention keeps a floor")
+        .needs("a checkpoint below the retention floor is an error")
+        .play(|s| {
+            s.save(Van(1));
+            s.until("p1 expires", |world| world.map().standing(P1) == Standing::Gone);
+            s.wait(ms(100));
+            s.save(Van(1));
+            let checkpoint = origin(s);
+            let consumer = s.read(from(checkpoint));
+            let end = s.stopped(consumer);
+            let is_told = matches!(end, Progress::Failed(Error::Expired { .. }));
+            s.expect(Promise::Checkpoints, is_told, format_args!("the reader ended with {end:?}"));
+        });
+}
+
+#[test]
+fn a_checkpoint_is_taken_at_a_seal_or_just_before_one() {
+    Scenario::of(3, 1).play(|s| {
+        let [at_the_seal, while_open] = [(); 2].map(|()| s.read(ReaderOptions::default()));
+        let first = s.send(Van(1));
+        s.delivered(while_open, first);
+        s.pause(Host::Consumer(while_open));
+        let last = s.send(Van(1));
+        s.delivered(at_the_seal, last);
+        s.pause(Host::Consumer(at_the_seal));
+
+        let split = s.split(P1);
+        s.succeeds(&split);
+        s.dissolved(P1);
+        let next = s.send(Van(1));
+        for consumer in [at_the_seal, while_open] {
+            s.resume_from_checkpoint(consumer);
+            s.delivered(consumer, next);
+            s.expect(Promise::Checkpoints, s.output(consumer) == [first, last, next], "the output is wrong");
+        }
+    });
+}
+
+#[test]
+fn every_partition_splits_and_merges_at_once_under_live_readers() {
+    Scenario::of(5, 8).play(|s| {
+        s.start_traffic();
+        for range in HashRange::ALL.slices(3) {
+            s.read(ReaderOptions { range, ..ReaderOptions::default() });
+        }
+        let stream = origin(s).stream;
+        let open = move |world: &tidelog_sim::World| -> Vec<_> {
+            world.map().open_partitions(stream).map(|partition| partition.id).collect()
+        };
+        for count in [16, 32, 16, 8] {
+            let parents = open(s);
+            let reshards: Vec<_> = if count > parents.len() {
+                parents.iter().map(|parent| wire::Reshard::Split(*parent, None)).collect()
+            } else {
+                parents.chunks(2).map(|pair| wire::Reshard::Merge(pair[0], pair[1])).collect()
+            };
+            reshards.into_iter().for_each(|it| _ = s.change(AdminChange::Reshard(STREAM.into(), it)));
+            s.until(format_args!("{count} partitions are open"), |world| open(world).len() == count);
+            s.save_everywhere();
+        }
+    });
+}
+
+/// The operator checks every listing that it is given.
+#[test]
+fn the_stream_is_listed_in_mid_reshard() {
+    Scenario::of(5, 2).play(|s| {
+        s.assume_apart(P1, P2);
+        s.assume_apart(P1, METADATA);
+        let waits =
+            [signals!(Prepared), signals!(Frozen), signals!(Open), outcomes()].map(|mail| s.hold(mail));
+        let merge = s.merge(P1, P2);
+        s.assume_apart(P1, merge.child());
+        for wait in waits {
+            s.catch(wait);
+            let call =
+                s.call(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));
+            s.until("the stream is listed", |world| world.reply(call).is_some_and(Result::is_ok));
+            s.release(wait);
+        }
+        s.succeeds(&merge);
+    });
+}

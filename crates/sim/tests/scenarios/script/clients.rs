@@ -1,0 +1,166 @@
+//! Writing and reading.
+
+use std::time::Duration;
+
+use tidelog_client::ReaderOptions;
+use tidelog_client::machine::PoolOptions;
+use tidelog_control::Standing;
+use tidelog_protocol::wire::{AdminChange, CallId, Request};
+use tidelog_protocol::{HashRange, PartitionId};
+use tidelog_sim::{Answer, Host, Producer, Progress, Promise, Reading, Van, WriteId, ms};
+
+use super::stage::{PATIENCE, check};
+use super::traffic::Traffic;
+use super::{STREAM, Stage};
+
+impl Stage {
+    /// From now on, vans write all the time and a consumer follows them.
+    pub fn start_traffic(&mut self) {
+        self.traffic = Some(Traffic::start(self));
+        self.wait(ms(50));
+    }
+
+    /// The node that relays most of that traffic.
+    pub fn home_of_traffic(&self) -> usize {
+        self.cast_one(self.traffic.iter().flat_map(|traffic| self.connected_to(traffic.relayed_gateway())))
+    }
+
+    /// From now on, the script's writes go through a new producer that knows only this node.
+    pub fn write_through(&mut self, home: usize) -> Producer {
+        self.producer = self.add_gateway(&[STREAM], PoolOptions::default(), Some(home))[0];
+        self.producer
+    }
+
+    /// The machine of the producer that the script's writes go through.
+    pub fn gateway(&self) -> Host {
+        Host::Gateway(self.producer.gateway)
+    }
+
+    /// Demands that a request is granted within five seconds.
+    #[track_caller]
+    pub fn demand(&mut self, request: Request) {
+        let call = self.call(request);
+        self.granted(call);
+    }
+
+    /// The same for a change to the cluster.
+    #[track_caller]
+    pub fn administer(&mut self, change: AdminChange) {
+        let call = self.change(change);
+        self.granted(call);
+    }
+
+    /// The same for making a stream of one partition.
+    #[track_caller]
+    pub fn create(&mut self, name: &str) {
+        let (hash, settings) = Default::default();
+        self.administer(AdminChange::CreateStream { name: name.into(), partitions: 1, hash, settings });
+    }
+
+    #[track_caller]
+    fn granted(&mut self, call: CallId) {
+        self.comes_true(PATIENCE, |world| world.reply(call).is_some());
+        let reply = self.reply(call);
+        self.expect(
+            Promise::Majority,
+            reply.is_some_and(Result::is_ok),
+            format_args!("the answer is {reply:?}"),
+        );
+    }
+
+    /// The hashes of a partition that the map shows.
+    pub fn range_of(&self, partition: PartitionId) -> HashRange {
+        match self.map().standing(partition) {
+            Standing::Open(it) | Standing::Sealed(it) => it.range,
+            Standing::Reserved(_, child) => child.range,
+            Standing::Unborn | Standing::Gone => HashRange::ALL,
+        }
+    }
+
+    /// A van whose records go to `partition`.
+    pub fn van_in(&self, partition: PartitionId) -> Van {
+        let range = self.range_of(partition);
+        (0..).map(Van).find(|van| range.contains(van.hash())).expect("there is no end of vans")
+    }
+
+    /// Hands a reading to the producer, and lets no time pass.
+    pub fn send(&mut self, reading: impl Into<Reading>) -> WriteId {
+        self.send_with(reading, None)
+    }
+
+    /// The same, for a reading that the producer is to give up on after `deadline`.
+    pub fn send_with(&mut self, reading: impl Into<Reading>, deadline: Option<Duration>) -> WriteId {
+        let producer = self.producer;
+        self.write(producer, reading, deadline).expect("scripts write too little to fill a buffer")
+    }
+
+    /// What the producer says of a write, which it must within five seconds.
+    #[track_caller]
+    pub fn answer_to(&mut self, write: WriteId) -> Answer {
+        let is_answered = self.comes_true(PATIENCE, |world| world.answer(write).is_some());
+        self.expect(Promise::Majority, is_answered, format_args!("{write} is not answered within 5 s"));
+        self.answer(write).expect("it has just come").clone()
+    }
+
+    /// Demands that a write is saved within five seconds, and says where.
+    #[track_caller]
+    pub fn saved(&mut self, write: WriteId) -> PartitionId {
+        match self.answer_to(write) {
+            Answer::Saved(partition, _) => partition,
+            other => super::scenario::fail(tidelog_sim::Violation {
+                promise: Promise::Saved,
+                detail: format!("{write} should have been saved, and was {other:?}"),
+            }),
+        }
+    }
+
+    /// Sends a reading, demands that it is saved within five seconds, and says where.
+    #[track_caller]
+    pub fn save(&mut self, reading: impl Into<Reading>) -> PartitionId {
+        let write = self.send(reading);
+        self.saved(write)
+    }
+
+    /// Demands that every part of the stream takes writes within five seconds.
+    #[track_caller]
+    pub fn save_everywhere(&mut self) {
+        let writes: Vec<_> = (0..16).map(|van| self.send(Van(van))).collect();
+        let all = self.comes_true(PATIENCE, |world| writes.iter().all(|it| world.answer(*it).is_some()));
+        self.expect(Promise::Majority, all, "writes do not resume within 5 s");
+        for write in writes {
+            self.saved(write);
+        }
+    }
+
+    /// Starts a consumer.
+    pub fn read(&mut self, options: ReaderOptions) -> usize {
+        self.add_consumer(STREAM, options, Duration::ZERO, None)
+    }
+
+    /// Starts a consumer that asks `home` where `range` ends, and reads up to there.
+    pub fn read_to_end_through(&mut self, home: usize, range: HashRange) -> usize {
+        let options = ReaderOptions { range, until_end: true, ..ReaderOptions::default() };
+        self.add_consumer(STREAM, options, Duration::ZERO, Some(home))
+    }
+
+    /// Demands that a consumer is given `write` within five seconds.
+    #[track_caller]
+    pub fn delivered(&mut self, consumer: usize, write: WriteId) {
+        let has_it = self.comes_true(PATIENCE, |world| world.output(consumer).contains(&write));
+        self.expect(Promise::Recovery, has_it, format_args!("consumer{consumer} is not given {write}"));
+    }
+
+    /// Demands that a consumer stops within five seconds, and says how.
+    #[track_caller]
+    pub fn stopped(&mut self, consumer: usize) -> Progress {
+        let has_stopped = self.comes_true(PATIENCE, |world| *world.progress(consumer) != Progress::Reading);
+        self.expect(Promise::Checkpoints, has_stopped, format_args!("consumer{consumer} reads on"));
+        self.progress(consumer).clone()
+    }
+
+    /// Kills a consumer, and starts it again from its last checkpoint.
+    #[track_caller]
+    pub fn resume_from_checkpoint(&mut self, consumer: usize) {
+        check(self.restart_consumer(consumer, 0));
+    }
+}

@@ -1,0 +1,149 @@
+//! Running a script: with every rule in force, and then without each rule that it is said to need.
+
+use std::panic::{self, AssertUnwindSafe, Location};
+
+use tidelog_protocol::StreamSettings;
+use tidelog_sim::{Promise, Run, Setup, Violation, trace, watched};
+
+use super::Stage;
+
+/// How many seeds a script must pass on. The seed decides placement, and timing to the microsecond.
+const TAKES: usize = 3;
+/// How many seeds may be tried in order to see a check fail.
+const TAKES_TO_FAIL: usize = 10;
+/// A script that finds no cluster to suit it among this many seeds asks too much.
+const SEEDS: u64 = 300;
+
+/// Why a script ended early. It unwinds, so that scripts need no `?` on each line.
+pub(super) enum Exit {
+    Broken(Violation),
+    /// The seed has placed replicas in a way that does not suit the script.
+    Miscast,
+}
+
+/// A cluster with one stream, and what a script that is played on it must show.
+pub struct Scenario {
+    pub(super) nodes: usize,
+    pub(super) partitions: u32,
+    pub(super) setup: Setup,
+    pub(super) settings: StreamSettings,
+    name: String,
+    takes: usize,
+    needed_rules: Vec<&'static str>,
+    expected_marks: Vec<&'static str>,
+}
+
+impl Scenario {
+    /// So many nodes, of which the first three found the cluster, and so many partitions.
+    pub fn of(nodes: usize, partitions: u32) -> Self {
+        let (setup, settings, name, needed_rules, expected_marks) = Default::default();
+        Self { nodes, partitions, setup, settings, name, takes: TAKES, needed_rules, expected_marks }
+    }
+
+    /// Changes what every node is started with.
+    pub fn with_nodes(mut self, change: impl FnOnce(&mut tidelog_node::Config)) -> Self {
+        change(&mut self.setup.config);
+        self
+    }
+
+    /// Changes the stream's settings.
+    pub fn with_stream(mut self, change: impl FnOnce(&mut StreamSettings)) -> Self {
+        change(&mut self.settings);
+        self
+    }
+
+    /// It is one of a large family, so it is named in failures and played on one seed.
+    pub fn variant(self, name: String) -> Self {
+        Self { name: format!("{name}, "), takes: 1, ..self }
+    }
+
+    /// A promise must be broken when this `marks::rule` is switched off.
+    pub fn needs(mut self, rule: &'static str) -> Self {
+        self.needed_rules.push(rule);
+        self
+    }
+
+    /// This `marks::reached` must be, or the script has missed what it was written for.
+    pub fn reaches(mut self, mark: &'static str) -> Self {
+        self.expected_marks.push(mark);
+        self
+    }
+
+    /// Plays the script, heals everything, and reads the stream back.
+    #[track_caller]
+    pub fn play(self, script: impl Fn(&mut Stage)) {
+        let (name, mut passed) = (&self.name, 0);
+        for (seed, run) in self.runs(None, &script).take(self.takes) {
+            if let Err(violation) = run.verdict {
+                panic!("{name}seed {seed} fails at {} µs: {violation}", run.ended_at.0);
+            }
+            for mark in &self.expected_marks {
+                assert!(run.marks.contains_key(mark), "{name}seed {seed} never reached `{mark}`");
+            }
+            passed += 1;
+        }
+        assert_eq!(passed, self.takes, "{name}too few seeds suit the script");
+        for rule in &self.needed_rules {
+            let violation = self.first_violation(Some(rule), &script);
+            println!(
+                "without `{rule}`: {}",
+                violation.unwrap_or_else(|it| panic!("`{rule}` is not needed: {it}"))
+            );
+        }
+    }
+
+    /// Plays a script that goes beyond what is promised, and demands that the checks notice.
+    #[track_caller]
+    pub fn play_and_break(self, promise: Promise, script: impl Fn(&mut Stage)) {
+        assert_eq!(self.first_violation(None, &script).map(|violation| violation.promise), Ok(promise));
+    }
+
+    /// A script that merely cannot go on as written has shown nothing.
+    fn first_violation(
+        &self,
+        broken_rule: Option<&str>,
+        script: &impl Fn(&mut Stage),
+    ) -> Result<Violation, String> {
+        let mut instead = "every promise was kept".to_string();
+        for (_, run) in self.runs(broken_rule, script).take(TAKES_TO_FAIL) {
+            match run.verdict {
+                Err(violation) if violation.promise != Promise::Scenario => return Ok(violation),
+                Err(violation) => instead = violation.to_string(),
+                Ok(_) => {}
+            }
+        }
+        Err(instead)
+    }
+
+    /// A run for each seed that suits the script.
+    fn runs(
+        &self,
+        broken_rule: Option<&str>,
+        script: &impl Fn(&mut Stage),
+    ) -> impl Iterator<Item = (u64, Run<bool>)> {
+        std::env::var("TRACE").iter().for_each(|filter| trace::print(filter));
+        let first_seed = u64::from(tidelog_protocol::codec::checksum(self.name.as_bytes()));
+        let run = move |seed| {
+            tracing::info!("======== {}seed {seed}, without {broken_rule:?}", self.name);
+            let whole = || Stage::perform(self, seed, script);
+            match panic::catch_unwind(AssertUnwindSafe(whole)).map_err(|payload| payload.downcast()) {
+                Ok(()) => Ok(true),
+                Err(Ok(exit)) => match *exit {
+                    Exit::Broken(violation) => Err(violation),
+                    Exit::Miscast => Ok(false),
+                },
+                Err(Err(panic)) => panic::resume_unwind(panic),
+            }
+        };
+        (first_seed..first_seed + SEEDS)
+            .map(move |seed| (seed, watched(broken_rule, || run(seed))))
+            .filter(|(_, run)| run.verdict != Ok(false))
+    }
+}
+
+/// Ends the script, and blames the line of it that is running.
+#[track_caller]
+pub(super) fn fail(Violation { promise, detail }: Violation) -> ! {
+    let detail = format!("{detail} (at {})", Location::caller());
+    panic::resume_unwind(Box::new(Exit::Broken(Violation { promise, detail })))
+}

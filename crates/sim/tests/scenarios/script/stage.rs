@@ -1,0 +1,161 @@
+//! Time, expectations, and who plays which part.
+
+use std::fmt::Display;
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use tidelog_client::machine::PoolOptions;
+use tidelog_protocol::{LogId, NodeId, PartitionId};
+use tidelog_sim::{Checked, Producer, Promise, Violation, World, secs};
+
+use super::scenario::{Exit, fail};
+use super::traffic::Traffic;
+use super::{STREAM, Scenario};
+
+/// The time that P4 allows for getting over a fault.
+pub(super) const PATIENCE: Duration = secs(5);
+const FOUNDERS: usize = 3;
+
+/// A [`World`] whose faults can be used as they are, and whose failures end the script.
+pub struct Stage {
+    world: World,
+    /// Who writes, unless the script names another.
+    pub(super) producer: Producer,
+    pub(super) traffic: Option<Traffic>,
+}
+
+impl Stage {
+    pub(super) fn perform(scenario: &Scenario, seed: u64, script: &impl Fn(&mut Self)) {
+        let mut world = World::new(scenario.setup.clone(), seed);
+        check(world.found(scenario.nodes, FOUNDERS));
+        check(world.create_stream(STREAM, scenario.partitions, scenario.settings.clone()));
+        let producer = world.add_gateway(&[STREAM], PoolOptions::default(), None)[0];
+        let mut stage = Self { world, producer, traffic: None };
+        (1..=scenario.partitions).for_each(|id| _ = stage.leader(PartitionId(id.into())));
+        // Whatever was under way ends, and every node saves what it knows of its peers.
+        stage.wait(secs(1));
+        script(&mut stage);
+        let traffic = stage.traffic.take();
+        check(stage.world.settle());
+        traffic.iter().for_each(|traffic| check(traffic.review(&stage.world)));
+    }
+
+    /// Lets time pass.
+    #[track_caller]
+    pub fn wait(&mut self, duration: Duration) {
+        self.comes_true(duration, |_| false);
+    }
+
+    /// Runs to the very turn in which `condition` comes true.
+    #[track_caller]
+    pub fn until(&mut self, what: impl Display, condition: impl Fn(&World) -> bool) {
+        let came_true = self.comes_true(secs(60), condition);
+        self.expect(Promise::Scenario, came_true, format_args!("it never happens that {what}"));
+    }
+
+    /// Runs until `condition` comes true, or for `limit`.
+    #[track_caller]
+    pub fn comes_true(&mut self, limit: Duration, condition: impl Fn(&World) -> bool) -> bool {
+        let deadline = self.now() + limit;
+        while !condition(&self.world) {
+            if self.now() >= deadline {
+                return false;
+            }
+            let next_at = self.traffic.as_mut().map_or(deadline, |traffic| traffic.act(&mut self.world));
+            check(self.world.step(next_at.min(deadline)));
+        }
+        true
+    }
+
+    /// Unless `holds`, the system has broken `promise` in this way.
+    #[track_caller]
+    pub fn expect(&self, promise: Promise, holds: bool, otherwise: impl Display) {
+        if !holds {
+            fail(Violation { promise, detail: otherwise.to_string() });
+        }
+    }
+
+    /// Unless the controller's choices suit the script, it starts again on the next seed.
+    pub fn assume(&self, suits: bool) {
+        self.cast_one(suits.then_some(0));
+    }
+
+    /// Assumes that two groups are led from different nodes, since what a node tells itself cannot be trapped.
+    pub fn assume_apart(&mut self, one: impl Into<LogId>, other: impl Into<LogId>) {
+        let is_apart = self.leader(one) != self.leader(other);
+        self.assume(is_apart);
+    }
+
+    /// Some one of `candidates`. If there is none, the script starts again on the next seed.
+    pub fn cast_one(&self, candidates: impl IntoIterator<Item = usize>) -> usize {
+        candidates.into_iter().next().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Exit::Miscast)))
+    }
+
+    /// Starts a node, unless it is running.
+    #[track_caller]
+    pub fn start(&mut self, node: usize) {
+        check(self.world.start(node));
+    }
+
+    /// The node that leads a group, as soon as one does.
+    #[track_caller]
+    pub fn leader(&mut self, group: impl Into<LogId>) -> usize {
+        let log = group.into();
+        self.until(format_args!("{log:?} has a leader"), |world| world.leader_of(log).is_some());
+        self.cast_one(self.leader_of(log))
+    }
+
+    /// The node that leads a group in place of `old`, as soon as one does.
+    #[track_caller]
+    pub fn successor(&mut self, group: impl Into<LogId>, old: usize) -> usize {
+        let log = group.into();
+        self.until(format_args!("{log:?} has a new leader"), |it| {
+            it.leader_of(log).is_some_and(|new| new != old)
+        });
+        self.leader(log)
+    }
+
+    /// The members of a group, its leader first.
+    #[track_caller]
+    pub fn members<const N: usize>(&mut self, group: impl Into<LogId>) -> [usize; N] {
+        let log = group.into();
+        let leader = self.leader(log);
+        let mut members: Vec<_> = self.replicas_of(log).map(|(node, _)| node).collect();
+        members.sort_by_key(|member| *member != leader);
+        self.expect(Promise::Scenario, members.len() == N, format_args!("{log:?} runs on {members:?}"));
+        std::array::from_fn(|place| members[place])
+    }
+
+    /// A node with no replica of a group, so that all it has for the group crosses the network.
+    pub fn outsider(&self, group: impl Into<LogId>) -> usize {
+        let log = group.into();
+        self.cast_one(self.nodes().filter(|node| self.replicas_of(log).all(|(member, _)| member != *node)))
+    }
+
+    /// The machines that these incarnations are on.
+    pub fn nodes_of(&self, ids: &[NodeId]) -> Vec<usize> {
+        ids.iter().filter_map(|id| self.node_of(*id)).collect()
+    }
+}
+
+#[track_caller]
+pub(super) fn check<T>(checked: Checked<T>) -> T {
+    match checked {
+        Ok(value) => value,
+        Err(violation) => fail(violation),
+    }
+}
+
+impl Deref for Stage {
+    type Target = World;
+
+    fn deref(&self) -> &World {
+        &self.world
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut World {
+        &mut self.world
+    }
+}
