@@ -173,16 +173,27 @@ fn second_of(time: Timestamp) -> u32 {
     (time.0 / 1000).try_into().unwrap_or(u32::MAX)
 }
 
+/// Is written in one go, where a plain slice would be written byte by byte.
+struct Rows<'a>(&'a [u8]);
+
+impl Serialize for Rows<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+/// The clock is kept too. After an expiry no row shows it, and every replica must stamp alike.
 impl Serialize for KeyTable {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.rows)
+        (self.clock, Rows(&self.rows)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for KeyTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut table = Self::default();
-        table.inherit(&Bytes::deserialize(deserializer)?);
+        let (clock, rows) = <(u32, Bytes)>::deserialize(deserializer)?;
+        let mut table = Self { clock, ..Self::default() };
+        table.inherit(&rows);
         Ok(table)
     }
 }
@@ -230,6 +241,18 @@ mod tests {
         save(&mut table, 21, "van-7", 3);
         assert_eq!(table.get(b"van-7"), Some(Span { first: 3, last: 3 }));
         assert_eq!(table.get(b"van-8"), Some(Span { first: 1, last: 1 }));
+    }
+
+    #[test]
+    fn a_replica_that_restarts_stamps_rows_as_the_others_do() {
+        let mut table = KeyTable::default();
+        save(&mut table, 10, "van-7", 1);
+        table.expire(Timestamp(50_000));
+        let mut restarted: KeyTable = codec::decode(&codec::encode(&table)).unwrap();
+        // The next leader's clock is behind.
+        save(&mut table, 20, "van-8", 1);
+        save(&mut restarted, 20, "van-8", 1);
+        assert_eq!(restarted.encoded(), table.encoded());
     }
 
     #[test]
