@@ -272,7 +272,9 @@ impl Endpoint for Node {
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 
         self.flush_answers(net);
-        self.base.links.flush(self.base.store.mark(), self.map.map(), net);
+        if self.base.suspicion.may_speak(&self.base.store) {
+            self.base.links.flush(self.base.store.mark(), self.map.map(), net);
+        }
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         let is_unfinished =
             !self.base.links.to_self.is_empty() || self.base.store.has_events() || self.metadata.has_orders();

@@ -20,11 +20,14 @@ pub(crate) struct Suspicion {
     strict: bool,
     /// Every log has been demoted during this boot, so a further sign says nothing new.
     has_demoted_all: bool,
+    /// The write that makes those demotions durable.
+    demoting_write: u64,
 }
 
 impl Suspicion {
     pub fn at_start(config: &Config, store: &mut Store) -> Self {
-        let mut suspicion = Self { strict: config.strict_recovery, has_demoted_all: false };
+        let mut suspicion =
+            Self { strict: config.strict_recovery, has_demoted_all: false, demoting_write: 0 };
         if config.suspect_disk {
             suspicion.demote_all(store);
         } else if store.was_damaged() {
@@ -52,6 +55,14 @@ impl Suspicion {
         for id in store.logs().into_iter().filter(|id| *id != LogId::Map) {
             store.log(id).set_demoted(true);
         }
+        self.demoting_write = store.written();
+    }
+
+    /// An envelope replaces the mark that its receiver holds, and that may be the only evidence against
+    /// this disk. So none is sent until the demotions would survive a crash.
+    pub fn may_speak(&self, store: &Store) -> bool {
+        store.durable() >= self.demoting_write
+            || !marks::rule("an exposed disk is silent until that is on disk")
     }
 
     /// How far to trust the log `id`, of a group that was planned at that index of the map. If the log is
