@@ -120,7 +120,7 @@ impl Appender {
         } else if marks::rule("a repeat waits for the original") {
             self.in_flight.back().map_or(0, |last| last.index)
         } else {
-            0
+            return self.in_flight.push_front(InFlight { index: 0, receipts });
         };
         self.in_flight.push_back(InFlight { index, receipts });
     }

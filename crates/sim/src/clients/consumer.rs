@@ -155,7 +155,7 @@ impl Consumer {
     fn check_covers_earlier_writes(&self, sink: &Sink, checker: &Checker) -> Checked {
         let was_saved_before = |id: WriteId| {
             let write = &checker.history[id];
-            write.saved_in().is_some() && write.answered_at < self.born_at
+            write.saved_in().is_some() && write.answered_at <= self.born_at
         };
         match sink.first_missing(checker, was_saved_before) {
             Some(id) => {

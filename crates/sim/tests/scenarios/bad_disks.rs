@@ -110,7 +110,7 @@ fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
 
 #[test]
 fn an_exposed_disk_loses_power_before_it_has_noted_that() {
-    Scenario::of(3, 1).reaches("a peer's mark exposed an old disk").play(|s| {
+    Scenario::of(3, 1).needs("an exposed disk is silent until that is on disk").play(|s| {
         let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Witness::Lagging);
         s.start(b);
         s.stall_disk(b, ms(500));
@@ -223,7 +223,10 @@ fn a_follower_goes_back_under_a_leader_that_stays() {
         s.wait(ms(100));
         s.restore(b, &backup, Restoration::Blocks);
         s.start(b);
-        s.wait(secs(1));
+        let is_back =
+            |world: &World| world.replicas_of(P1.into()).filter(|(_, it)| !it.is_recovering).count() == 3;
+        let has_caught_up = s.comes_true(secs(5), is_back);
+        s.expect(Promise::Recovery, has_caught_up, "the follower is not sent what it has lost");
         s.kill(c);
         s.save(Van(1));
     });

@@ -1,5 +1,6 @@
 //! Flipped bits, and files that are cut short or lost.
 
+use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Damage;
 use tidelog_storage::{Disk, FileName};
 
@@ -35,20 +36,22 @@ fn every_file_of_a_minority_is_damaged() {
 }
 
 #[test]
-fn a_voters_snapshots_are_bad() {
+fn a_voters_snapshots_are_lost() {
     Scenario::of(3, 1)
         .with_nodes(|node| node.tuning.snapshot_after_bytes = 512)
         .reaches("storage: snapshot lost")
         .play(|s| {
             fill(s);
+            (0..40)
+                .for_each(|_| s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default())));
+            s.wait(ms(100));
             let [victim, ..] = s.members::<3>(METADATA);
             s.nodes().for_each(|node| s.kill(node));
-            damage_each(s, victim, Damage::Garble, |file| matches!(file, FileName::Snapshot(_)));
+            damage_each(s, victim, Damage::Lose, |file| matches!(file, FileName::Snapshot(_)));
             s.nodes().for_each(|node| s.start(node));
             s.save_everywhere();
-            let has_stream = |world: &tidelog_sim::World| {
-                world.map_on(victim).is_some_and(|map| map.stream_named(STREAM).is_some())
-            };
+            let has_stream =
+                |world: &World| world.map_on(victim).is_some_and(|map| map.stream_named(STREAM).is_some());
             let is_back = s.comes_true(secs(5), has_stream);
             s.expect(Promise::Recovery, is_back, "the node has lost the stream");
         });
@@ -68,7 +71,7 @@ fn a_bit_flips_in_the_log_of_every_replica_at_once() {
 }
 
 #[test]
-fn each_replicas_log_is_garbled_in_turn() {
+fn each_replicas_log_is_cut_in_turn() {
     Scenario::of(3, 1).play(|s| {
         fill(s);
         for node in s.nodes() {

@@ -4,6 +4,7 @@
 //! the end everything is healed and read back. `docs/counterexamples.md` says what each is about.
 //!
 //! To watch one: `TRACE=info cargo test -p tidelog-sim --test scenarios NAME -- --nocapture`.
+//! To play each on more seeds, set `TAKES=100`.
 
 mod bad_disks;
 mod coverage;

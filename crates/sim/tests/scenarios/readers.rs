@@ -151,7 +151,7 @@ fn every_partition_splits_and_merges_at_once_under_live_readers() {
             s.read(ReaderOptions { range, ..ReaderOptions::default() });
         }
         let stream = origin(s).stream;
-        let open = move |world: &tidelog_sim::World| -> Vec<_> {
+        let open = move |world: &World| -> Vec<_> {
             world.map().open_partitions(stream).map(|partition| partition.id).collect()
         };
         for count in [16, 32, 16, 8] {

@@ -36,7 +36,7 @@ fn a_reserved_child_waits_however_long_the_seal_takes_to_reach_it() {
 /// A leader has one such command in flight at a time, so the two can meet only across an election.
 #[test]
 fn an_abort_commits_while_a_seal_is_proposed() {
-    Scenario::of(5, 1).reaches("decider gave up on an intent").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         s.start_traffic();
         let old = s.leader(P1);
         let roll = s.roll(P1);

@@ -19,7 +19,7 @@ mod traffic;
 pub use tidelog_client::{ReaderOptions, Start};
 use tidelog_protocol::PartitionId;
 pub use tidelog_protocol::{HashRange, LogId};
-pub use tidelog_sim::{Answer, Host, Promise, Reading, Restoration, Van, ms, secs};
+pub use tidelog_sim::{Answer, Host, Promise, Reading, Restoration, Van, World, ms, secs};
 
 pub use self::mail::*;
 pub use self::reshards::Step;

@@ -72,8 +72,9 @@ impl Scenario {
     /// Plays the script, heals everything, and reads the stream back.
     #[track_caller]
     pub fn play(self, script: impl Fn(&mut Stage)) {
+        let takes = std::env::var("TAKES").ok().and_then(|takes| takes.parse().ok()).unwrap_or(self.takes);
         let (name, mut passed) = (&self.name, 0);
-        for (seed, run) in self.runs(None, &script).take(self.takes) {
+        for (seed, run) in self.runs(None, &script).take(takes) {
             if let Err(violation) = run.verdict {
                 panic!("{name}seed {seed} fails at {} µs: {violation}", run.ended_at.0);
             }
@@ -82,7 +83,7 @@ impl Scenario {
             }
             passed += 1;
         }
-        assert_eq!(passed, self.takes, "{name}too few seeds suit the script");
+        assert!(passed >= takes.min(self.takes), "{name}too few seeds suit the script");
         for rule in &self.needed_rules {
             let violation = self.first_violation(Some(rule), &script);
             println!(
