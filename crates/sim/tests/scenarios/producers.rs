@@ -213,9 +213,9 @@ fn stale_maps_cost_one_redirect_each_and_nothing_of_the_controller() {
         let writes: Vec<_> = producers.into_iter().filter_map(|it| s.write(it, Van(1), None)).collect();
         writes.into_iter().for_each(|write| _ = s.saved(write));
         let (redirects, requests) = (count(s).0 - before.0, count(s).1 - before.1);
-        s.expect(Promise::Bounded, redirects == PRODUCERS, format_args!("there were {redirects} redirects"));
+        s.expect(Promise::Recovery, redirects == PRODUCERS, format_args!("there were {redirects} redirects"));
         // Each node's regular report may fall in that time.
-        s.expect(Promise::Bounded, requests <= 5, format_args!("the controller had {requests} requests"));
+        s.expect(Promise::Recovery, requests <= 5, format_args!("the controller had {requests} requests"));
     });
 }
 

@@ -121,6 +121,23 @@ fn retention_deletes_what_a_checkpoint_still_needs() {
 }
 
 #[test]
+fn a_reader_has_seen_records_that_a_forced_seal_gives_up() {
+    Scenario::of(7, 1).losing_records().needs("a forced seal leaves a gap in the offsets").play(|s| {
+        let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+        s.assume(!voters.contains(&a) || !voters.contains(&b));
+        s.hold(appends(P1).to(c));
+        let (consumer, given_up) = (s.read(ReaderOptions::default()), s.send(Van(1)));
+        s.delivered(consumer, given_up);
+        [a, b].into_iter().for_each(|node| s.cut_power(node));
+        s.wait(secs(14));
+
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        let next = s.send(Van(1));
+        s.delivered(consumer, next);
+    });
+}
+
+#[test]
 fn a_checkpoint_is_taken_at_a_seal_or_just_before_one() {
     Scenario::of(3, 1).play(|s| {
         let [at_the_seal, while_open] = [(); 2].map(|()| s.read(ReaderOptions::default()));

@@ -27,6 +27,7 @@ pub struct Scenario {
     pub(super) partitions: u32,
     pub(super) setup: Setup,
     pub(super) settings: StreamSettings,
+    pub(super) loses_records: bool,
     name: String,
     takes: usize,
     needed_rules: Vec<&'static str>,
@@ -36,8 +37,18 @@ pub struct Scenario {
 impl Scenario {
     /// So many nodes, of which the first three found the cluster, and so many partitions.
     pub fn of(nodes: usize, partitions: u32) -> Self {
-        let (setup, settings, name, needed_rules, expected_marks) = Default::default();
-        Self { nodes, partitions, setup, settings, name, takes: TAKES, needed_rules, expected_marks }
+        let (setup, settings, loses_records, name, needed_rules, expected_marks) = Default::default();
+        Self {
+            nodes,
+            partitions,
+            setup,
+            settings,
+            loses_records,
+            name,
+            takes: TAKES,
+            needed_rules,
+            expected_marks,
+        }
     }
 
     /// Changes what every node is started with.
@@ -50,6 +61,11 @@ impl Scenario {
     pub fn with_stream(mut self, change: impl FnOnce(&mut StreamSettings)) -> Self {
         change(&mut self.settings);
         self
+    }
+
+    /// The script has an operator give up saved records, so the stream is not read back afterwards.
+    pub fn losing_records(self) -> Self {
+        Self { loses_records: true, ..self }
     }
 
     /// It is one of a large family, so it is named in failures and played on one seed.

@@ -35,6 +35,9 @@ impl Stage {
         // Whatever was under way ends, and every node saves what it knows of its peers.
         stage.wait(secs(1));
         script(&mut stage);
+        if scenario.loses_records {
+            return;
+        }
         let traffic = stage.traffic.take();
         check(stage.world.settle());
         traffic.iter().for_each(|traffic| check(traffic.review(&stage.world)));

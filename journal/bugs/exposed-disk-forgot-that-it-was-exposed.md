@@ -1,0 +1,26 @@
+# An old disk could forget that it had been found out
+
+**Found by** reading the code, and then by the scenario written to confirm it:
+`an_exposed_disk_loses_power_before_it_has_noted_that`. It failed on the third seed tried, with two replicas
+disagreeing about a committed entry.
+
+**What happened.**
+
+1. A and B commit a record. C misses it, but hears from B, so it holds a recent mark of B's disk.
+2. A dies. B comes back from an older block-level image.
+3. C shows B the mark. B demotes all its logs, in memory, and queues that for its write-ahead log.
+4. In the same turn B sends C an envelope. It carries a mark of B's new boot, and C keeps only the latest mark.
+5. B loses power before the demotions are synced.
+6. B starts again. It did make the write that C now remembers, so nothing looks wrong. After a second it settles for
+   a majority and elects C. The record is gone.
+
+The window is one sync long, which is why a random search is unlikely to meet it. But a machine that has just been
+restored is the kind that has a slow disk and gets rebooted.
+
+**Fix.** After a demotion of everything, a node sends no envelope until the write that holds the demotions is durable.
+It still says hello, which carries no mark of its own. That costs one sync, once.
+
+**Not chosen.** The witness could keep the old boot's mark beside the new one. It would then need to be told when it may
+let go, and until then would demote the node again at every start.
+
+The rule is "an exposed disk is silent until that is on disk", and the scenario fails without it.
