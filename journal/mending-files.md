@@ -25,7 +25,7 @@ other until the checksum matches. That mends any piece with one run of damage on
 flips within eight bytes of each other.
 
 Damage to the same bytes on every replica is not mended. The file stays listed as lacking, its other chunks are still
-served, and the repair is tried every few seconds.
+served, and the repair is tried every few seconds. It does not get past that place to mend any later damage.
 
 ## How fast to scrub
 

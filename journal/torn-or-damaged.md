@@ -37,6 +37,6 @@ Keeping them would need a way to fill holes from peers before an election, which
 
 ## What the tests found
 
-The model test first failed on "the same damage is judged twice". The test was wrong. It had garbled unused space,
-which the first start had no reason to look at. The log then grew up to that place, and the next start could not rule
-out a garbled write there. That is a needless demotion, and we accept it.
+The model test first failed on "the same damage is judged twice". The test was wrong. It also covered runs in
+which the first start had seen no damage. Garbage in unused space goes unseen until the log grows up to it, and a start
+at that moment cannot rule out a garbled write there. That is a needless demotion, and we accept it.

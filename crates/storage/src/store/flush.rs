@@ -71,7 +71,8 @@ impl Store {
     /// How much of the write-ahead log anything may hold on to.
     fn span_bytes(&self) -> u64 {
         let carried = (self.shared.usage.get().carried_bytes + self.basics.bytes()) as u64;
-        let most = self.shared.options.wal_bytes;
+        // Its files are never given back, so they must not be what fills a small disk.
+        let most = self.shared.options.wal_bytes.min(self.room.total_bytes / 8);
         let span = match self.is_full() {
             // There may be no room for another file, so the log must go round in those that it has.
             true => self.wal_capacity_bytes / 4,

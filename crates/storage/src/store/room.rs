@@ -13,6 +13,7 @@ pub struct Room {
     refused: bool,
     /// So has a write to the write-ahead log.
     pub wal_refused: bool,
+    pub total_bytes: u64,
     measuring: bool,
     /// Measure again when this much has been written, so that the reserve cannot be used up unseen.
     measure_at_bytes: u64,
@@ -55,10 +56,12 @@ impl Store {
         let reserve = self.shared.options.reserve_bytes.min(space.total_bytes / 4);
         // A margin keeps a disk that is just at the limit from going back and forth.
         let low = space.free_bytes < if self.room.low { reserve + reserve / 8 } else { reserve };
-        if low != self.room.low {
-            tracing::warn!(free_bytes = space.free_bytes, full = low, "the room on the disk has changed");
+        match (self.room.low, low) {
+            (false, true) => tracing::warn!(space.free_bytes, "the disk is full: refusing records"),
+            (true, false) => tracing::info!(space.free_bytes, "the disk has room again"),
+            _ => {}
         }
-        self.room.low = low;
+        (self.room.low, self.room.total_bytes) = (low, space.total_bytes);
         self.room.measure_at_bytes =
             self.written_bytes() + (reserve / 8).max(self.shared.options.wal_bytes / 512);
     }
@@ -70,6 +73,9 @@ impl Store {
             Err(WriteError::Fatal(fatal)) => Err(fatal),
             Err(WriteError::Full) => {
                 marks::reached("storage: no room for a write");
+                if !self.room.low {
+                    tracing::warn!("the disk is full: a write must wait for room");
+                }
                 (self.room.refused, self.room.low) = (true, true);
                 Ok(None)
             }

@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::support::{Load, PATIENCE, TestCluster, eventually};
 
 /// Splits the leftmost partition, and then merges across the next boundary.
-fn reshard_a_little(cluster: &TestCluster) {
+pub fn reshard_a_little(cluster: &TestCluster) {
     let until_done = |args: &dyn Fn(&[Value]) -> String| {
         eventually("a reshard is done", || {
             (cluster.reshard(&args(&cluster.open()))["outcome"] == "done").then_some(())

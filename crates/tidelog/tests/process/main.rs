@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
 
 mod bad_input;
+mod disks;
 mod faults;
 mod library;
 mod nodes;
