@@ -11,6 +11,7 @@ use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, Partit
 use tidelog_replica::{Errand, Signal};
 use tidelog_storage::Mark;
 
+use crate::links::Timing;
 use crate::map_copy::MapUpdate;
 
 /// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
@@ -39,6 +40,8 @@ pub(crate) struct Envelope {
     pub ping: bool,
     /// How far the sender's map has got, so that news spreads along every link.
     pub map_index: u64,
+    /// Now and then, what the receiver needs to tell whether the sender is slow.
+    pub timing: Option<Timing>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

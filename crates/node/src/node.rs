@@ -272,6 +272,7 @@ impl Endpoint for Node {
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 
         self.flush_answers(net);
+        self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());
         if self.base.suspicion.may_speak(&self.base.store) {
             self.base.links.flush(self.base.store.mark(), self.map.map(), net);
         }

@@ -107,7 +107,7 @@ impl Node {
                 producers: replica.producers(),
             })
         });
-        let led = led.collect();
+        let (led, slow_peers) = (led.collect(), self.base.links.take_slow_peers());
         let seats = self.groups().filter(|group| !matches!(group.id(), LogId::Partition(_)));
         let seats_led = seats.filter(|group| group.leading_term().is_some());
         Report {
@@ -122,7 +122,7 @@ impl Node {
             lacking: self.lacking().take(MAX_LACKING).collect(),
             lacking_count: self.lacking().count(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
-            slow_peers: Vec::new(),
+            slow_peers,
             remains: self.durable_remains(),
             groups_led: seats_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }

@@ -96,6 +96,9 @@ impl Census {
         for (id, heard) in &mut self.heard {
             heard.accused_since = accused.contains(id).then(|| heard.accused_since.unwrap_or(now.instant));
             if heard.accused_since.is_some_and(|since| now.instant - since >= self.policy.slow_after) {
+                if heard.shunned_until <= now.instant {
+                    tracing::warn!(node = %heard.report.member.address, "a node is slow, and will be given no work");
+                }
                 heard.shunned_until = now.instant + self.policy.quarantine;
             }
         }
@@ -216,15 +219,22 @@ impl Heard {
     }
 }
 
-/// The nodes that are slow by the word of two others. One word is not enough, since a slow node finds
-/// all its peers slow. If many are accused, the cluster is overloaded and moving work will not help.
+/// The nodes that are slow by the word of two others. If many are, the cluster is overloaded, and if a
+/// whole zone of several is, it is just far away. Moving work would help with neither.
 fn accused(up: &[&Heard]) -> Vec<NodeId> {
     let mut accusers = BTreeMap::<NodeId, usize>::new();
     for peer in up.iter().flat_map(|heard| &heard.report.slow_peers) {
         *accusers.entry(*peer).or_default() += 1;
     }
     accusers.retain(|_, count| *count >= 2);
-    if 3 * accusers.len() > up.len() { Vec::new() } else { accusers.into_keys().collect() }
+    if 3 * accusers.len() > up.len() {
+        return Vec::new();
+    }
+    let stands_out = |suspect: &&&Heard| {
+        let zone = || up.iter().filter(|it| it.report.zone == suspect.report.zone);
+        zone().count() == 1 || zone().any(|it| !accusers.contains_key(&it.id()))
+    };
+    up.iter().filter(|it| accusers.contains_key(&it.id())).filter(stands_out).map(|it| it.id()).collect()
 }
 
 fn later(time: Timestamp, by: Duration) -> Timestamp {

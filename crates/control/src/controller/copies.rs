@@ -57,7 +57,7 @@ impl Copier {
         let leavers: Vec<_> = survey.map.nodes().filter(|node| is_leaving(survey, node)).collect();
         self.cursors.retain(|id, _| leavers.iter().any(|node| node.member.id == *id));
         let fit: Vec<_> =
-            survey.map.nodes().filter(|it| survey.fitness(it.member.id) == Fitness::Fit).collect();
+            survey.map.nodes().filter(|it| survey.fitness(it.member.id) <= Fitness::Slow).collect();
         let mut add = BTreeMap::new();
         for node in leavers {
             let cursor = self.cursors.entry(node.member.id).or_default();
@@ -118,7 +118,7 @@ fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) 
     let taken: Vec<_> = stayers.iter().map(|node| survey.zone(*node)).collect();
     let rank = |node: &&&NodeInfo| {
         let (id, crowding) = (node.member.id, taken.iter().filter(|zone| **zone == node.zone).count());
-        (crowding, inbound.is_full(survey, id), node.placed.len() + inbound.files(id))
+        (crowding, survey.fitness(id), inbound.is_full(survey, id), node.placed.len() + inbound.files(id))
     };
     fit.iter().filter(|node| !holders.contains(&node.member.id)).min_by_key(rank).map(|node| node.member.id)
 }

@@ -17,7 +17,9 @@ const SMALLEST_CUT_BYTES: u64 = 16 << 10;
 
 /// What placement could offer a child.
 struct Supply {
-    nodes: usize,
+    fit: usize,
+    /// The fit nodes and the slow ones, which are still better than a dead one.
+    usable: usize,
     zones: usize,
 }
 
@@ -26,7 +28,8 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
     let fit: Vec<_> = placer.hosts().iter().filter(|it| it.fitness == Fitness::Fit).map(|it| it.id).collect();
     let zones: BTreeSet<_> =
         fit.iter().filter(|id| survey.is_steady(**id)).map(|id| survey.zone(*id)).collect();
-    let supply = Supply { nodes: fit.len(), zones: zones.len() };
+    let usable = placer.hosts().iter().filter(|host| host.fitness <= Fitness::Slow).count();
+    let supply = Supply { fit: fit.len(), usable, zones: zones.len() };
 
     let (mut repairs, mut cuts) = (Vec::new(), Vec::new());
     for lineage in survey.map.lineages() {
@@ -47,11 +50,17 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
 /// Why a child would be better placed. A bad replica is no reason while there is no better node.
 fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Supply) -> Option<String> {
     let replicas = &partition.replicas;
-    let fit = replicas.iter().filter(|node| survey.fitness(**node) == Fitness::Fit).count();
-    if replicas.len() != wanted && supply.nodes >= wanted {
+    let at_least = |fitness| replicas.iter().filter(|node| survey.fitness(**node) <= fitness).count();
+    let (fit, usable) = (at_least(Fitness::Fit), at_least(Fitness::Slow));
+    let complaint_below = |fitness| {
+        replicas.iter().filter(|it| survey.fitness(**it) > fitness).find_map(|it| complaint(survey, *it))
+    };
+    if replicas.len() != wanted && supply.usable >= wanted {
         Some(format!("it has {} replicas, and its stream wants {wanted}", replicas.len()))
-    } else if fit < wanted.min(supply.nodes) {
-        replicas.iter().find_map(|node| complaint(survey, *node))
+    } else if fit < wanted.min(supply.fit) {
+        complaint_below(Fitness::Fit)
+    } else if usable < wanted.min(supply.usable) {
+        complaint_below(Fitness::Slow)
     } else {
         let is_crowded = fit == wanted && survey.spread(replicas) < wanted.min(supply.zones);
         is_crowded.then(|| "its replicas share a zone, and another zone has room".into())

@@ -80,6 +80,6 @@ fn newcomer(survey: &Survey, stayers: &[NodeId], sitting: &[NodeId], decided: &[
     };
     let nodes = survey.map.nodes().map(|node| node.member.id);
     nodes
-        .filter(|id| !sitting.contains(id) && survey.fitness(*id) == Fitness::Fit)
-        .min_by_key(|id| (survey.crowding(survey.zone(*id), stayers), seats(id)))
+        .filter(|id| !sitting.contains(id) && survey.fitness(*id) <= Fitness::Slow)
+        .min_by_key(|id| (survey.fitness(*id), survey.crowding(survey.zone(*id), stayers), seats(id)))
 }

@@ -350,6 +350,8 @@ impl Cluster {
             (0..).zip(self.map.ledgers()).map(|(shard, voters)| (LogId::Ledger(shard), voters.clone()));
         let groups = ledgers.chain([(LogId::Metadata, self.map.voters().to_vec())]);
         let node = &self.nodes[n];
+        // To a slow node, it may be the others that seem slow.
+        let blames_all = self.nodes.iter().position(|node| node.slow) == Some(n);
         let peers = self.nodes.iter().take(16).filter(|peer| peer.member.id != me);
         Report {
             member: node.member.clone(),
@@ -363,7 +365,7 @@ impl Cluster {
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),
             recovering: Vec::new(),
-            slow_peers: peers.filter(|peer| peer.slow || node.slow).map(|peer| peer.member.id).collect(),
+            slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),
             remains: Vec::new(),
             groups_led: groups.filter(|(_, voters)| n == 0 && self.has_majority(voters)).collect(),
         }

@@ -168,6 +168,24 @@ fn a_slow_node_is_shunned_and_the_peers_that_it_blames_are_not() {
 }
 
 #[test]
+fn a_slow_node_is_better_than_none() {
+    let mut cluster = busy(4, 2);
+    cluster.nodes[3].slow = true;
+    cluster.run(10);
+    cluster.nodes[1].up = false;
+    cluster.run_until(40, Cluster::is_healthy);
+    assert_eq!((open_on(&cluster, 3), cluster.fewest_copies()), (24, Some(3)));
+}
+
+#[test]
+fn a_zone_that_is_far_away_keeps_its_replicas() {
+    let mut cluster = busy(6, 1);
+    (cluster.nodes[1].slow, cluster.nodes[4].slow) = (true, true);
+    cluster.run(30);
+    assert_eq!(cluster.tally, Tally::default());
+}
+
+#[test]
 fn a_cluster_of_one_grows_into_three_voters_and_three_replicas() {
     let mut cluster = Cluster::with_stream(1, 2, StreamSettings { replicas: 1, ..Default::default() }, 1);
     cluster.add_node();

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{Address, BootId, Instant};
 
+use super::delay::Delay;
+
 /// How long a peer that matters may be quiet before it is pinged.
 const PING_AFTER: Duration = Duration::from_millis(150);
 /// How long after its last frame a peer is still told that it is heard.
@@ -33,6 +35,7 @@ pub(super) struct Link {
     /// A peer is presumed reachable until it has been given the chance to answer and has not.
     pub reachable: bool,
     pub owes_envelope: bool,
+    pub delay: Delay,
     wanted_at: Instant,
     heard_at: Option<Instant>,
     /// When it last said that it hears us, or when we began to wait for that.
@@ -52,6 +55,7 @@ impl Link {
             backlog: 0,
             reachable: true,
             owes_envelope: false,
+            delay: Delay::default(),
             wanted_at: now,
             heard_at: None,
             confirmed_at: now,

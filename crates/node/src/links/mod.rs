@@ -4,6 +4,7 @@
 //! there is no all-to-all. Liveness is judged here, once for each pair of nodes, however many groups they
 //! share. A reset connection is believed at once, which is what makes failover after a crash quick.
 
+mod delay;
 mod handshake;
 mod link;
 
@@ -16,6 +17,8 @@ use tidelog_protocol::wire::Founding;
 use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, codec, frame, marks};
 use tidelog_storage::Mark;
 
+use self::delay::SyncTimer;
+pub(crate) use self::delay::Timing;
 use self::link::Link;
 use crate::message::{Envelope, PeerMessage};
 
@@ -62,6 +65,7 @@ pub(crate) struct Links {
     /// would have idle nodes saving each other's marks for ever.
     mark: Mark,
     spoke_raft: bool,
+    pub syncs: SyncTimer,
     /// The latest mark of each peer, to be shown to it when it next connects.
     pub witnessed: BTreeMap<NodeId, Mark>,
 }
@@ -81,6 +85,7 @@ impl Links {
             events,
             mark,
             spoke_raft: false,
+            syncs: SyncTimer::default(),
             witnessed,
         }
     }
@@ -100,6 +105,13 @@ impl Links {
     /// The peers that are connected and answering.
     pub fn connected(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().filter(|(_, link)| link.reachable && !link.conns.is_empty()).map(|(node, _)| *node)
+    }
+
+    /// The peers that have been much slower than the others ever since the last call.
+    pub fn take_slow_peers(&mut self) -> Vec<NodeId> {
+        delay::outliers(
+            self.links.iter_mut().filter_map(|(node, link)| Some((link.delay.take()?, *node))).collect(),
+        )
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -165,6 +177,7 @@ impl Links {
             return false;
         }
         link.on_heard(self.now, envelope.hears_you);
+        envelope.timing.iter().for_each(|timing| link.delay.on_timing(self.now, timing));
         if envelope.ping {
             link.owes_envelope = true;
             self.busy.push(from);
@@ -248,6 +261,7 @@ impl Links {
                 hears_you: link.hears_it(self.now),
                 ping,
                 map_index: map.index(),
+                timing: link.delay.timing_to_send(self.now, self.syncs.sync_time(self.now)),
             };
             if let Some(out) = net.outbox(conn) {
                 frame::write_with(out, |body| {

@@ -5,9 +5,11 @@
 mod bad_input;
 mod disks;
 mod faults;
+mod force_seal;
 mod library;
 mod nodes;
 mod records;
+mod scaling;
 mod security;
 mod streams;
 mod support;

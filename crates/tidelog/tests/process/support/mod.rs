@@ -3,6 +3,7 @@
 mod cluster;
 mod history;
 mod load;
+mod numbers;
 mod run;
 
 use std::io::{Read, Write};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 
 pub use cluster::TestCluster;
 pub use load::Load;
+pub use numbers::numbered;
 pub use run::{Run, Running, tidelog};
 
 /// How long anything may take that has no promised time. It only keeps a failure from hanging.

@@ -1,0 +1,92 @@
+//! How long a peer takes to hear something, sync it and answer.
+//!
+//! Timings ride on envelopes that are being sent anyway. Only the *least* delay between two reports
+//! counts, so a burst or a hiccup accuses nobody.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Instant, NodeId};
+
+const TIMING_EVERY: Duration = Duration::from_millis(50);
+/// A delay below this is not worth moving anything for.
+const NOTICEABLE: Duration = Duration::from_millis(20);
+/// A slow peer takes this many times as long as a typical one.
+const SLOW_FACTOR: u32 = 4;
+/// A sync that ended longer ago than this says nothing of the disk now.
+const SYNC_MEMORY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    /// The sender's clock.
+    sent_at_us: u64,
+    /// The receiver's last `sent_at_us`, and how long the sender has sat on it.
+    echo: Option<(u64, Duration)>,
+    /// How long the sender's disk takes to sync.
+    sync_time: Duration,
+}
+
+/// The measurements of one link.
+#[derive(Default)]
+pub(super) struct Delay {
+    sent_at: Instant,
+    /// The peer's last `sent_at_us`, and when it arrived.
+    to_echo: Option<(u64, Instant)>,
+    least: Option<Duration>,
+}
+
+impl Delay {
+    pub fn timing_to_send(&mut self, now: Instant, sync_time: Duration) -> Option<Timing> {
+        (now - self.sent_at >= TIMING_EVERY).then(|| {
+            self.sent_at = now;
+            let echo = self.to_echo.take().map(|(stamp, arrived_at)| (stamp, now - arrived_at));
+            Timing { sent_at_us: now.0, echo, sync_time }
+        })
+    }
+
+    pub fn on_timing(&mut self, now: Instant, timing: &Timing) {
+        self.to_echo = Some((timing.sent_at_us, now));
+        if let Some((stamp, held)) = timing.echo {
+            let delay = (now - Instant(stamp)).saturating_sub(held).saturating_add(timing.sync_time);
+            self.least = Some(self.least.map_or(delay, |least| least.min(delay)));
+        }
+    }
+
+    /// The least delay since the last call.
+    pub fn take(&mut self) -> Option<Duration> {
+        self.least.take()
+    }
+}
+
+/// Times this node's own syncs.
+#[derive(Default)]
+pub(crate) struct SyncTimer {
+    /// The write being timed, and when it was first seen waiting.
+    pending: Option<(u64, Instant)>,
+    took: Duration,
+    ended_at: Instant,
+}
+
+impl SyncTimer {
+    pub fn observe(&mut self, now: Instant, written: u64, durable: u64) {
+        if let Some((_, began)) = self.pending.take_if(|(write, _)| *write <= durable) {
+            (self.took, self.ended_at) = (now - began, now);
+        }
+        if written > durable {
+            self.pending.get_or_insert((written, now));
+        }
+    }
+
+    pub(super) fn sync_time(&self, now: Instant) -> Duration {
+        let last = if now - self.ended_at < SYNC_MEMORY { self.took } else { Duration::ZERO };
+        self.pending.map_or(last, |(_, began)| last.max(now - began))
+    }
+}
+
+/// The peers that are much slower than the median. If all are slow, it is this node that is.
+pub(super) fn outliers(mut delays: Vec<(Duration, NodeId)>) -> Vec<NodeId> {
+    delays.sort_unstable();
+    let Some((typical, _)) = delays.get(delays.len().saturating_sub(1) / 2) else { return Vec::new() };
+    let limit = NOTICEABLE.max(typical.saturating_mul(SLOW_FACTOR));
+    delays.iter().filter(|(delay, _)| *delay > limit).map(|(_, node)| *node).collect()
+}

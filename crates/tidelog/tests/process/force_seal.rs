@@ -1,0 +1,84 @@
+//! A range that has lost its majority goes on, with no wrong answer, even when the lost nodes return.
+
+use std::io::Write;
+
+use serde_json::Value;
+
+use crate::support::{TestCluster, eventually, numbered};
+
+/// A stream of one partition, on nodes that the metadata group can do without. Gives its id and nodes.
+fn doomed() -> (TestCluster, Value, Vec<usize>) {
+    let mut cluster = TestCluster::with_stream(3, 1);
+    cluster.add_nodes(3).unwrap();
+    cluster.up().unwrap();
+    let (id, nodes) = eventually("the partition is on at most one founder", || {
+        let open = cluster.open().remove(0);
+        let nodes = cluster.nodes_named(&open["replicas"]);
+        if nodes.iter().filter(|node| **node < 3).count() <= 1 {
+            return Some((open["id"].clone(), nodes));
+        }
+        cluster.reshard(&format!("roll s {}", open["id"]));
+        None
+    });
+    cluster.expect_healthy();
+    (cluster, id, nodes)
+}
+
+/// Asks without `--accept-loss` until the cluster agrees that the partition is stuck, and then with it.
+fn force(cluster: &TestCluster, id: &Value, lost: usize) {
+    eventually("the partition is given up for lost", || {
+        let answer =
+            cluster.tidelog(&format!("partition force-seal s {id} --json")).fails(1, "").json().pop()?;
+        (cluster.nodes_named(&answer["at_risk"][0]["lost"]).len() == lost).then_some(())
+    });
+    assert_eq!(cluster.reshard(&format!("force-seal s {id} --accept-loss"))["outcome"], "done");
+}
+
+#[test]
+fn a_survivor_that_lagged_is_all_that_is_kept() {
+    let (mut cluster, id, nodes) = doomed();
+    cluster.tidelog(&format!("partition force-seal s {id} --accept-loss")).fails(1, "may yet recover");
+    cluster.save_numbers(0..100);
+    let (_, survivor) = cluster.led(0);
+    cluster.stop(survivor).unwrap();
+
+    // These reach only the two that will be lost, and a reader sees them.
+    cluster.save_numbers(100..200);
+    let mut producer = cluster.tidelog("produce s --json").spawn();
+    let mut stdin = producer.stdin();
+    let mut send = |number| stdin.write_all(numbered(number).as_bytes()).unwrap();
+    send(200);
+    assert_eq!(producer.next_json()["outcome"], "saved");
+    let (_, beyond_the_end) = cluster.read_numbers(None);
+    nodes.iter().filter(|node| **node != survivor).for_each(|node| cluster.kill(*node).unwrap());
+    cluster.start(survivor).unwrap();
+    send(201);
+
+    force(&cluster, &id, 2);
+    assert_eq!(producer.next_json()["outcome"], "unknown");
+    send(300);
+    assert_eq!(producer.next_json()["outcome"], "saved");
+    cluster.save_numbers(301..400);
+    assert_eq!(cluster.read_numbers(Some(&beyond_the_end)).0, Vec::from_iter(300..400));
+    let (kept, _) = cluster.read_numbers(None);
+    assert_eq!(kept, Vec::from_iter((0..100).chain(300..400)));
+
+    cluster.up().unwrap();
+    cluster.expect_healthy();
+    cluster.kill(survivor).unwrap();
+    assert_eq!(cluster.read_numbers(None).0, kept, "the nodes that came back must serve the same history");
+}
+
+#[test]
+fn with_no_survivor_and_a_split_pending_the_range_goes_on_empty() {
+    let (mut cluster, id, nodes) = doomed();
+    cluster.save_numbers(0..100);
+    nodes.iter().for_each(|node| cluster.kill(*node).unwrap());
+    assert_eq!(cluster.reshard(&format!("split s {id} --timeout 3"))["outcome"], "unknown");
+
+    force(&cluster, &id, 3);
+    cluster.save_numbers(100..200);
+    cluster.up().unwrap();
+    cluster.expect_healthy();
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(100..200));
+}

@@ -1,0 +1,67 @@
+//! Partitions come, go and move by themselves: with the load, with the nodes, and with age.
+
+use crate::support::{TestCluster, eventually};
+
+fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    eventually(what, || holds().then_some(()));
+}
+
+fn hosts(cluster: &TestCluster) -> Vec<usize> {
+    cluster.open().iter().flat_map(|open| cluster.nodes_named(&open["replicas"])).collect()
+}
+
+#[test]
+fn a_stream_splits_under_load_and_merges_when_it_ends() {
+    let cluster = TestCluster::with_stream(3, 1);
+    cluster.tidelog("stream configure s --autoscale 1..8 --partition-rate 20").succeeds();
+    let mut written = 0;
+    until("it has split to its maximum", || {
+        cluster.save_numbers(written..written + 200);
+        written += 200;
+        cluster.open().len() == 8
+    });
+    until("it has merged back", || cluster.open().len() == 1);
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..written));
+}
+
+#[test]
+fn new_nodes_take_load_and_the_data_outlives_every_founder() {
+    let mut cluster = TestCluster::with_stream(3, 6);
+    cluster.save_numbers(0..3000);
+    let drain = |cluster: &TestCluster, node: usize| {
+        cluster.tidelog(&format!("node drain {}", cluster.nodes()[node].listen))
+    };
+    drain(&cluster, 0).fails(1, "add a node");
+
+    cluster.add_nodes(3).unwrap();
+    cluster.up().unwrap();
+    until("the new nodes have load", || (3..6).all(|node| hosts(&cluster).contains(&node)));
+    for node in 0..3 {
+        drain(&cluster, node).succeeds();
+        cluster.kill(node).unwrap();
+    }
+    cluster.expect_healthy();
+    cluster.save_numbers(3000..3100);
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..3100));
+}
+
+#[test]
+fn retention_deletes_old_records_and_says_so_to_a_reader_that_missed_them() {
+    let cluster = TestCluster::with_stream(3, 2);
+    cluster.save_numbers(0..100);
+    let (_, behind) = cluster.read_numbers(None);
+    cluster.save_numbers(100..200);
+    let (_, caught_up) = cluster.read_numbers(None);
+
+    cluster.tidelog("stream configure s --retention 1s").succeeds();
+    until("the first partitions have left the lineage", || {
+        let description = cluster.tidelog("stream describe s --lineage --json").json();
+        description["partitions"].as_array().unwrap().iter().all(|it| it["start_offset"] != 0)
+    });
+    cluster.tidelog("stream configure s --retention off").succeeds();
+    cluster.save_numbers(200..300);
+
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(200..300));
+    assert_eq!(cluster.read_numbers(Some(&caught_up)).0, Vec::from_iter(200..300));
+    cluster.tidelog(&format!("consume s --until-end --checkpoint {behind}")).fails(1, "retention");
+}
