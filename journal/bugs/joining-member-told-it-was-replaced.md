@@ -14,3 +14,5 @@ nothing if that has been done, and it asks again.
 **Why the tests missed it.** The model's test of 2,000 members did not count expulsions, and would not have met the race if it had.
 The random test took any expulsion as a reason to allow repeats. It now fails on one unless it has killed or paused a member, and
 the two steps in one entry have a test of their own.
+
+It had in fact shown expulsions in 7 of 1,500 seeds, which we put down to outages without looking. Those seven have none now.
