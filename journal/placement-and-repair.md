@@ -41,3 +41,12 @@ controller's own included, deletes nothing.
 
 In the model, a wiped node of three gets 4,824 sealed files back in 6 s. That measures the controller's pacing (512
 files on their way to a node at once), not any disk.
+
+## Slow nodes
+A node's delay is the round trip to it plus its sync time, timed on frames that are sent anyway. Each node reports the
+peers whose *least* delay since its last report was over 20 ms and four times the median. Two such reports for 2 s make
+a node slow. It then loses its open partitions, and gets none for 60 s, since an empty node always looks fast.
+
+Two mistakes were caught while writing that. A zone that is just far away would have been emptied, so a whole zone is
+never slow. And a wiped node that was slow because it was busy copying would have been refused the rest of its files, so
+a slow node still takes repairs when there is no other.

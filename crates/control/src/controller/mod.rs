@@ -122,6 +122,10 @@ impl Controller {
         if !self.census.is_up(now.instant, map, member.id) || report.stopping {
             self.placer = None;
         }
+        // A newcomer that was unseated before it had heard from its group never catches up, and need not.
+        let is_unseated =
+            |log| map.groups().any(|(it, voters)| it == log && !voters.contains(&report.member.id));
+        report.recovering.retain(|log| !is_unseated(*log));
         for partition in std::mem::take(&mut report.led) {
             self.loads.record(now.instant, map, report.member.id, partition);
         }

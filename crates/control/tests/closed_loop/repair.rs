@@ -1,7 +1,7 @@
 //! Nodes die, restart, lose their disks, fill up, slow down, join and leave.
 
 use tidelog_protocol::wire::{AdminChange, NodeStatus, Refusal};
-use tidelog_protocol::{NodeId, StreamSettings};
+use tidelog_protocol::{LogId, NodeId, StreamSettings};
 
 use crate::cluster::{Cluster, STREAM, Tally};
 
@@ -183,6 +183,15 @@ fn a_zone_that_is_far_away_keeps_its_replicas() {
     (cluster.nodes[1].slow, cluster.nodes[4].slow) = (true, true);
     cluster.run(30);
     assert_eq!(cluster.tally, Tally::default());
+}
+
+#[test]
+fn only_a_replica_that_is_wanted_has_to_catch_up() {
+    let mut cluster = busy(4, 0);
+    cluster.nodes[3].recovering = vec![LogId::Ledger(0)];
+    assert!(cluster.is_healthy());
+    cluster.nodes[2].recovering = vec![LogId::Ledger(0)];
+    assert!(!cluster.is_healthy());
 }
 
 #[test]
