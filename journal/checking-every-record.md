@@ -59,6 +59,12 @@ The first version waited a random part of a reshard's length after `begun`. That
 In crash-at-peak.toml, 11 of 12 kills landed while the children were still being prepared, when the parent
 takes writes as usual, and none after the seal. Now it draws a step first, and then a moment.
 
+## Cutting the network without root
+Nodes advertise the port of a proxy, which stops passing bytes on. To cut a node off it must also stop the
+connections that the node *dialled*, so it asks the kernel whose socket is calling. At first the proxy ran inside
+the coordinator. In deep-history.toml the coordinator then sat at 19,996 open files and could not even find its
+target: 2,000 readers had each dialled up to nine nodes. Now each node has a proxy process of its own.
+
 ## An accidental test
 The first full day was run with a clean-up command queued behind it, which deleted the nodes' folders 20 s before
 the end. Four nodes stopped. The report named them, and counted 34,771 unanswered and 95,887 undelivered.

@@ -14,8 +14,8 @@ use crate::workload::Action;
 use crate::{Report, Workload};
 
 const INTERRUPTED: i32 = 130;
-/// The coordinator's own work is light, but its proxy may carry all the traffic.
-const MAX_THREADS: usize = 6;
+/// The coordinator's work is light, and what blocks gets a thread of its own.
+const THREADS: usize = 2;
 
 /// All that a workload leaves open.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -85,9 +85,8 @@ impl Plan {
                 .map(String::from)
                 .collect(),
         };
-        let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_THREADS);
         let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+            tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
         runtime.block_on(async {
             for kind in [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()] {
                 let mut signal = signal(kind)?;

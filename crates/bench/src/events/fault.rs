@@ -92,17 +92,17 @@ impl Director {
         match scene.event.action {
             Action::Pause => nodes.signal(victims, Signal::STOP)?,
             Action::Isolate => {
-                nodes.impair(victims, Impairment { mute: true, deaf: true, ..Default::default() })
+                nodes.impair(victims, Impairment { mute: true, deaf: true, ..Default::default() })?
             }
             Action::CutOneWay => {
                 let mute = scene.random.random();
-                nodes.impair(victims, Impairment { mute, deaf: !mute, ..Default::default() });
+                nodes.impair(victims, Impairment { mute, deaf: !mute, ..Default::default() })?;
                 return Ok(Some(if mute { "nothing gets out" } else { "nothing gets in" }.into()));
             }
             Action::Slow => nodes.impair(
                 victims,
                 Impairment { delay: Duration::from_secs_f64(ms / 1e3), ..Default::default() },
-            ),
+            )?,
             Action::FullDisk => write(QUOTA, "0".into())?,
             Action::SlowDisk => write(SYNC_DELAY, format!("{ms:.0}"))?,
             Action::Drain => {
@@ -140,7 +140,7 @@ impl Director {
         match action {
             Action::Pause => nodes.signal(victims, Signal::CONT)?,
             Action::Isolate | Action::CutOneWay | Action::Slow => {
-                nodes.impair(victims, Impairment::default())
+                nodes.impair(victims, Impairment::default())?
             }
             Action::FullDisk => remove(QUOTA),
             Action::SlowDisk => remove(SYNC_DELAY),

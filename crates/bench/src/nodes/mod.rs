@@ -2,23 +2,25 @@
 
 mod accounts;
 pub mod folder;
+mod proxies;
 mod proxy;
 mod scratch;
 mod sockets;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result, bail};
 use tidelog_local::{Cluster, NodeSpec, Signal};
 
 pub use accounts::{Statement, Usage};
-pub use proxy::Impairment;
+pub use proxy::{Impairment, proxy};
 pub use scratch::{clear_up_and_exit, folder_for_run};
 
 use crate::workload::{Action, Workload};
 use accounts::{Accounts, Process};
-use proxy::Proxy;
+use proxies::Proxies;
+use proxy::Notice;
 use scratch::Scratch;
 
 /// Clients are given at most this many addresses, and learn the rest.
@@ -39,8 +41,9 @@ pub struct Hosting {
 #[derive(Debug)]
 pub struct Nodes {
     pub seeds: String,
-    pub accounts: Arc<Accounts>,
-    proxy: Option<Proxy>,
+    pub accounts: Accounts,
+    /// Only if the workload has network faults.
+    proxies: Option<Mutex<Proxies>>,
     hosting: Hosting,
     zones: Option<usize>,
     /// The processes must be gone before their folders go, so the order of these matters.
@@ -50,11 +53,11 @@ pub struct Nodes {
 impl Nodes {
     /// Blocks until the cluster is ready.
     pub fn start(workload: &Workload, hosting: &Hosting, program: &Path) -> Result<Self> {
-        let (accounts, mut actions) = (Arc::<Accounts>::default(), workload.events.iter().map(|e| e.action));
+        let mut actions = workload.events.iter().map(|event| event.action);
         let mut nodes = Self {
             seeds: hosting.cluster.clone().unwrap_or_default(),
-            proxy: actions.clone().any(Action::needs_proxy).then(|| Proxy::new(accounts.clone())),
-            accounts,
+            proxies: actions.clone().any(Action::needs_proxy).then(|| Mutex::new(Proxies::new(program))),
+            accounts: Accounts::default(),
             hosting: hosting.clone(),
             zones: workload.cluster.zones,
             ours: None,
@@ -91,9 +94,9 @@ impl Nodes {
         cluster.add_nodes(count)?;
         self.zones.inspect(|zones| cluster.spread_over_zones(*zones));
         for n in added.clone() {
-            if let Some(proxy) = &self.proxy {
+            if let Some(mut proxies) = self.proxies() {
                 let advertised = cluster.ports().take()?;
-                proxy.front(n, &advertised, &cluster.nodes()[n].listen)?;
+                proxies.front(n, &advertised, &cluster.nodes()[n].listen)?;
                 cluster.nodes_mut()[n].advertise = Some(advertised);
             }
             let node = &mut cluster.nodes_mut()[n];
@@ -113,6 +116,7 @@ impl Nodes {
             let pid = cluster.pid(node).with_context(|| cluster.nodes()[node].log_tail(5))?;
             let NodeSpec { listen, http, .. } = &cluster.nodes()[node];
             self.accounts.open(Process::new(node, pid, listen, http));
+            self.tell_proxies(Notice::Running { node, pid })?;
         }
         Ok(())
     }
@@ -130,9 +134,16 @@ impl Nodes {
         nodes.iter().try_for_each(|&node| cluster.signal(node, signal))
     }
 
-    pub fn impair(&self, nodes: &[usize], impairment: Impairment) {
-        let proxy = self.proxy.as_ref().expect("a workload with network faults has one");
-        nodes.iter().for_each(|&node| proxy.impair(node, impairment));
+    pub fn impair(&self, nodes: &[usize], impairment: Impairment) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.tell_proxies(Notice::Impair { node, impairment }))
+    }
+
+    fn tell_proxies(&self, notice: Notice) -> Result<()> {
+        self.proxies().map_or(Ok(()), |mut proxies| proxies.tell_all(notice))
+    }
+
+    fn proxies(&self) -> Option<MutexGuard<'_, Proxies>> {
+        Some(self.proxies.as_ref()?.lock().expect("a panic ends the run"))
     }
 
     pub fn spec(&self, node: usize) -> NodeSpec {

@@ -3,29 +3,37 @@
 //! A cut is a black hole, as on a real network. Nothing is refused or reset; bytes, and the news that a
 //! connection has closed, simply wait until it heals.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidelog_protocol::frame;
 use tidelog_protocol::wire::{Greeting, Role};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::accounts::Accounts;
 use super::sockets::{is_owner, sockets};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// With the chunk size, this bounds what one direction of a connection holds.
 const CHUNKS_IN_FLIGHT: usize = 1024;
 const ACCEPT_BACKLOG: u32 = 4096;
+/// A node may dial before we have been told that it is running.
+const OWNER_LOOKUPS: usize = 100;
+
+thread_local! {
+    /// Shared by all connections, so that an idle one holds no buffer.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
+}
 
 /// What is wrong with one node's network.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Impairment {
     pub mute: bool,
     pub deaf: bool,
@@ -33,30 +41,44 @@ pub struct Impairment {
     pub delay: Duration,
 }
 
-#[derive(Clone, Debug)]
-pub struct Proxy {
+/// What a proxy is told, as a line of JSON on its standard input.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Front { node: usize, advertised: String, listen: String },
+    Running { node: usize, pid: u32 },
+    Impair { node: usize, impairment: Impairment },
+}
+
+#[derive(Clone, Debug, Default)]
+struct Proxy {
     impairments: watch::Sender<BTreeMap<usize, Impairment>>,
-    accounts: Arc<Accounts>,
+    pids: watch::Sender<BTreeMap<usize, u32>>,
 }
 
 /// A node's number, or `None` for a client.
 type Party = Option<usize>;
 
+/// Is one of a benchmark's proxies, until standard input ends.
+pub fn proxy() -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (proxy, _context) = (Proxy::default(), runtime.enter());
+    io::stdin().lines().try_for_each(|line| proxy.heed(serde_json::from_str(&line?)?))
+}
+
 impl Proxy {
-    pub fn new(accounts: Arc<Accounts>) -> Self {
-        Self { impairments: watch::Sender::default(), accounts }
-    }
-
-    pub fn impair(&self, node: usize, impairment: Impairment) {
-        self.impairments.send_modify(|all| _ = all.insert(node, impairment));
-    }
-
-    /// Passes connections to `advertised` on to the node, for as long as the runtime lives.
-    pub fn front(&self, node: usize, advertised: &str, listen: &str) -> anyhow::Result<()> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(advertised.parse()?)?;
-        tokio::spawn(self.clone().accept(socket.listen(ACCEPT_BACKLOG)?, node, listen.into()));
+    fn heed(&self, notice: Notice) -> anyhow::Result<()> {
+        match notice {
+            Notice::Running { node, pid } => self.pids.send_modify(|all| _ = all.insert(node, pid)),
+            Notice::Impair { node, impairment } => {
+                self.impairments.send_modify(|all| _ = all.insert(node, impairment))
+            }
+            Notice::Front { node, advertised, listen } => {
+                let socket = TcpSocket::new_v4()?;
+                socket.set_reuseaddr(true)?;
+                socket.bind(advertised.parse()?)?;
+                tokio::spawn(self.clone().accept(socket.listen(ACCEPT_BACKLOG)?, node, listen.into()));
+            }
+        }
         Ok(())
     }
 
@@ -87,16 +109,23 @@ impl Proxy {
         let mut first_bytes = [0; 64];
         let length = caller.peek(&mut first_bytes).await?;
         let greeting = frame::take(&mut &first_bytes[..length], frame::MAX_GREETING_BYTES).ok().flatten();
-        if greeting.map(Greeting::accept) == Some(Ok(Role::Client)) {
+        if greeting.map(Greeting::accept) != Some(Ok(Role::Node)) {
             return Ok(None);
         }
-        let (from, to, accounts) =
-            (caller.peer_addr()?.port(), caller.local_addr()?.port(), self.accounts.clone());
-        let find_owner = move || {
-            let socket = sockets(Some(from)).ok()?.into_iter().find(|socket| socket.remote_port == to)?;
-            accounts.processes().into_iter().find(|process| is_owner(process.pid, &socket))
-        };
-        Ok(tokio::task::spawn_blocking(find_owner).await?.map(|process| process.node))
+        let (from, to) = (caller.peer_addr()?.port(), caller.local_addr()?.port());
+        for _ in 0..OWNER_LOOKUPS {
+            let pids = self.pids.borrow().clone();
+            let find_owner = move || {
+                let socket = sockets(Some(from)).ok()?.into_iter().find(|socket| socket.remote_port == to)?;
+                pids.into_iter().find(|(_, pid)| is_owner(*pid, &socket))
+            };
+            if let Some((node, _)) = tokio::task::spawn_blocking(find_owner).await? {
+                return Ok(Some(node));
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        // Letting it through could open a hole in a cut.
+        Err(io::Error::other("no node owns this connection"))
     }
 
     /// One direction of one connection. An empty chunk is its end.
@@ -124,39 +153,46 @@ impl Proxy {
 
 const WELL: Impairment = Impairment { mute: false, deaf: false, delay: Duration::ZERO };
 
-async fn collect(mut source: ReadHalf<'_>, chunks: mpsc::Sender<(Instant, Vec<u8>)>) {
-    let mut buffer = Vec::with_capacity(CHUNK_BYTES);
-    loop {
-        buffer.clear();
-        let length = source.read_buf(&mut buffer).await.unwrap_or(0);
-        if chunks.send((Instant::now(), buffer.clone())).await.is_err() || length == 0 {
-            return;
+async fn collect(source: ReadHalf<'_>, chunks: mpsc::Sender<(Instant, Vec<u8>)>) {
+    while source.readable().await.is_ok() {
+        match SCRATCH
+            .with_borrow_mut(|scratch| source.try_read(scratch).map(|length| scratch[..length].to_vec()))
+        {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Ok(chunk) if !chunk.is_empty() => {
+                if chunks.send((Instant::now(), chunk)).await.is_err() {
+                    return;
+                }
+            }
+            _ => break,
         }
     }
+    _ = chunks.send((Instant::now(), Vec::new())).await;
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
+
     use super::*;
-    use crate::nodes::accounts::Process;
 
     #[tokio::test]
     async fn a_mute_node_is_not_heard_even_on_a_connection_that_it_dialled() {
-        let accounts = Arc::new(Accounts::default());
-        accounts.open(Process { node: 1, pid: std::process::id(), http: String::new(), listen_port: 0 });
-        let (proxy, mut ports) = (Proxy::new(accounts), tidelog_local::Ports::default());
+        let (proxy, mut ports) = (Proxy::default(), tidelog_local::Ports::default());
         let (advertised, listen) = (ports.take().unwrap(), ports.take().unwrap());
         let listener = TcpListener::bind(&listen).await.unwrap();
-        proxy.front(0, &advertised, &listen).unwrap();
-        proxy.impair(1, Impairment { mute: true, ..WELL });
+        proxy.heed(Notice::Front { node: 0, advertised: advertised.clone(), listen }).unwrap();
+        proxy.heed(Notice::Running { node: 1, pid: std::process::id() }).unwrap();
+        proxy.heed(Notice::Impair { node: 1, impairment: Impairment { mute: true, ..WELL } }).unwrap();
 
-        let mut caller = TcpStream::connect(&advertised).await.unwrap();
-        caller.write_u8(1).await.unwrap();
+        let (mut caller, mut greeting) = (TcpStream::connect(&advertised).await.unwrap(), Vec::new());
+        frame::write(&Greeting::from(Role::Node), &mut greeting);
+        caller.write_all(&greeting).await.unwrap();
         let (mut callee, _) = listener.accept().await.unwrap();
         callee.write_u8(2).await.unwrap();
         assert_eq!(caller.read_u8().await.unwrap(), 2, "it still hears");
         assert!(tokio::time::timeout(Duration::from_millis(100), callee.read_u8()).await.is_err());
-        proxy.impair(1, WELL);
-        assert_eq!(callee.read_u8().await.unwrap(), 1);
+        proxy.heed(Notice::Impair { node: 1, impairment: WELL }).unwrap();
+        assert_eq!(callee.read_u8().await.unwrap(), greeting[0]);
     }
 }

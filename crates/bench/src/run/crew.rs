@@ -15,9 +15,9 @@ use crate::fleet::Shard;
 use crate::link::{self, Inbox, News, Order, Outbox, Role, Share};
 use crate::workload::{Action, Mode, Workload};
 
-/// About half of what one worker can do, in the worst case of one record a frame.
-const SENDS_PER_WORKER: f64 = 40_000.0;
-const DELIVERIES_PER_WORKER: f64 = 80_000.0;
+/// Well under what one worker can do at one record a frame, which leaves it room to catch up after a stall.
+const SENDS_PER_WORKER: f64 = 20_000.0;
+const DELIVERIES_PER_WORKER: f64 = 40_000.0;
 /// A process may have 20,000 files open, and a connection that is being replaced takes two.
 const CONNECTIONS_PER_WORKER: u32 = 12_000;
 const CLOCK_PROBES: usize = 32;

@@ -5,7 +5,6 @@
 mod member;
 mod producers;
 mod readers;
-mod vans;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

@@ -1,7 +1,8 @@
 //! Offers the load through real producers, and takes their outcomes.
-//!
-//! When a producer's buffer is full the generator waits, so memory stays bounded. The records' intended
-//! times do not move, so the wait counts against every one of them.
+
+mod outcomes;
+mod sending;
+mod vans;
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -10,20 +11,17 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::{Outcome, ProducerHandle, ProducerPool, Reason, Write};
-use tidelog_protocol::{HashFunction, KeyHash, Offset, PartitionId, Random};
-use tokio::task::{spawn_local, yield_now};
+use tidelog_client::{ProducerHandle, ProducerPool};
+use tidelog_protocol::{KeyHash, Random};
+use tokio::task::spawn_local;
 
 use super::Worker;
-use super::vans::{Ticket, Vans};
-use crate::check::Extent;
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::Micros;
 use crate::fleet::{Arrivals, Keys, Mix, Stamp, random_for};
 use crate::link::{Cohort, News, Order};
-use crate::measure::{Activity, Stall, StallLog, Stalls, Tick};
+use crate::measure::{Stall, StallLog, Stalls, Tick};
+use vans::{Ticket, Vans};
 
-/// So many records are submitted before the sockets get a turn.
-const STRIDE: usize = 2048;
 const POLL: Duration = Duration::from_millis(2);
 
 /// A ticket that the client has.
@@ -120,139 +118,6 @@ impl Producers {
         tick.stalls = self.state.borrow_mut().stall_log.take();
     }
 
-    fn start(self: &Rc<Self>) {
-        let Worker { workload, shard, timetable, .. } = &*self.worker;
-        let share = |phase| self.mix.share(Some(phase)) / f64::from(workload.fleet.burst);
-        let random = random_for(workload.seed, "arrivals", shard.index as usize);
-        self.state.borrow_mut().arrivals =
-            Some(Arrivals::new(workload, &timetable.borrow(), share, random).peekable());
-        spawn_local(self.clone().generate());
-    }
-
-    async fn generate(self: Rc<Self>) {
-        while let Some(next) = self.submit_what_is_due() {
-            if next <= self.worker.clock.now() {
-                yield_now().await
-            } else {
-                self.worker.clock.sleep_until(next).await
-            }
-        }
-    }
-
-    /// Says when there will be more, if ever.
-    fn submit_what_is_due(&self) -> Option<Micros> {
-        let (state, tick) = (&mut *self.state.borrow_mut(), &mut *self.worker.tick.borrow_mut());
-        let (timetable, now) = (self.worker.timetable.borrow(), self.worker.clock.now());
-        for _ in 0..STRIDE {
-            let Some(&ticket) = state.vans.due.front() else {
-                match state.next_due()? {
-                    // A restart may put records back meanwhile, so never sleep for long.
-                    due if due > now => return Some(due.min(now + 5 * MILLISECOND)),
-                    due => self.draw(state, due, |sent| tick.phase(timetable.phase_at(sent)).offered += 1),
-                }
-                continue;
-            };
-            if !self.submit(state, ticket) {
-                state.pushed_back_at = now;
-                return Some(now + MILLISECOND);
-            }
-            state.vans.due.pop_front();
-            let lag = now.saturating_sub(ticket.intended.max(state.pushed_back_at));
-            tick.phase(timetable.phase_at(ticket.intended)).lag.record(lag);
-        }
-        Some(now)
-    }
-
-    /// Queues whatever it is that is `due`, and tells `offered` when each new record is to be sent.
-    fn draw(&self, state: &mut State, due: Micros, mut offered: impl FnMut(Micros)) {
-        if state.vans.next_release() == Some(due) {
-            return state.vans.release();
-        }
-        let (phase, intended) = match state.arrivals.as_mut().and_then(Iterator::next) {
-            Some((phase, intended)) => (Some(phase), intended),
-            None => (None, self.worker.clock.now()),
-        };
-        let (key, burst) = (self.mix.draw(phase, &mut state.random), self.worker.workload.fleet.burst);
-        state.history_to_write = state.history_to_write.saturating_sub(burst.into());
-        (0..burst).for_each(|_| offered(state.vans.offer(key, intended, &mut state.random)));
-    }
-
-    fn submit(&self, state: &mut State, ticket: Ticket) -> bool {
-        let (serial, reading) = state.vans.reading(ticket);
-        let key = self.stamp.key(serial);
-        self.stamp.write(&key, reading, &mut state.value);
-        let key_seq = self.worker.workload.fleet.key_seq.then_some(reading.seq.into());
-        let token = Token {
-            ticket,
-            hash: HashFunction::Xxh3.hash(&key),
-            bytes: (key.len() + state.value.len()) as u32,
-        };
-        let (pool, producer) = self.producers[state.vans.producer(ticket)];
-        let write = Write { key_seq, ..Write::new(&key, &state.value) };
-        let taken = self.pools[pool].try_submit(producer, token, write).is_ok();
-        state.in_flight += u64::from(taken);
-        taken
-    }
-
-    async fn take_outcomes(self: Rc<Self>, pool: ProducerPool<Token>) {
-        let mut outcomes = Vec::new();
-        loop {
-            pool.outcomes(&mut outcomes).await;
-            self.count(outcomes.drain(..));
-        }
-    }
-
-    fn count(&self, outcomes: impl IntoIterator<Item = (Token, Outcome)>) {
-        let (state, tick) = (&mut *self.state.borrow_mut(), &mut *self.worker.tick.borrow_mut());
-        let now = self.worker.clock.now();
-        for (token, outcome) in outcomes {
-            state.in_flight -= 1;
-            match outcome {
-                Outcome::Saved { .. } if state.vans.is_echo(token.ticket) => {}
-                Outcome::Saved { partition, offset } => {
-                    self.count_saved(state, tick, token, (partition, offset), now)
-                }
-                Outcome::Refused(Reason::Stopped) | Outcome::Unknown(Reason::Stopped) => {
-                    state.orphans.push(token.ticket)
-                }
-                Outcome::Refused(reason) | Outcome::Unknown(reason) => {
-                    state.refused.push(token.ticket);
-                    let words = reason.to_string().replace(|c: char| c.is_ascii_digit(), "");
-                    *tick.refusals.entry(words).or_default() += 1;
-                }
-            }
-        }
-    }
-
-    fn count_saved(
-        &self,
-        state: &mut State,
-        tick: &mut Tick,
-        token: Token,
-        place: (PartitionId, Option<Offset>),
-        now: Micros,
-    ) {
-        let (Token { ticket, hash, bytes }, (partition, offset)) = (token, place);
-        let timetable = self.worker.timetable.borrow();
-        state.vans.acknowledge(ticket);
-        let done = tick.phase(timetable.phase_at(now));
-        done.saved += 1;
-        done.saved_bytes += u64::from(bytes);
-
-        let stall = state.stalls.acknowledge(partition, ticket.intended, now);
-        let waited = tick.phase(timetable.phase_at(ticket.intended));
-        waited.ack.record(now.saturating_sub(ticket.intended));
-        waited.longest_stall = waited.longest_stall.max(stall.length());
-        if stall.stopped_writes() {
-            state.stall_log.add(stall);
-        }
-        // Without an offset the record was saved at some earlier time, perhaps in another partition.
-        if let Some(offset) = offset {
-            tick.extents.add(partition, Extent::of(hash, offset));
-            Activity::of(ticket.intended, now).add_to(partition, &mut tick.activity);
-        }
-    }
-
     /// Wipes these producers' memories, and gives the records that they had not answered.
     fn reset(&self, producers: impl IntoIterator<Item = usize>) -> Vec<Ticket> {
         let mut outcomes = Vec::new();
@@ -326,12 +191,5 @@ impl State {
             stall_log,
             value,
         }
-    }
-
-    /// When there will next be something to queue, if ever.
-    fn next_due(&mut self) -> Option<Micros> {
-        let arrival = self.arrivals.as_mut().and_then(|arrivals| Some(arrivals.peek()?.1));
-        let history = (self.history_to_write > 0).then_some(0);
-        [history, self.vans.next_release(), arrival].into_iter().flatten().min()
     }
 }
