@@ -159,8 +159,7 @@ fn staffing(workload: &Workload, options: &Options) -> Result<Vec<(Role, Shard)>
     let client_connections = clients.saturating_mul(if options.dial_leaders { 1 + nodes } else { 1 });
     let least = [client_connections, reader_connections.sum()].map(|n| n.div_ceil(CONNECTIONS_PER_WORKER));
 
-    let sends =
-        workload.peak_rate().max(if workload.history.is_some() { 4.0 * SENDS_PER_WORKER } else { 1.0 });
+    let sends = heaviest_rate(workload);
     let deliveries = sends * f64::from(readers.iter().map(|readers| readers.copies()).sum::<u32>());
     let wanted = [sends / SENDS_PER_WORKER, deliveries / DELIVERIES_PER_WORKER];
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
@@ -177,4 +176,15 @@ fn staffing(workload: &Workload, options: &Options) -> Result<Vec<(Role, Shard)>
     ensure!(enough, "this workload needs --workers {} or more", producers + readers);
     let shards = |role, of| (0..of).map(move |index| (role, Shard { index, of }));
     Ok(shards(Role::Producers, producers).chain(shards(Role::Readers, readers)).collect())
+}
+
+/// The most records a second that the workers should be ready to send. History is written flat out, and
+/// the backlog of a silence is due all at once.
+fn heaviest_rate(workload: &Workload) -> f64 {
+    let history = workload.history.map(|_| 8.0 * SENDS_PER_WORKER);
+    let silences = workload.events.iter().filter(|event| event.action == Action::Silence);
+    let silent_s =
+        silences.map(|event| event.share.unwrap_or(0.0) * event.lasts.unwrap_or(workload.seconds()));
+    let backlogs = silent_s.map(|seconds| seconds * workload.peak_rate());
+    backlogs.chain(history).fold(workload.peak_rate().max(1.0), f64::max)
 }
