@@ -34,6 +34,9 @@ each, at 8 a partition.
 
 Neither window made plain thresholds both follow and keep still. We did not tune their thresholds further.
 
+One run of the same day on nine real nodes, at a tenth of the rate with 5,000 producers and 24 readers, agreed with the
+model. The phases ended at 16, 251, 256, 22 and 17 partitions, after 241 splits and 240 merges, with no errors.
+
 ## Wrong guesses
 - We expected the median to matter much more. When 30% of the load moved onto 0.01% of the hash space, both kinds of
   split had coped 10 s later: the median in 61 reshards, the middle in 78. With an even load the middle is the

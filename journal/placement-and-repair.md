@@ -29,7 +29,7 @@ them. Silence counts only while this controller was listening. These values are 
 controller's own included, deletes nothing.
 
 **Placement is a plain scan** for the fittest node, in the least used zone, with the least load. The model's day of
-1,000 nodes and 4,096 partitions, 170 simulated seconds, runs in about 6 s, model included, so we built no heap.
+1,000 nodes and about 4,000 partitions, 155 simulated seconds, runs in about 6 s, model included, so we built no heap.
 
 ## What the closed-loop model found
 - Rebalancing chased dips. After a three-second stall, rates came back node by node, and three partitions rolled for
@@ -50,3 +50,19 @@ a node slow. It then loses its open partitions, and gets none for 60 s, since an
 Two mistakes were caught while writing that. A zone that is just far away would have been emptied, so a whole zone is
 never slow. And a wiped node that was slow because it was busy copying would have been refused the rest of its files, so
 a slow node still takes repairs when there is no other.
+
+## On real processes
+One run each: six nodes, 3,000 records a second, on a machine with three times more work than cores. Times are rough.
+
+| fault | what happened |
+|---|---|
+| the metadata leader dies for good | rolls and new voters after 12 s, files copied after 32 s, healthy after 34 s |
+| one node's syncs take 100 ms | its partitions rolled away; ack p99 went 49, 208, and from 5 s on 49 ms |
+| one node's traffic is delayed 100 ms | its partitions rolled away, but ack p99 went 123, 362, and stayed at 274 ms |
+
+The last is a miss. The likely cause is that clients which are connected to the slow node go on relaying through it.
+
+## What the map costs
+With 45,000 sealed partitions, in one run: 20 MB of memory, a snapshot of 5.7 MB that takes 34 ms to encode, 3 µs to apply
+a reshard, and 0.2 ms for a reader's lineage question that scans them all. The memory is more than we would like on every
+node. Each partition is a struct with three small vectors, and packing the sealed ones is the obvious next step.
