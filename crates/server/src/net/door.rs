@@ -38,6 +38,7 @@ pub(super) struct Door {
     pub limits: Limits,
     /// When to accept next. `NEVER` while the backlog is known to be empty.
     accept_at: Instant,
+    is_failing: bool,
     /// By deadline. Those that have greeted are skipped when they reach the front.
     strangers: VecDeque<(Instant, ConnId)>,
     swept_at: Instant,
@@ -54,6 +55,7 @@ impl Door {
             listener,
             limits,
             accept_at: start,
+            is_failing: false,
             strangers: VecDeque::new(),
             swept_at: start,
             swept_bytes: 0,
@@ -82,13 +84,16 @@ impl Door {
             }
             match self.listener.accept().and_then(|(socket, _)| table.accept(socket, now)) {
                 Ok(conn) => {
+                    self.is_failing = false;
                     self.strangers.push_back((now + self.limits.greeting_time, conn));
                     on_accepted(conn);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.accept_at = Instant::NEVER,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection just now");
+                    if !std::mem::replace(&mut self.is_failing, true) {
+                        tracing::warn!(%error, "cannot accept connections just now");
+                    }
                     self.accept_at = now + ACCEPT_PAUSE;
                 }
             }
