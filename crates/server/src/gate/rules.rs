@@ -54,7 +54,8 @@ impl<'a> Bearer<'a> {
         match request {
             Request::Members | Request::Locate(_) | Request::Identify => Ok(()),
             Request::Admin(AdminRequest::Status) => self.credential().map(drop),
-            Request::Resolve(stream)
+            Request::LastKeySeq { stream, .. }
+            | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
             | Request::Admin(AdminRequest::Describe { stream, .. }) => self
                 .on_name(Right::Produce, Some(stream))
@@ -77,8 +78,7 @@ impl<'a> Bearer<'a> {
                 | AdminChange::DeleteStream(name)
                 | AdminChange::Reshard(name, _),
             )) => self.on_name(Right::Admin, Some(name)),
-            // Whatever is added to the protocol starts out here.
-            _ => self.on_name(Right::Admin, None),
+            Request::Admin(_) | Request::Found(_) => self.on_name(Right::Admin, None),
         }
     }
 

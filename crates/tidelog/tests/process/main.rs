@@ -6,6 +6,7 @@ mod bad_input;
 mod disks;
 mod faults;
 mod force_seal;
+mod hostile_client;
 mod library;
 mod nodes;
 mod records;
