@@ -1,12 +1,22 @@
 //! Reaching a node, with TLS and credentials if the client has them.
 
 use std::io;
+use std::time::Duration;
 
 use tidelog_protocol::{Address, frame};
 use tidelog_security::{Credentials, node_name};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+
+/// A handshake is dear, and one that is given up half way is wasted. If a process began thousands at once,
+/// none would finish in time and its working connections would starve too. So few run together.
+static HANDSHAKES: Semaphore = Semaphore::const_new(16);
+/// A dial that has waited this long for its turn fails, and is tried again like any other. A handshake
+/// that has taken this long is waiting for its node, and lets the next begin.
+const TURN: Duration = Duration::from_millis(150);
 
 /// A connection that is ready for a greeting.
 pub(super) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -14,13 +24,27 @@ pub(super) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Pipe for T {}
 
 pub(super) async fn dial(address: Address, credentials: Option<Credentials>) -> io::Result<Box<dyn Pipe>> {
-    let socket = TcpStream::connect(address.as_str()).await?;
-    socket.set_nodelay(true)?;
-    let Some(credentials) = credentials else { return Ok(Box::new(socket)) };
+    let Some(credentials) = credentials else { return Ok(Box::new(connect(&address).await?)) };
+    let turn = timeout(TURN, HANDSHAKES.acquire()).await?;
     // Boxed, or every plain dial would carry room for a handshake.
-    let mut tls = Box::pin(TlsConnector::from(credentials.tls()).connect(node_name(), socket)).await?;
+    let mut handshake = Box::pin(shake_hands(&address, &credentials));
+    if let Ok(outcome) = timeout(TURN, &mut handshake).await {
+        return outcome;
+    }
+    drop(turn);
+    handshake.await
+}
+
+async fn shake_hands(address: &Address, credentials: &Credentials) -> io::Result<Box<dyn Pipe>> {
+    let mut tls = TlsConnector::from(credentials.tls()).connect(node_name(), connect(address).await?).await?;
     let mut proof = Vec::new();
     frame::write(credentials.proof(), &mut proof);
     tls.write_all(&proof).await?;
     Ok(Box::new(tls))
+}
+
+async fn connect(address: &Address) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address.as_str()).await?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
 }

@@ -73,6 +73,10 @@ impl Connection {
         self.inbox.held_bytes() + self.backlog()
     }
 
+    pub fn is_handshaking(&self) -> bool {
+        self.transport.as_ref().is_some_and(Transport::is_handshaking)
+    }
+
     pub fn wants_reading(&self) -> bool {
         let deaf = self.party != Party::Node && self.backlog() > MAX_CLIENT_BACKLOG_BYTES;
         self.readable && (self.hung_up || !deaf)

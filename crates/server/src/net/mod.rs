@@ -33,7 +33,7 @@ use crate::mailbox::MAIL;
 use delivery::Delivery;
 use door::{DOOR, Door};
 use table::Table;
-use transport::{ReadBuffers, Transport};
+use transport::ReadBuffers;
 
 pub(crate) use door::Limits;
 pub(crate) use listener::listen;
@@ -43,9 +43,9 @@ pub(crate) use tls::Keys;
 const EVENTS_PER_TURN: usize = 2048;
 const NODE_SLICE_BYTES: usize = 2 << 20;
 const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
-/// What a read counts for in that budget however little it brings, and what a step of a handshake does.
+/// What a read counts for in that budget however little it brings.
 const READ_COST_BYTES: usize = 2 << 10;
-const HANDSHAKE_COST_BYTES: usize = 64 << 10;
+const HANDSHAKE_STEPS_PER_TURN: usize = 8;
 const MIN_CLIENT_SLICE_BYTES: usize = 16 << 10;
 const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
 
@@ -107,9 +107,7 @@ impl Sockets {
 
     /// Sleeps until `due`, unless a socket is ready, mail arrives or the last turn left work.
     pub fn wait(&mut self, clock: &Clock, due: Instant) -> io::Result<()> {
-        let Table { readable_nodes, readable_clients, failed, .. } = &self.table;
-        let idle = readable_nodes.is_empty() && readable_clients.is_empty() && failed.is_empty();
-        let due = if idle && !self.relieved { due.min(self.door.due()) } else { Instant(0) };
+        let due = if self.table.has_work() || self.relieved { Instant(0) } else { due.min(self.door.due()) };
         match self.poll.poll(&mut self.events, clock.until(due)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
             result => result,
@@ -129,6 +127,7 @@ impl Sockets {
         self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
         self.hear_nodes(now, service);
         self.hear_clients(now, service);
+        self.shake_hands(now, service);
         self.door.show_out(now.instant, &mut self.table);
         while let Some(conn) = self.table.failed.pop_first() {
             service.on_closed(now, conn, &mut self.table);
@@ -161,10 +160,20 @@ impl Sockets {
         }
     }
 
-    /// Reads once and hands on the frames. Says what that cost, in bytes.
+    fn shake_hands(&mut self, now: Now, service: &mut impl Service) {
+        let Table { handshakes, open, .. } = &mut self.table;
+        // Those at the back may never get a turn, and so have to be cleared away once they are closed.
+        while handshakes.pop_back_if(|conn| !open.contains_key(conn)).is_some() {}
+        for _ in 0..HANDSHAKE_STEPS_PER_TURN {
+            let Some(conn) = self.table.handshakes.pop_front() else { return };
+            self.hear(now, conn, MIN_CLIENT_SLICE_BYTES, service);
+        }
+    }
+
+    /// Reads once and hands on the frames. Says how many bytes there were.
     fn hear(&mut self, now: Now, conn: ConnId, slice_bytes: usize, service: &mut impl Service) -> usize {
         let Some(connection) = self.table.open.get_mut(&conn) else { return 0 };
-        let handshaking = connection.transport.as_ref().is_some_and(Transport::is_handshaking);
+        let handshaking = connection.is_handshaking();
         let bytes = match connection.read(now.instant, &mut self.buffers, slice_bytes) {
             Ok(bytes) => bytes,
             Err(error) => {
@@ -189,6 +198,6 @@ impl Sockets {
         if handshaking {
             self.table.queue_write(conn);
         }
-        bytes.len() + if handshaking { HANDSHAKE_COST_BYTES } else { 0 }
+        bytes.len()
     }
 }

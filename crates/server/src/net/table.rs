@@ -29,6 +29,9 @@ pub(super) struct Table {
     /// Nodes have a queue of their own, so that no crowd of clients can delay a heartbeat.
     pub readable_nodes: VecDeque<ConnId>,
     pub readable_clients: VecDeque<ConnId>,
+    /// Strangers' handshakes are dear, so they wait apart, and the newest goes first: in a storm, whoever
+    /// has waited longest is about to give up.
+    pub handshakes: VecDeque<ConnId>,
     to_write: Vec<ConnId>,
     /// Gone, and the endpoint has yet to be told.
     pub failed: BTreeSet<ConnId>,
@@ -45,6 +48,7 @@ impl Table {
             open: FastMap::default(),
             readable_nodes: VecDeque::new(),
             readable_clients: VecDeque::new(),
+            handshakes: VecDeque::new(),
             to_write: Vec::new(),
             failed: BTreeSet::new(),
             traffic: Traffic::default(),
@@ -64,6 +68,9 @@ impl Table {
         let conn = ConnId(event.token().0 as u64);
         let Some(connection) = self.open.get_mut(&conn) else { return };
         connection.hung_up |= event.is_read_closed() || event.is_error();
+        if connection.hung_up && connection.party != Party::Node && connection.is_handshaking() {
+            return self.fail(conn, &io::ErrorKind::ConnectionAborted.into());
+        }
         connection.readable |= event.is_readable() || connection.hung_up;
         if event.is_writable() && !connection.writable {
             connection.writable = true;
@@ -79,11 +86,18 @@ impl Table {
         }
     }
 
+    /// Whether anything is left over for the next turn.
+    pub fn has_work(&self) -> bool {
+        let queues = [&self.readable_nodes, &self.readable_clients, &self.handshakes];
+        !self.failed.is_empty() || queues.iter().any(|queue| !queue.is_empty())
+    }
+
     pub fn queue_read(&mut self, conn: ConnId) {
         let Some(connection) = self.open.get_mut(&conn) else { return };
         if connection.wants_reading() && !std::mem::replace(&mut connection.in_read_queue, true) {
             match connection.party {
                 Party::Node => self.readable_nodes.push_back(conn),
+                Party::Stranger(_) if connection.is_handshaking() => self.handshakes.push_front(conn),
                 Party::Client | Party::Stranger(_) => self.readable_clients.push_back(conn),
             }
         }
