@@ -12,7 +12,7 @@ enum Victim {
     ChildsLeader,
     Controller,
     ProducersHome,
-    /// They all start again at once.
+    /// They all come back a second later.
     Everyone,
 }
 
@@ -22,6 +22,8 @@ enum Crash {
     Kill,
     /// Peers hear nothing, and the disk keeps only what it had synced.
     PowerLoss,
+    /// Peers hear nothing, and it wakes at the end believing all that it believed.
+    Pause,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,24 +32,10 @@ enum Kind {
     Merge,
 }
 
-const STEPS: [Step; 11] = [
-    Step::Planned,
-    Step::Reserved,
-    Step::Inheriting,
-    Step::Freezing,
-    Step::Frozen,
-    Step::Sealing,
-    Step::Sealed,
-    Step::Opening,
-    Step::Opened,
-    Step::Published,
-    Step::Dissolving,
-];
-
 fn crash_at_every_step(kind: Kind, victim: Victim) {
     let has = |step: &Step| kind == Kind::Merge || !matches!(step, Step::Freezing | Step::Frozen);
-    for step in STEPS.into_iter().filter(has) {
-        for crash in [Crash::Kill, Crash::PowerLoss] {
+    for step in Step::ALL.into_iter().filter(has) {
+        for crash in [Crash::Kill, Crash::PowerLoss, Crash::Pause] {
             Scenario::of(5, 2)
                 .with_nodes(|node| node.tuning.piece_bytes = 512)
                 .variant(format!("{crash:?} of {victim:?} at {step:?} of a {kind:?}"))
@@ -77,9 +65,12 @@ fn crash_at(s: &mut Stage, kind: Kind, step: Step, victim: Victim, crash: Crash)
         match crash {
             Crash::Kill => s.kill(*node),
             Crash::PowerLoss => s.cut_power(*node),
+            Crash::Pause => s.pause(Host::Node(*node)),
         }
     }
     if victim == Victim::Everyone {
+        s.wait(secs(1));
+        s.calm();
         victims.into_iter().for_each(|node| s.start(node));
     }
 
@@ -87,8 +78,7 @@ fn crash_at(s: &mut Stage, kind: Kind, step: Step, victim: Victim, crash: Crash)
     let has_opened = s.ends(&reshard);
     s.save_everywhere();
     s.expect(Promise::Majority, s.now() - crashed_at < secs(5), "writes take over 5 s to resume");
-    let was_decided = STEPS.iter().skip_while(|it| **it != Step::Sealed).any(|it| *it == step);
-    s.expect(Promise::Sealed, has_opened || !was_decided, "a committed seal was rolled back");
+    s.expect(Promise::Sealed, has_opened || step < Step::Sealed, "a committed seal was rolled back");
 }
 
 macro_rules! tests {

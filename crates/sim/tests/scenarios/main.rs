@@ -9,6 +9,7 @@
 mod bad_disks;
 mod coverage;
 mod crashes;
+mod cuts;
 mod damage;
 mod late_signals;
 mod producers;

@@ -132,7 +132,10 @@ fn a_reader_has_seen_records_that_a_forced_seal_gives_up() {
         s.wait(secs(14));
 
         s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        // A producer with the old route may have to call its write unknown.
+        s.write_through(c);
         let next = s.send(Van(1));
+        s.saved(next);
         s.delivered(consumer, next);
     });
 }

@@ -13,7 +13,7 @@ use super::{STREAM, Stage};
 pub struct Reshard(pub Intent);
 
 /// The moments of a reshard, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
 pub enum Step {
     /// The controller has the intent in its map, and nobody else has heard.
     Planned,
@@ -37,6 +37,22 @@ pub enum Step {
     Published,
     /// One of the decider's replicas has begun to turn into a file.
     Dissolving,
+}
+
+impl Step {
+    pub const ALL: [Self; 11] = [
+        Self::Planned,
+        Self::Reserved,
+        Self::Inheriting,
+        Self::Freezing,
+        Self::Frozen,
+        Self::Sealing,
+        Self::Sealed,
+        Self::Opening,
+        Self::Opened,
+        Self::Published,
+        Self::Dissolving,
+    ];
 }
 
 impl Reshard {

@@ -1,0 +1,69 @@
+//! Links that fail while the nodes at both ends are well, and every group has a majority.
+
+use crate::script::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Leader {
+    Decider,
+    Partner,
+    Child,
+    Controller,
+}
+
+/// Cuts the one link between two leaders at each step of a merge, and leaves it cut.
+fn cut_at_every_step(ends: [Leader; 2]) {
+    for step in Step::ALL {
+        Scenario::of(5, 2)
+            .with_nodes(|node| node.tuning.piece_bytes = 512)
+            .variant(format!("a cut between {ends:?} at {step:?}"))
+            .play(|s| cut_at(s, ends, step));
+    }
+}
+
+fn cut_at(s: &mut Stage, ends: [Leader; 2], step: Step) {
+    let [decider, partner, controller] = [P1.into(), P2.into(), METADATA].map(|log| s.leader(log));
+    s.start_traffic();
+    let merge = s.merge(P1, P2);
+    let [one, other] = ends.map(|end| match end {
+        Leader::Decider => decider,
+        Leader::Partner => partner,
+        Leader::Child => s.nodes_of(&merge.0.children[0].replicas)[0],
+        Leader::Controller => controller,
+    });
+    s.assume(one != other);
+    s.reach(&merge, step);
+    s.cut(&[Host::Node(one)], &[Host::Node(other)]);
+    s.save_everywhere();
+    s.ends(&merge);
+}
+
+#[test]
+fn the_decider_cannot_reach_the_childs_leader() {
+    cut_at_every_step([Leader::Decider, Leader::Child]);
+}
+
+#[test]
+fn the_decider_cannot_reach_the_partners_leader() {
+    cut_at_every_step([Leader::Decider, Leader::Partner]);
+}
+
+#[test]
+fn the_decider_cannot_reach_the_controller() {
+    cut_at_every_step([Leader::Decider, Leader::Controller]);
+}
+
+#[test]
+fn the_partner_cannot_reach_the_childs_leader() {
+    cut_at_every_step([Leader::Partner, Leader::Child]);
+}
+
+#[test]
+fn a_leader_that_has_resigned_is_still_in_reach_of_one_follower() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [leader, _loyal, c, d, dead] = s.members(P1);
+        s.save(Van(1));
+        s.kill(dead);
+        s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
+        s.save(Van(1));
+    });
+}
