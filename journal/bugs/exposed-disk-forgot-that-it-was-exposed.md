@@ -14,8 +14,7 @@ disagreeing about a committed entry.
 6. B starts again. It did make the write that C now remembers, so nothing looks wrong. After a second it settles for
    a majority and elects C. The record is gone.
 
-The window is one sync long, which is why a random search is unlikely to meet it. But a machine that has just been
-restored is the kind that has a slow disk and gets rebooted.
+The window is one sync long, which is why a random search is unlikely to meet it.
 
 **Fix.** After a demotion of everything, a node sends no envelope until the write that holds the demotions is durable.
 It still says hello, which carries no mark of its own. That costs one sync, once.

@@ -50,7 +50,7 @@ pub enum Purpose {
     TrialVote,
     /// An answer that does.
     Vote,
-    /// A question of a replica that has just started, or an answer to one.
+    /// A question about where a member stands, or an answer to one.
     Inquiry,
 }
 
@@ -65,6 +65,10 @@ pub(crate) enum Body {
     Dismissed {
         index: u64,
     },
+    /// "I have turned a candidate away for your sake. Do you still lead?"
+    StillLeading,
+    /// "I do not."
+    Resigned,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,8 +54,8 @@ pub(crate) enum PeerMessage {
     Answer(Caller, NodeFrame),
     /// "I lead this: next time, come straight here."
     Leads(LogId),
-    /// Between the partitions in a reshard.
-    Signal(PartitionId, Signal),
+    /// Between the partitions in a reshard, with the replicas that its sender could not reach.
+    Signal(PartitionId, Signal, Vec<NodeId>),
     /// On its way to the leader of the metadata group, after so many hops.
     Petition(u8, Box<Petition>),
     /// On its way to a coordinator of consumer groups, after so many hops.

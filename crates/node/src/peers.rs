@@ -58,7 +58,7 @@ impl Node {
             PeerMessage::Errand(errand) => self.route(errand),
             PeerMessage::Answer(caller, frame) => self.relay_answer(from, caller, frame),
             PeerMessage::Leads(log) => self.on_leader_known(log, from),
-            PeerMessage::Signal(partition, signal) => self.on_signal(partition, signal),
+            PeerMessage::Signal(partition, signal, missed) => self.on_signal(partition, signal, &missed),
             PeerMessage::Petition(hops, petition) => self.petition(hops, *petition),
             PeerMessage::GroupCall(hops, call, request) => self.ask_coordinator(hops, call, *request),
             PeerMessage::NoCoordinator(shard) => self.on_no_coordinator(shard, from),

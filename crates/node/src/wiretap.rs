@@ -57,7 +57,7 @@ fn gist(message: PeerMessage) -> Gist {
         PeerMessage::Raft(log, message) => Gist::Raft(log, message.purpose()),
         PeerMessage::Errand(errand) => Gist::Errand(errand.partition()),
         PeerMessage::Answer(..) => Gist::Answer,
-        PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
+        PeerMessage::Signal(to, signal, _) => Gist::Signal(to, signal),
         PeerMessage::Petition(_, petition) if matches!(*petition, Petition::Outcome(..)) => Gist::Outcome,
         PeerMessage::Map(_) => Gist::Map,
         _ => Gist::Other,

@@ -125,6 +125,11 @@ impl Appender {
         self.in_flight.push_back(InFlight { index, receipts });
     }
 
+    /// How many drafts have receipts that wait.
+    pub fn unacknowledged(&self) -> usize {
+        self.in_flight.len()
+    }
+
     /// Sends the receipts of the entries up to `applied`.
     pub fn acknowledge(&mut self, applied: u64, state: &State, effects: &mut Vec<Effect>) {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {

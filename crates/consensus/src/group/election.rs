@@ -6,6 +6,7 @@ use rand::Rng;
 use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 
 use super::Group;
+use crate::message::Body;
 use crate::{Peers, Surroundings};
 
 /// Every follower loses its leader at the same moment, so they stand in the order of the voter list,
@@ -70,6 +71,13 @@ impl Group {
         }
     }
 
+    /// A leader that loses its majority resigns in silence, and may still be in reach of some followers.
+    pub(super) fn on_still_leading(&self, follower: NodeId, peers: &mut dyn Peers) {
+        if !self.is_leader() && marks::rule("a leader that has resigned says so when asked") {
+            self.send(follower, Body::Resigned, peers);
+        }
+    }
+
     pub(super) fn may_stand(&self, peers: &dyn Peers) -> bool {
         let log = &self.raw.raft.raft_log;
         // Its own membership must be current, and the library wins a one-voter election on the spot.
@@ -83,7 +91,7 @@ impl Group {
         candidate: NodeId,
         trial: bool,
         last: LogPosition,
-        peers: &dyn Peers,
+        peers: &mut dyn Peers,
     ) -> bool {
         if trial {
             self.note_not_leading(candidate);
@@ -92,7 +100,8 @@ impl Group {
                 return false;
             }
             // One cut-off replica must not depose a leader that the others can reach.
-            if self.leader().is_some_and(|leader| peers.is_reachable(leader)) {
+            if let Some(leader) = self.leader().filter(|leader| peers.is_reachable(*leader)) {
+                self.send(leader, Body::StillLeading, peers);
                 return false;
             }
         } else {

@@ -116,6 +116,8 @@ impl Group {
             Body::Inquire => self.on_inquire(from, around.peers),
             Body::Standing(standing) => self.on_standing(from, *standing),
             Body::Dismissed { index } => self.dismissed = index >= self.log.last_index(),
+            Body::StillLeading => self.on_still_leading(from, around.peers),
+            Body::Resigned => self.note_not_leading(from),
             Body::Raft(term, message) => self.on_raft(from, term, message, around),
         }
     }

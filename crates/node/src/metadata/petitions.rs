@@ -40,7 +40,14 @@ impl Node {
         let guide = || {
             self.base.links.connected().next().filter(|_| seat.replica.is_none() && seat.wanted().is_empty())
         };
-        match seat.route(&self.base).or_else(guide).filter(|next| *next != self.base.me && hops < MAX_HOPS) {
+        // A voter that sees no leader may only be cut off from it, and a reshard cannot end without this.
+        let is_own_outcome = hops == 0 && matches!(petition, Petition::Outcome(..));
+        let detour = || {
+            let voter = self.base.likely_leader(LogId::Metadata, seat.wanted());
+            voter.filter(|_| is_own_outcome && marks::rule("an outcome goes round a cut link"))
+        };
+        let next = seat.route(&self.base).or_else(guide).or_else(detour);
+        match next.filter(|next| *next != self.base.me && hops < MAX_HOPS) {
             Some(next) => self.base.links.post(next, PeerMessage::Petition(hops + 1, Box::new(petition))),
             None => return Some(petition),
         }

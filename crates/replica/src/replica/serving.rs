@@ -6,7 +6,7 @@ use tidelog_consensus::{Group, Round, Surroundings};
 use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
 
-use super::Replica;
+use super::{Lead, Replica};
 use crate::{Effect, Errand, Phase, Question, Task};
 
 /// How long an errand waits for an election or a reshard before it is turned away.
@@ -19,6 +19,16 @@ const FULL_ENTRY_BYTES: usize = 256 << 10;
 const SMALL_ENTRIES_IN_FLIGHT: u64 = 2;
 /// Full entries gain nothing by waiting, so more of them may be in flight.
 const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
+/// A leader whose followers are in reach but do not answer keeps its place, and confirms nothing.
+const MAX_CONFIRMING: usize = 16 << 10;
+/// Probes and repeats make no entry, so the limits on entries do not bound their receipts.
+const MAX_UNACKNOWLEDGED_DRAFTS: usize = 256;
+
+impl Lead {
+    fn has_room_for_answers(&self) -> bool {
+        self.confirming.len() < MAX_CONFIRMING && self.appender.unacknowledged() < MAX_UNACKNOWLEDGED_DRAFTS
+    }
+}
 
 impl Replica {
     /// Queues an errand for the next [`advance`](Self::advance), or gives it back if too much is waiting.
@@ -96,7 +106,7 @@ impl Replica {
 
     fn begin_confirming(&mut self) {
         while self.may_tell_end()
-            && let Some(lead) = &mut self.lead
+            && let Some(lead) = self.lead.as_mut().filter(|lead| lead.has_room_for_answers())
             && let Some((_, errand)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
         {
             self.waiting_bytes -= errand.bytes();
@@ -107,7 +117,9 @@ impl Replica {
     fn has_room_for_an_entry(&self) -> bool {
         let full = self.waiting_bytes >= FULL_ENTRY_BYTES;
         let limit = if full { FULL_ENTRIES_IN_FLIGHT } else { SMALL_ENTRIES_IN_FLIGHT };
-        !self.waiting.is_empty() && self.group.entries_in_flight() < limit
+        self.lead.as_ref().is_some_and(Lead::has_room_for_answers)
+            && !self.waiting.is_empty()
+            && self.group.entries_in_flight() < limit
     }
 
     /// Turns the errands at the front of the queue into one entry.

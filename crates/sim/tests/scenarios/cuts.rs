@@ -58,12 +58,29 @@ fn the_partner_cannot_reach_the_childs_leader() {
 }
 
 #[test]
+fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
+    Scenario::of(5, 2)
+        .needs("a follower passes on a signal that missed its leader")
+        .play(|s| cut_at(s, [Leader::Decider, Leader::Child], Step::Sealing));
+}
+
+#[test]
+fn the_link_to_the_controller_fails_just_as_the_parent_seals() {
+    Scenario::of(5, 2)
+        .needs("an outcome goes round a cut link")
+        .play(|s| cut_at(s, [Leader::Decider, Leader::Controller], Step::Sealing));
+}
+
+#[test]
 fn a_leader_that_has_resigned_is_still_in_reach_of_one_follower() {
-    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
-        let [leader, _loyal, c, d, dead] = s.members(P1);
-        s.save(Van(1));
-        s.kill(dead);
-        s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
-        s.save(Van(1));
-    });
+    Scenario::of(5, 1)
+        .with_stream(|stream| stream.replicas = 5)
+        .needs("a leader that has resigned says so when asked")
+        .play(|s| {
+            let [leader, _loyal, c, d, dead] = s.members(P1);
+            s.save(Van(1));
+            s.kill(dead);
+            s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
+            s.save(Van(1));
+        });
 }
