@@ -86,8 +86,8 @@ fn a_copied_folder_does_not_elect_a_laggard() {
     for kept in EVERY_KIND {
         Scenario::of(3, 1)
             .needs("a doubted replica hears every member")
-            .needs("suspect a copied folder")
-            .needs("demote what damage touched")
+            .needs("a copied folder is suspected")
+            .needs("what damage touched is demoted")
             .reaches("demoted replica caught up")
             .play(|s| {
                 let [a, b, _] = roll_back(s, kept, Restoration::Files, Witness::None);

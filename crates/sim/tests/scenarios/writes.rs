@@ -25,7 +25,7 @@ fn every_node_loses_power_before_it_has_synced() {
 
 #[test]
 fn every_node_loses_power_just_after_an_acknowledgement() {
-    Scenario::of(3, 1).needs("sync the write-ahead log").play(|s| {
+    Scenario::of(3, 1).needs("the write-ahead log is synced").play(|s| {
         for _ in 0..5 {
             s.save(Van(1));
             s.nodes().for_each(|node| s.cut_power(node));

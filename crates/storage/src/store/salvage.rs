@@ -106,7 +106,7 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snap
 fn demote(replay: &mut Replay, all: bool) {
     let touched: BTreeSet<_> =
         replay.logs.keys().copied().filter(|id| all || replay.is_touched(*id)).collect();
-    if touched.is_empty() || !marks::rule("demote what damage touched") {
+    if touched.is_empty() || !marks::rule("what damage touched is demoted") {
         return;
     }
     tracing::warn!(logs = touched.len(), "the data folder is damaged or is a copy; its logs must catch up");

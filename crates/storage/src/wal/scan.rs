@@ -108,7 +108,7 @@ impl Scan {
     fn index(&mut self, file: WalFile) -> io::Result<()> {
         let name = FileName::Wal(file.number);
         if self.disk.fingerprint(name).ok() != Some(file.fingerprint)
-            && marks::rule("suspect a copied folder")
+            && marks::rule("a copied folder is suspected")
         {
             marks::reached("storage: write-ahead file missing or replaced");
             self.suspect = true;

@@ -108,7 +108,7 @@ impl Writer {
         sectors::spread(write, &mut self.payload, out);
         let name = FileName::Wal(self.head.file.number);
         self.disk.write(name, self.head.at, out)?;
-        if marks::rule("sync the write-ahead log") {
+        if marks::rule("the write-ahead log is synced") {
             self.disk.sync(name)?;
         }
 
