@@ -48,6 +48,10 @@ impl Ledgers {
     /// Lays down every shard's first state on one of the cluster's founding `voters`.
     pub fn found(voters: &[NodeId], map: &Map, base: &mut Base) {
         for id in (0..LEDGER_SHARDS).map(LogId::Ledger) {
+            // Damage can take the record of the founding and leave a ledger, which is then in use already.
+            if base.store.has_log(id) {
+                continue;
+            }
             base.suspicion.trust(id, 0, map, &mut base.store);
             Replicated::<LedgerState>::found(id, voters, &mut base.store);
         }
