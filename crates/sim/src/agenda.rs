@@ -26,6 +26,10 @@ impl<T> Agenda<T> {
         self.events.first_key_value().map_or(Instant::NEVER, |((at, _), _)| *at)
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&T) -> bool) {
+        self.events.retain(|_, event| is_kept(event));
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         self.events.pop_first().map(|(_, event)| event)
     }

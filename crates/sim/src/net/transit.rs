@@ -37,6 +37,12 @@ impl Net {
         }
     }
 
+    /// From now on frames arrive once and in order. Those that were being held back are lost.
+    pub fn calm(&mut self) {
+        self.weather = self.weather.calmed();
+        self.agenda.retain(|event| !matches!(event, Transit::Straggler(..)));
+    }
+
     /// Takes as much of the outbox as the window allows.
     pub(super) fn flush(&mut self, id: PipeId) {
         let between_nodes = self.pipes[id.0].from.is_node() && self.pipes[id.reverse().0].from.is_node();

@@ -70,7 +70,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         }
     }
     world.heal()?;
-    workload.end(&mut world);
+    workload::end_drains(&mut world)?;
     world.settle()?;
 
     Ok(Summary {

@@ -7,7 +7,8 @@ use tidelog_client::machine::{PoolOptions, Routing};
 use tidelog_client::{GroupOptions, ReaderOptions, Start};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Request, Reshard};
 use tidelog_protocol::{
-    Autoscale, Checkpoint, HashFunction, HashRange, Instant, KeyHash, Random, Retention, StreamSettings,
+    Address, Autoscale, Checkpoint, HashFunction, HashRange, Instant, KeyHash, Random, Retention,
+    StreamSettings,
 };
 
 use crate::agenda::Agenda;
@@ -51,7 +52,6 @@ pub(super) struct Workload {
     deadline_share: f64,
     longest_padding_bytes: u64,
     longest_burst: u64,
-    draining: Option<usize>,
 }
 
 impl Workload {
@@ -75,7 +75,6 @@ impl Workload {
             deadline_share: random.one_of([0.0, 0.0, 0.1, 0.9]),
             longest_padding_bytes: random.magnitude(2, 2048),
             longest_burst: random.magnitude(1, 8),
-            draining: None,
             random,
         };
         for name in workload.streams {
@@ -290,18 +289,22 @@ impl Workload {
 
     /// Drains one node at a time, or thinks better of it.
     fn drain(&mut self, world: &mut World) {
-        if self.draining.is_some() {
-            return self.end(world);
-        }
-        let node = self.random.one_of(world.nodes());
-        self.draining = Some(node);
-        world.change(AdminChange::Drain(Host::Node(node).address()));
+        let change = match draining(world).pop() {
+            Some(address) => AdminChange::Undrain(address),
+            None => AdminChange::Drain(Host::Node(self.random.one_of(world.nodes())).address()),
+        };
+        world.change(change);
     }
+}
 
-    /// Takes back what is still asked of the cluster.
-    pub fn end(&mut self, world: &mut World) {
-        if let Some(node) = self.draining.take() {
-            world.change(AdminChange::Undrain(Host::Node(node).address()));
-        }
-    }
+/// Lets every node take load again, so that repairs have somewhere to go.
+pub(super) fn end_drains(world: &mut World) -> Checked {
+    world.run_until(secs(30), |world| world.operator_lag().is_none())?;
+    draining(world).into_iter().for_each(|address| _ = world.change(AdminChange::Undrain(address)));
+    Ok(())
+}
+
+fn draining(world: &World) -> Vec<Address> {
+    let nodes = world.map().nodes().filter(|node| node.draining && !node.superseded);
+    nodes.map(|node| node.member.address.clone()).collect()
 }

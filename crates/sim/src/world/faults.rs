@@ -268,7 +268,7 @@ impl World {
     pub fn calm(&mut self) {
         self.mend_all();
         self.net.lift_all();
-        self.set_weather(self.setup.weather.calmed());
+        self.net.calm();
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));
         for node in self.nodes() {
             self.repair_disk(node);
