@@ -19,7 +19,8 @@ pub(crate) enum Command<'a> {
     Members {
         next: Membership,
         /// What the leader had applied. Raft is safe only while no replica is two changes behind, and
-        /// commit indexes are saved lazily, so each change vouches for the one before.
+        /// commit indexes are saved lazily, so each change vouches for the one before. The last change
+        /// is repeated, to vouch for itself.
         committed: u64,
     },
 }

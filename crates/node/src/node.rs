@@ -135,8 +135,11 @@ impl Node {
             && self.buffered_bytes + self.partitions.waiting_bytes < self.config.memory_bytes * 3 / 8
     }
 
+    /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones
+    /// arrive, and there are no more of them than their leaders had room for.
     pub(crate) fn has_room_to_follow(&self) -> bool {
-        !self.base.store.is_full() && self.stored_bytes() < self.config.memory_bytes / 2
+        let store = &self.base.store;
+        !store.is_full() && (self.stored_bytes() < self.config.memory_bytes / 2 || !store.is_writing())
     }
 
     /// The store's memory, as it counts against new records. Half-filled chunks leave only once they are

@@ -1,10 +1,15 @@
 //! A node's place in a group whose members change: the metadata group, or a shard of group state.
 
+use std::time::Duration;
+
 use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
 use tidelog_control::Map;
 use tidelog_protocol::{Instant, LogId, NodeId, marks};
 
 use crate::base::Base;
+
+/// How often a replica that the map no longer wants asks whether it may go.
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Holds a replica from when the map first wants one here until the group has let it go.
 pub(crate) struct Seat<M: StateMachine> {
@@ -13,11 +18,12 @@ pub(crate) struct Seat<M: StateMachine> {
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
     snapshot_after_bytes: u64,
+    ask_at: Instant,
 }
 
 impl<M: StateMachine> Seat<M> {
     pub fn new(id: LogId, snapshot_after_bytes: u64) -> Self {
-        Self { id, replica: None, wanted: Vec::new(), snapshot_after_bytes }
+        Self { id, replica: None, wanted: Vec::new(), snapshot_after_bytes, ask_at: Instant(0) }
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -50,13 +56,20 @@ impl<M: StateMachine> Seat<M> {
             replica.group.announce_commit();
             replica.advance(&mut around, observe);
         }
-        if replica.group.is_dismissed() && !self.wanted.is_empty() && !self.wanted.contains(&base.me) {
+        if self.wanted.is_empty() || self.wanted.contains(&base.me) {
+            return replica.group.wake_at();
+        }
+        if replica.group.is_dismissed() {
             marks::reached("gave up a seat");
             self.replica = None;
             base.store.remove(self.id);
             return Instant::NEVER;
         }
-        replica.group.wake_at()
+        if self.ask_at <= base.now.instant {
+            self.ask_at = base.now.instant + ASK_EVERY;
+            replica.group.ask_if_dismissed(&self.wanted, &mut base.links);
+        }
+        replica.group.wake_at().min(self.ask_at)
     }
 
     pub fn propose(&mut self, command: M::Command) {

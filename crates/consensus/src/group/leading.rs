@@ -180,12 +180,17 @@ impl Group {
             return;
         }
         let is_current = |node| node == self.me || self.keeps_up(node, around.peers);
-        if let Some(next) = self.members.step_towards(wanted, self.me, is_current) {
-            marks::reached("membership changed");
-            tracing::info!(log = ?self.id, members = ?next, "changing a group's members");
-            let index = self.append(&Command::Members { next, committed: self.applied.index }, Bytes::new());
-            self.tenure().last_change_of_members = index;
-        }
+        let next = match self.members.step_towards(wanted, self.me, is_current) {
+            Some(next) => {
+                marks::reached("membership changed");
+                tracing::info!(log = ?self.id, members = ?next, "changing a group's members");
+                next
+            }
+            None if self.members_are_vouched_for => return,
+            None => self.members.clone(),
+        };
+        let index = self.append(&Command::Members { next, committed: self.applied.index }, Bytes::new());
+        self.tenure().last_change_of_members = index;
     }
 
     fn lag(&self, follower: NodeId) -> Option<u64> {

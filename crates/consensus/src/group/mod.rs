@@ -41,6 +41,9 @@ pub struct Group {
     log: Log,
     /// As of `applied`.
     members: Membership,
+    /// A later entry has vouched for `members`, so a majority would know them even after a restart. Until
+    /// then the group may yet need the vote of one that it has removed.
+    members_are_vouched_for: bool,
     /// What the library has been told, which is the same unless a leader has applied its own removal.
     library_members: Membership,
     applied: LogPosition,
@@ -89,6 +92,7 @@ impl Group {
             me,
             raw: raw.expect("the configuration is constant and valid"),
             log,
+            members_are_vouched_for: false,
             library_members: members.clone(),
             members,
             applied,
@@ -109,7 +113,7 @@ impl Group {
     /// Takes a message from the replica on `from`.
     pub fn receive(&mut self, from: NodeId, Message(body): Message, around: &mut Surroundings<'_>) {
         let seeks_group = matches!(body, Body::Inquire | Body::Raft(_, Raft::AskVote { .. }));
-        if seeks_group && !self.members.contains(from) && self.applied.index > 0 {
+        if seeks_group && !self.members.contains(from) && self.may_dismiss() {
             self.send(from, Body::Dismissed { index: self.applied.index }, around.peers);
         }
         match body {
@@ -194,6 +198,19 @@ impl Group {
     /// The last entry that the owner was given.
     pub fn applied(&self) -> LogPosition {
         self.applied
+    }
+
+    fn may_dismiss(&self) -> bool {
+        self.members_are_vouched_for
+            || !marks::rule("a removed voter keeps its log until its removal is durable")
+    }
+
+    /// Asks `voters` whether the group has gone on without this replica, since it would not be told.
+    pub fn ask_if_dismissed(&self, voters: &[NodeId], peers: &mut dyn Peers) {
+        // A leader that asked would be taken for having resigned.
+        if !self.is_leader() {
+            voters.iter().for_each(|voter| self.send(*voter, Body::Inquire, peers));
+        }
     }
 
     /// Whether the group has gone on without this replica, so that its log is of no use to anyone.

@@ -162,7 +162,7 @@ impl Group {
     }
 
     fn change_members(&mut self, next: Membership) {
-        self.dismissed = !next.contains(self.me) && self.applied.index == self.log.last_index();
+        self.members_are_vouched_for = next == self.members;
         self.members = next;
         self.tell_library_of_members();
     }

@@ -50,6 +50,7 @@ impl Group {
         self.log.install_snapshot(Snapshot { position, state: snapshot.data.clone() });
         (self.bytes_since_snapshot, self.snapshot_bytes) = (0, image.state.len() as u64);
         (self.applied, self.members, self.restored) = (position, image.members, Some(image.state));
-        (self.library_members, self.dismissed) = (self.members.clone(), false);
+        (self.library_members, self.members_are_vouched_for) = (self.members.clone(), false);
+        self.dismissed = false;
     }
 }

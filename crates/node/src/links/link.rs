@@ -24,7 +24,8 @@ const IDLE_TIME: Duration = Duration::from_secs(30);
 pub(super) struct Link {
     pub address: Option<Address>,
     pub boot: Option<BootId>,
-    /// Usually one. Two, if both sides dialled at once. The first is sent on.
+    /// Usually one. Two, if both sides dialled at once, or if the peer gave up on the first and
+    /// word of that has not arrived. So the newest is sent on.
     pub conns: Vec<ConnId>,
     pub dialling: Option<(ConnId, Instant)>,
     redial_at: Instant,

@@ -227,7 +227,7 @@ impl Links {
         let now = self.now;
         let (mut silent, mut closing) = (Vec::new(), Vec::new());
         for (node, link) in &mut self.links {
-            link.backlog = link.conns.first().map_or(0, |conn| net.backlog(*conn));
+            link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
             silent.extend(link.is_silent(now).then_some(*node));
             closing.extend(link.take_overdue_dial(now));
             if link.has_stalled(now) || link.is_idle(now) {
@@ -247,7 +247,7 @@ impl Links {
         }
         while let Some(node) = self.busy.pop() {
             let Some(link) = self.links.get_mut(&node) else { continue };
-            let (Some(&conn), Some(to)) = (link.conns.first(), link.boot) else {
+            let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else {
                 self.dial_if_due(node, map, net);
                 continue;
             };

@@ -39,11 +39,6 @@ impl BadDisks {
         Self { plan, spoilt: Vec::new() }
     }
 
-    /// The node that could be lost altogether without going beyond the promises.
-    pub fn victim(&self) -> Option<usize> {
-        if let Plan::Ruin(node, _) = self.plan { Some(node) } else { None }
-    }
-
     /// Returns the node that was struck, which may need starting.
     pub fn strike(&mut self, world: &mut World, random: &mut Random) -> Option<usize> {
         let node = match &mut self.plan {

@@ -14,7 +14,7 @@ use tidelog_protocol::{LogId, NodeId, Random, marks};
 use super::workload::Workload;
 use crate::check::Fate;
 use crate::dice::{Dice, secs};
-use crate::{Checked, Host, Van, World, require};
+use crate::{Checked, Host, Van, World, WriteId, require};
 
 const RESUME_WITHIN: Duration = secs(5);
 
@@ -37,6 +37,24 @@ pub(super) fn demand_writes(
             break_node(world, node, random);
         }
     }
+    let Some(late) = first_late_write(world, workload, random)? else { return Ok(()) };
+    // A stream that was being made just now may have been placed on nodes that are about to be missed.
+    let mut firsts =
+        world.checker.lineage.iter().skip(known_before).filter(|it| it.partition.parents.is_empty());
+    let is_excused = firsts.any(|known| !holds_majority(&core, &known.group, world));
+    require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
+    Ok(())
+}
+
+/// The same demand, of the cluster as it is.
+pub(super) fn demand_writes_now(world: &mut World, workload: &Workload, random: &mut Random) -> Checked {
+    let late = first_late_write(world, workload, random)?;
+    require!(Majority, late.is_none(), "{late:?} is not answered 5 s after a machine was lost");
+    Ok(())
+}
+
+/// Writes for every van, and names a write that is not answered in time.
+fn first_late_write(world: &mut World, workload: &Workload, random: &mut Random) -> Checked<Option<WriteId>> {
     // Old producers have records in doubt and stale routes to get over. A new one has only the seeds.
     let newcomers = world.add_gateway(workload.streams, PoolOptions::default(), None);
     let mut writes = Vec::new();
@@ -47,13 +65,7 @@ pub(super) fn demand_writes(
     }
     let first_open = |world: &World| writes.iter().find(|id| world.answer(**id).is_none()).copied();
     world.run_until(RESUME_WITHIN, |world| first_open(world).is_none())?;
-    let Some(late) = first_open(world) else { return Ok(()) };
-    // A stream that was being made just now may have been placed on nodes that are about to be missed.
-    let mut firsts =
-        world.checker.lineage.iter().skip(known_before).filter(|it| it.partition.parents.is_empty());
-    let is_excused = firsts.any(|known| !holds_majority(&core, &known.group, world));
-    require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
-    Ok(())
+    Ok(first_open(world))
 }
 
 /// Nodes that hold a majority of every group, and of which none could be spared.

@@ -3,7 +3,8 @@
 //! 1. A cluster is founded.
 //! 2. The [`workload`] and the [`nemesis`] act in turn, for some seconds.
 //! 3. Only [majorities] are healed, and writes must resume within five seconds.
-//! 4. Everything is healed, but for one machine at times, and everything must be answered, delivered and repaired.
+//! 4. Everything is healed, and everything must be answered, delivered and repaired.
+//! 5. At times one machine then dies for good, and the same two demands are made again.
 //!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
@@ -65,13 +66,17 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     // The strict setting gives up P4 on purpose.
     if !setup.config.strict_recovery {
         majorities::demand_writes(&mut world, &workload, &nemesis.bad_disks.spoilt, &mut random)?;
-        if world.nodes().len() > usize::from(workload.replicas).max(founders) && random.chance(0.15) {
-            nemesis.bad_disks.victim().into_iter().for_each(|node| world.scrap(node));
-        }
     }
     world.heal()?;
     workload::end_drains(&mut world)?;
     world.settle()?;
+    let can_spare_one =
+        workload.replicas >= 3 && world.nodes().len() > founders.max(workload.replicas.into());
+    if can_spare_one && !setup.config.strict_recovery && random.chance(0.15) {
+        world.scrap(random.one_of(world.nodes()));
+        majorities::demand_writes_now(&mut world, &workload, &mut random)?;
+        world.settle()?;
+    }
 
     Ok(Summary {
         fingerprint: world.fingerprint(),

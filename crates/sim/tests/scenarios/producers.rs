@@ -71,6 +71,7 @@ fn a_copy_of_a_stored_batch_reaches_a_node_that_knows_of_the_seal() {
         s.pause(gateway);
         s.rolled(P1);
         s.dissolved(P1);
+        s.wait(ms(100));
         s.lift(silence);
         s.deliver(duplicate);
         s.wait(ms(20));

@@ -123,3 +123,24 @@ fn a_numbered_reading_is_saved_while_the_key_table_is_being_copied() {
         s.save(reading);
     });
 }
+
+/// Found by the random search: `journal/bugs/follower-full-of-uncommitted-entries.md`.
+#[test]
+fn a_deposed_leader_is_full_of_entries_that_never_committed() {
+    Scenario::of(3, 1).with_nodes(|config| config.memory_bytes = 128 << 10).play(|s| {
+        let [old, ..] = s.members::<3>(P1);
+        s.write_through(old);
+        s.save(Van(1));
+        s.isolate(old);
+        s.send(Reading { padding_bytes: 100_000, ..Van(1).into() });
+        s.wait(ms(20));
+        let gateway = s.gateway();
+        s.pause(gateway);
+        let new = s.successor(P1, old);
+        s.write_through(new);
+        s.save(Van(2));
+        s.kill(3 - old - new);
+        s.mend_all();
+        s.save(Van(2));
+    });
+}

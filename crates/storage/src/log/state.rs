@@ -24,6 +24,8 @@ pub struct Usage {
     pub memory_bytes: usize,
     /// The part of that which is waiting to be committed or to be written.
     pub backlog_bytes: usize,
+    /// The part of that which is waiting to be written.
+    pub unwritten_bytes: usize,
     /// Roughly what restating would write.
     pub carried_bytes: usize,
 }
@@ -204,6 +206,7 @@ impl State {
         shared.usage.update(|total| Usage {
             memory_bytes: total.memory_bytes - old.memory_bytes + now.memory_bytes,
             backlog_bytes: total.backlog_bytes - old.backlog_bytes + now.backlog_bytes,
+            unwritten_bytes: total.unwritten_bytes - old.unwritten_bytes + now.unwritten_bytes,
             carried_bytes: total.carried_bytes - old.carried_bytes + now.carried_bytes,
         });
     }
@@ -215,6 +218,7 @@ impl State {
         Usage {
             memory_bytes: outline.bytes() + tail.memory_bytes(tail.before(), last),
             backlog_bytes: unwritten_chunks + tail.memory_bytes(outline.committed, last),
+            unwritten_bytes: unwritten_chunks,
             carried_bytes: outline.bytes() + tail.memory_bytes(settled, last),
         }
     }

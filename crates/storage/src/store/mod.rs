@@ -145,6 +145,11 @@ impl Store {
         self.shared.usage.get().backlog_bytes
     }
 
+    /// Whether the disk is behind, so that memory will be freed even if no group commits anything.
+    pub fn is_writing(&self) -> bool {
+        self.unsynced_bytes() > 0 || self.shared.usage.get().unwritten_bytes > 0
+    }
+
     /// Totals for metrics.
     pub fn counters(&self) -> Counters {
         self.counters

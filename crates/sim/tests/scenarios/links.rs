@@ -1,0 +1,88 @@
+//! Connections that mislead. The random search found each of these; see `journal/bugs/`.
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::{Damage, Progress, Weather};
+use tidelog_storage::FileName;
+
+use crate::script::*;
+
+#[test]
+fn most_of_a_cluster_is_lost_but_no_majority() {
+    Scenario::of(3, 1).play(|s| {
+        for _ in 3..8 {
+            s.add_node(3).unwrap();
+        }
+        s.until("they join", |world| world.map().nodes().len() == 8);
+        s.assume(s.map().open_partitions(s.map().streams().next().unwrap().id).all(|it| it.id == P1));
+        for node in 2..8 {
+            if node % 2 == 0 { s.isolate(node) } else { s.cut_power(node) }
+        }
+        let producers: Vec<_> =
+            (0..8).flat_map(|_| s.add_gateway(&[STREAM], Default::default(), None)).collect();
+        let writes: Vec<_> = producers.iter().filter_map(|it| s.write(*it, Van(1), None)).collect();
+        let all = s.comes_true(secs(5), |world| writes.iter().all(|write| world.answer(*write).is_some()));
+        s.expect(Promise::Majority, all, "some gateway is still trying one lost node after another");
+    });
+}
+
+#[test]
+fn a_reader_catches_up_over_a_slow_link() {
+    Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
+        for _ in 0..16 {
+            s.save(Reading { padding_bytes: 60_000, ..Van(1).into() });
+        }
+        s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+        let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+        let progress = s.stopped(reader);
+        s.expect(Promise::Recovery, progress == Progress::Finished, format_args!("{progress:?}"));
+    });
+}
+
+#[test]
+fn a_reader_resumes_through_a_node_that_knows_an_older_stream_by_the_name() {
+    Scenario::of(4, 1).play(|s| {
+        let stale = s.outsider(METADATA);
+        s.hold(map_news().to(stale));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.create(STREAM);
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let start = Start::Checkpoint(tidelog_protocol::Checkpoint::origin(stream, HashRange::ALL));
+        s.add_consumer(STREAM, ReaderOptions { start, ..Default::default() }, ms(0), Some(stale));
+        s.wait(secs(1));
+    });
+}
+
+#[test]
+fn a_file_is_deleted_while_a_node_that_wants_it_is_out_of_touch() {
+    Scenario::of(3, 1)
+        .with_nodes(|config| config.tuning.snapshot_after_bytes = 512)
+        .reaches("map replaced whole")
+        .play(|s| {
+            s.save(Van(1));
+            s.rolled(P1);
+            s.dissolved(P1);
+            s.wait(secs(1));
+            let [_, node, _] = s.members(METADATA);
+            s.kill(node);
+            s.isolate(node);
+            s.damage(node, Some(FileName::Sealed(P1)), Damage::Lose);
+            s.start(node);
+            s.administer(AdminChange::DeleteStream(STREAM.into()));
+            (0..10).for_each(|n| s.create(&format!("other-{n}")));
+            // A node keeps recent changes for its peers only until it restarts.
+            s.nodes().filter(|other| *other != node).for_each(|other| s.kill(other));
+        });
+}
+
+#[test]
+fn a_thaw_cannot_be_committed() {
+    Scenario::of(5, 2).reaches("frozen parent learnt of the abort from the map").play(|s| {
+        s.assume_apart(P1, P2);
+        s.hold(signals!(Frozen | Decided));
+        let merge = s.merge(P1, P2);
+        s.reach(&merge, Step::Frozen);
+        s.hold(acks(P2));
+        s.rolls_back(&merge);
+        s.wait(secs(2));
+    });
+}

@@ -1,0 +1,109 @@
+//! Changing the voters of the metadata group. The random search found each of these; see `journal/bugs/`.
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
+
+use crate::script::*;
+
+fn drain(s: &mut Stage, node: usize) {
+    s.change(AdminChange::Drain(Host::Node(node).address()));
+}
+
+fn voters_on(world: &World, node: usize) -> usize {
+    let replica = world.replicas_on(node).iter().find(|replica| replica.log == METADATA);
+    replica.map_or(0, |replica| replica.voters.len())
+}
+
+fn has_seat(world: &World, node: usize) -> bool {
+    world.replicas_of(METADATA).any(|(seated, _)| seated == node)
+}
+
+/// Drains `leaver`, and stops when `leader` has made the newcomer a fourth voter. Its next entry is the removal.
+fn begin_replacing(s: &mut Stage, leader: usize, leaver: usize) {
+    drain(s, leaver);
+    s.until("the newcomer votes", |world| voters_on(world, leader) == 4);
+}
+
+#[test]
+fn a_newcomer_joins_a_quiet_group_by_snapshot() {
+    Scenario::of(4, 1).reaches("snapshot installed").play(|s| {
+        let [_, leaver, _] = s.members(METADATA);
+        drain(s, leaver);
+        let has_left = s.comes_true(secs(5), |world| world.replicas_on(leaver).is_empty());
+        s.expect(Promise::Recovery, has_left, "the drained node still has a seat");
+    });
+}
+
+#[test]
+fn a_voter_is_elected_with_its_own_removal_in_its_log() {
+    Scenario::of(4, 1).reaches("leader applied its own removal").play(|s| {
+        let [leader, leaver, other] = s.members(METADATA);
+        begin_replacing(s, leader, leaver);
+        let only_to_leaver = s.hold(appends(METADATA).to(other).or(appends(METADATA).to(3)));
+        s.wait(ms(20));
+        s.kill(leader);
+        s.lift(only_to_leaver);
+        s.successor(METADATA, leader);
+        s.create("afterwards");
+    });
+}
+
+#[test]
+fn the_voters_forget_that_a_removal_was_committed() {
+    Scenario::of(4, 1).needs("a removed voter keeps its log until its removal is durable").play(|s| {
+        let [leader, leaver, _] = s.members(METADATA);
+        begin_replacing(s, leader, leaver);
+        let acknowledgements = s.hold(acks(METADATA));
+        s.wait(ms(20));
+        let news = s.hold(appends(METADATA));
+        s.release(acknowledgements);
+        s.until("the leader applies the removal", |world| voters_on(world, leader) == 3);
+        s.comes_true(secs(1), |world| !has_seat(world, leaver));
+        // Of the new three, two are left. Of the old four, which is all that they know of, that is too few.
+        s.cut_power(leader);
+        s.lift(news);
+        s.create("afterwards");
+    });
+}
+
+#[test]
+fn a_former_voter_comes_back_with_its_logs_lost() {
+    Scenario::of(4, 1).play(|s| {
+        let [_, leaver, _] = s.members(METADATA);
+        s.kill(leaver);
+        s.until("another takes its seat", |world| voters_on(world, 3) == 3);
+        s.wait(secs(2));
+        s.damage(leaver, Some(FileName::Wal(0)), Damage::Garble);
+        s.start(leaver);
+        let has_left = s.comes_true(secs(5), |world| {
+            world.map_on(leaver).is_some_and(|map| map.index() > 0) && !has_seat(world, leaver)
+        });
+        s.expect(Promise::Recovery, has_left, "it keeps a seat that nobody will ever call");
+    });
+}
+
+#[test]
+fn one_voter_is_wiped_while_another_drains() {
+    Scenario::of(4, 1).play(|s| {
+        let [_, one, other] = s.members(METADATA);
+        let (draining, wiped) = (one.min(other), one.max(other));
+        let lost = s.id_of(wiped);
+        // With no fit node to spare, the draining voter stays until the wiped one is back.
+        s.kill(3);
+        s.wait(secs(3));
+        drain(s, draining);
+        s.wait(secs(1));
+        s.wipe(wiped);
+        s.start(wiped);
+        s.until("the new incarnation is to vote", |world| {
+            world.map().voters().iter().any(|it| Some(*it) == world.id_of(wiped))
+        });
+        let is_named = s.map().voters().iter().any(|voter| Some(*voter) == lost);
+        s.expect(
+            Promise::Majority,
+            !is_named,
+            "one machine has two of the three votes, and one of those is dead",
+        );
+    });
+}
