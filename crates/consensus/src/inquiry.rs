@@ -100,11 +100,11 @@ impl Inquiry {
 
     /// The least log that this replica may stand with or vote for.
     ///
-    /// Without a sign of rollback, a member that has since been lost no longer counts. Its tail may never
+    /// Without a sign of rollback, a member that has since been lost or removed no longer counts. Its tail may never
     /// have been committed, and waiting for it would let one dead node stop the group.
     pub fn floor(&self, is_reachable: impl Fn(NodeId) -> bool) -> LogPosition {
         let counts = |node: NodeId| {
-            (self.doubted || is_reachable(node))
+            (self.doubted || (is_reachable(node) && self.members.1.contains(node)))
                 && marks::rule("no vote goes to a log behind the best answer")
         };
         self.answers

@@ -82,7 +82,11 @@ impl Group {
         let log = &self.raw.raft.raft_log;
         // Its own membership must be current, and the library wins a one-voter election on the spot.
         let settled = self.applied.index == log.committed && log.persisted == log.last_index();
-        self.members.voters.contains(&self.me) && settled && self.may_back(self.last(), peers)
+        // A learner may have the longest log, and voters that have restarted then back no other.
+        let is_eligible = self.members.voters.contains(&self.me)
+            || (self.members.learner == Some(self.me)
+                && marks::rule("a learner with the longest log may stand"));
+        is_eligible && settled && self.may_back(self.last(), peers)
     }
 
     /// Whether a request for a vote, or for a trial vote, should reach Raft.

@@ -171,7 +171,7 @@ impl Group {
             return;
         }
         if self.is_outgoing_leader() {
-            marks::reached("leader applied its own removal");
+            marks::reached("leader is not a voter");
             self.hand_over(None, around);
             return;
         }
@@ -237,7 +237,8 @@ impl Group {
     }
 
     fn begin_round(&mut self) {
-        let informed = self.leading_term().is_some();
+        // The library asks nobody in a group of one voter, even when that is not the leader.
+        let informed = self.leading_term().is_some() && !self.is_outgoing_leader();
         let tenure = self.tenure();
         if informed && tenure.rounds_wanted > tenure.rounds_begun {
             tenure.rounds_begun = tenure.rounds_wanted;

@@ -178,6 +178,7 @@ impl Group {
         }
     }
 
+    /// It leads without a vote, and only until a voter has caught up and taken over.
     pub(super) fn is_outgoing_leader(&self) -> bool {
         self.is_leader() && !self.members.voters.contains(&self.me)
     }

@@ -149,6 +149,9 @@ impl World {
             Ok(world.unanswered().next().map(|id| format!("{id} is not answered")))
         })?;
         self.wait_out(deadline, |world| Ok(world.operator_lag()))?;
+        // Files are copied a few at a time, on purpose.
+        let rounds = self.checker.lineage.iter().count() / self.setup.config.control.max_copies;
+        let deadline = deadline + secs(rounds as u64);
         self.wait_out(deadline, Self::problem)?;
         self.audit(deadline + RECOVERY_TIME)?;
         self.wait_out(deadline + RECOVERY_TIME, |world| Ok(world.consumer_lag()))?;

@@ -68,7 +68,7 @@ fn a_file_is_deleted_while_a_node_that_wants_it_is_out_of_touch() {
             s.damage(node, Some(FileName::Sealed(P1)), Damage::Lose);
             s.start(node);
             s.administer(AdminChange::DeleteStream(STREAM.into()));
-            (0..10).for_each(|n| s.create(&format!("other-{n}")));
+            (0..40).for_each(|n| s.create(&format!("other-{n}")));
             // A node keeps recent changes for its peers only until it restarts.
             s.nodes().filter(|other| *other != node).for_each(|other| s.kill(other));
         });

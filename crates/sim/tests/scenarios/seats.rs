@@ -37,7 +37,7 @@ fn a_newcomer_joins_a_quiet_group_by_snapshot() {
 
 #[test]
 fn a_voter_is_elected_with_its_own_removal_in_its_log() {
-    Scenario::of(4, 1).reaches("leader applied its own removal").play(|s| {
+    Scenario::of(4, 1).reaches("leader is not a voter").play(|s| {
         let [leader, leaver, other] = s.members(METADATA);
         begin_replacing(s, leader, leaver);
         let only_to_leaver = s.hold(appends(METADATA).to(other).or(appends(METADATA).to(3)));
@@ -63,6 +63,22 @@ fn the_voters_forget_that_a_removal_was_committed() {
         // Of the new three, two are left. Of the old four, which is all that they know of, that is too few.
         s.cut_power(leader);
         s.lift(news);
+        s.create("afterwards");
+    });
+}
+
+#[test]
+fn only_the_learner_has_the_last_entry_when_the_power_fails() {
+    Scenario::of(4, 1).needs("a learner with the longest log may stand").play(|s| {
+        let [leader, leaver, other] = s.members(METADATA);
+        drain(s, leaver);
+        s.until("the learner has caught up", |world| voters_on(world, 3) == 3);
+        let only_to_learner = s.hold(appends(METADATA).to(leaver).or(appends(METADATA).to(other)));
+        s.stall_disk(leader, ms(300));
+        s.wait(ms(200));
+        [leader, leaver, other].into_iter().for_each(|voter| s.cut_power(voter));
+        s.lift(only_to_learner);
+        [leader, leaver, other].into_iter().for_each(|voter| s.start(voter));
         s.create("afterwards");
     });
 }
