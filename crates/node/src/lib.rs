@@ -29,7 +29,7 @@ mod wiretap;
 
 pub use config::Config;
 pub use node::Node;
-pub use tidelog_consensus::Purpose;
+pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};
 pub use vitals::{Counters, ReplicaView, Vitals};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tidelog_node::{Phase, ReplicaView};
+use tidelog_node::{Group, Phase, ReplicaView};
 use tidelog_protocol::{Digest, LogId, LogPosition, NodeId, Offset};
 
 /// One replica of one Raft group, at the end of its node's last turn.
@@ -26,12 +26,17 @@ pub struct Glimpse {
     pub content: (Offset, Digest),
 }
 
+/// Judged here too, so that switching the group's own rule off changes what it does and not what is seen.
+fn leading_term(group: &Group) -> Option<u64> {
+    group.leading_term().filter(|term| *term == group.applied().term)
+}
+
 impl Glimpse {
     pub(crate) fn of(ReplicaView { group, partition }: ReplicaView<'_>) -> Self {
         Self {
             log: group.id(),
             applied: group.applied(),
-            leading_term: group.leading_term(),
+            leading_term: leading_term(group),
             is_recovering: group.is_recovering(),
             is_demoted: group.is_demoted(),
             voters: group.members().voters.clone(),
@@ -43,7 +48,7 @@ impl Glimpse {
     /// Whether another look would show the same. Everything else follows from what is applied.
     pub(crate) fn is_current(&self, ReplicaView { group, .. }: ReplicaView<'_>) -> bool {
         (self.log, self.applied, self.leading_term, self.is_recovering, self.is_demoted)
-            == (group.id(), group.applied(), group.leading_term(), group.is_recovering(), group.is_demoted())
+            == (group.id(), group.applied(), leading_term(group), group.is_recovering(), group.is_demoted())
     }
 
     /// Whether more has happened since `before` than that records were added.

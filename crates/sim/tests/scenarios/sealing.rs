@@ -134,14 +134,23 @@ fn a_new_leader_finds_a_seal_that_it_has_not_applied() {
         .needs("a new leader applies earlier terms first")
         .reaches("new leader carried on a decided reshard")
         .play(|s| {
-            let [old, ..] = s.members::<3>(P1);
-            s.start_traffic();
+            let [old, follower, _] = s.members(P1);
+            s.write_through(follower);
+            s.save(Van(1));
             let split = s.split(P1);
             s.reach(&split, Step::Sealing);
-            s.hold(acks(P1).to(old));
+            // If the new leader got as far as a seal of its own, that would hold the writes.
+            let slow = s.hold(acks(P1).or(signals!(Prepared)));
             s.wait(ms(10));
             s.kill(old);
+            s.wait(ms(200));
+
+            // A small write would wait for the entries in flight in any case.
+            let write = s.send(Reading { padding_bytes: 300 << 10, ..Van(1).into() });
+            s.wait(ms(50));
+            s.release(slow);
             s.succeeds(&split);
+            s.saved(write);
         });
 }
 

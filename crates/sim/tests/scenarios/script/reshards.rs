@@ -4,7 +4,7 @@ use tidelog_control::Standing;
 use tidelog_node::Phase;
 use tidelog_protocol::wire::{self, AdminChange};
 use tidelog_protocol::{Intent, PartitionId};
-use tidelog_sim::{Promise, World};
+use tidelog_sim::{Promise, World, ms};
 
 use super::stage::PATIENCE;
 use super::{STREAM, Stage};
@@ -156,5 +156,7 @@ impl Stage {
         self.until(format_args!("p{partition} dissolves"), |it| {
             it.replicas_of(partition.into()).count() == 0
         });
+        // The last one still answers from memory while its file is being written.
+        self.wait(ms(100));
     }
 }

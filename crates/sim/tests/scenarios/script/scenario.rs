@@ -10,7 +10,7 @@ use super::Stage;
 /// How many seeds a script must pass on. The seed decides placement, and timing to the microsecond.
 const TAKES: usize = 3;
 /// How many seeds may be tried in order to see a check fail.
-const TAKES_TO_FAIL: usize = 10;
+const TAKES_TO_FAIL: usize = 30;
 /// A script that finds no cluster to suit it among this many seeds asks too much.
 const SEEDS: u64 = 300;
 

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use tidelog_client::machine::PoolOptions;
-use tidelog_protocol::{LogId, NodeId, PartitionId};
+use tidelog_protocol::{LogId, NodeId};
 use tidelog_sim::{Checked, Producer, Promise, Violation, World, secs};
 
 use super::scenario::{Exit, fail};
@@ -27,13 +27,10 @@ pub struct Stage {
 impl Stage {
     pub(super) fn perform(scenario: &Scenario, seed: u64, script: &impl Fn(&mut Self)) {
         let mut world = World::new(scenario.setup.clone(), seed);
-        check(world.found(scenario.nodes, FOUNDERS));
-        check(world.create_stream(STREAM, scenario.partitions, scenario.settings.clone()));
+        // A failure this early says nothing of the script, so it must not count as showing that a rule is needed.
+        check(set_up(&mut world, scenario).map_err(|it| Violation { promise: Promise::Scenario, ..it }));
         let producer = world.add_gateway(&[STREAM], PoolOptions::default(), None)[0];
         let mut stage = Self { world, producer, traffic: None };
-        (1..=scenario.partitions).for_each(|id| _ = stage.leader(PartitionId(id.into())));
-        // Whatever was under way ends, and every node saves what it knows of its peers.
-        stage.wait(secs(1));
         script(&mut stage);
         if scenario.loses_records {
             return;
@@ -139,6 +136,13 @@ impl Stage {
     pub fn nodes_of(&self, ids: &[NodeId]) -> Vec<usize> {
         ids.iter().filter_map(|id| self.node_of(*id)).collect()
     }
+}
+
+fn set_up(world: &mut World, scenario: &Scenario) -> Checked {
+    world.found(scenario.nodes, FOUNDERS)?;
+    world.create_stream(STREAM, scenario.partitions, scenario.settings.clone())?;
+    // Every group elects a leader, and every node saves what it knows of its peers.
+    world.run_for(secs(1))
 }
 
 #[track_caller]
