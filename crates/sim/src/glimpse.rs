@@ -20,6 +20,8 @@ pub struct Glimpse {
     pub is_demoted: bool,
     /// The voters, as it knows them.
     pub voters: Vec<NodeId>,
+    /// Whether the last change to them is over.
+    pub has_settled_voters: bool,
     /// For a partition: where it is in its life.
     pub phase: Option<Phase>,
     /// For a partition: one past its last record, and the digest of them all.
@@ -40,6 +42,7 @@ impl Glimpse {
             is_recovering: group.is_recovering(),
             is_demoted: group.is_demoted(),
             voters: group.members().voters.clone(),
+            has_settled_voters: group.has_settled_members(),
             phase: partition.map(|(phase, ..)| phase.clone()),
             content: partition.map(|(_, offset, digest)| (offset, digest)).unwrap_or_default(),
         }

@@ -200,6 +200,11 @@ impl Group {
         self.applied
     }
 
+    /// Whether the last change of members is over. Until then, earlier members may be needed for an election.
+    pub fn has_settled_members(&self) -> bool {
+        self.members_are_vouched_for
+    }
+
     fn may_dismiss(&self) -> bool {
         self.members_are_vouched_for
             || !marks::rule("a removed voter keeps its log until its removal is durable")

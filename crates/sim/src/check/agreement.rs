@@ -12,6 +12,8 @@ pub(crate) struct Agreement {
     /// By group and index: the term of the entry, and the content up to it.
     applied: FastMap<(LogId, u64), (u64, (Offset, Digest))>,
     furthest: FastMap<LogId, Glimpse>,
+    /// The metadata group's voters, and while they are changing, the earlier ones too.
+    pub electorates: Vec<Vec<NodeId>>,
 }
 
 impl Agreement {
@@ -49,6 +51,10 @@ impl Agreement {
         );
         if applied.index > furthest.applied.index {
             *furthest = replica.clone();
+            if log == LogId::Metadata {
+                self.electorates.retain(|voters| !replica.has_settled_voters && *voters != replica.voters);
+                self.electorates.push(replica.voters.clone());
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidelog_client::machine::PoolOptions;
-use tidelog_protocol::{LogId, NodeId, Random, marks};
+use tidelog_protocol::{NodeId, Random, marks};
 
 use super::workload::Workload;
 use crate::check::Fate;
@@ -95,7 +95,7 @@ fn groups(world: &World) -> Vec<Vec<NodeId>> {
         world.checker.lineage.iter().filter(|known| matches!(known.fate, Fate::Reserved | Fate::Opened));
     let mut groups: Vec<_> = alive.map(|known| known.partition.replicas.clone()).collect();
     groups.push(world.map().voters().to_vec());
-    groups.extend(world.checker.agreement.furthest(LogId::Metadata).map(|replica| replica.voters.clone()));
+    groups.extend_from_slice(&world.checker.agreement.electorates);
     groups
 }
 

@@ -269,6 +269,7 @@ impl World {
         self.mend_all();
         self.net.lift_all();
         self.net.calm();
+        self.consumers.iter_mut().for_each(|consumer| consumer.slowness = Duration::ZERO);
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));
         for node in self.nodes() {
             self.repair_disk(node);
