@@ -219,6 +219,8 @@ impl Group {
         if now >= self.tenure().handover_until {
             marks::reached("handover timed out");
             self.raw.raft.abort_leader_transfer();
+            // If the group has gone on without this replica, only the answer to a heartbeat will say so.
+            self.raw.ping();
             self.tenure().handover_until = Instant::NEVER;
             self.tenure().no_handover_before = now + HANDOVER_TIME * 2;
         }
