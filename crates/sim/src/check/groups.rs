@@ -18,6 +18,10 @@ pub(crate) struct GroupRecord {
 
 impl Checker {
     pub fn on_gained(&mut self, host: Host, from: &Checkpoint, fence: u64) -> Checked {
+        // A deleted stream's group is forgotten, and a member that has yet to hear may make it again.
+        if self.lineage.is_deleted(from.stream) {
+            return Ok(());
+        }
         let group = self.groups.entry(from.stream).or_default();
         for (range, committed) in group.committed.within(from.range) {
             let start = from.next.lowest(range);

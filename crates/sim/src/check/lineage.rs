@@ -33,6 +33,8 @@ pub(crate) struct Known {
 pub(crate) struct Lineage {
     /// The most advanced map that any node has had.
     pub map: Map,
+    /// Of the metadata group or of a ledger, since the founding.
+    pub have_voters_changed: bool,
     partitions: BTreeMap<PartitionId, Known>,
     /// The digest of the map at each index.
     digests: FastMap<u64, u32>,
@@ -46,6 +48,8 @@ impl Lineage {
         let agrees = *self.digests.entry(map.index()).or_insert(digest) == digest;
         require!(Agreement, agrees, "there are two different maps at index {}", map.index());
         if map.index() > self.map.index() {
+            let are_same = (self.map.voters(), self.map.ledgers()) == (map.voters(), map.ledgers());
+            self.have_voters_changed |= !are_same && self.map.founding().is_some();
             self.map = map.clone();
             let ids = (1..).map(PartitionId).take_while(|id| map.standing(*id) != Standing::Unborn);
             ids.into_iter().try_for_each(|id| self.update(id, map))?;

@@ -66,6 +66,10 @@ impl Pipe {
         }
     }
 
+    pub fn is_dialling(&self) -> bool {
+        matches!(self.in_flight.front(), Some((_, Segment::Connect)))
+    }
+
     /// Takes the next whole frame from the outbox, unless the window is full.
     pub fn take_frame(&mut self, window_bytes: usize) -> Option<Vec<u8>> {
         let length = u32::from_le_bytes(*self.outbox.first_chunk()?) as usize;

@@ -112,7 +112,12 @@ impl Net {
     }
 
     fn attempt(&mut self, id: PipeId) {
-        self.pipes[id.0].is_scheduled = false;
+        let pipe = &mut self.pipes[id.0];
+        pipe.is_scheduled = false;
+        // A dial that was given up is not tried again.
+        if pipe.conn.is_none() && !pipe.backoff.is_zero() && pipe.is_dialling() {
+            return pipe.in_flight.clear();
+        }
         if self.is_blocked(id) {
             return self.back_off(id);
         }
@@ -126,10 +131,9 @@ impl Net {
 
     fn is_blocked(&mut self, id: PipeId) -> bool {
         let (pipe, to) = (&self.pipes[id.0], self.pipes[id.reverse().0].from);
-        let needs_answer = matches!(pipe.in_flight.front(), Some((_, Segment::Connect)));
         self.now < pipe.stalled_until
             || self.cuts.contains(&(pipe.from, to))
-            || (needs_answer && self.cuts.contains(&(to, pipe.from)))
+            || (pipe.is_dialling() && self.cuts.contains(&(to, pipe.from)))
             || self.port(to).state == PortState::Dark
     }
 

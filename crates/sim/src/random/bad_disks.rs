@@ -24,6 +24,7 @@ enum Plan {
     Ruin(usize, MemoryDisk),
     /// A rollback that leaves no trace is promised to be safe only under the strict setting. That setting
     /// in turn waits for every member after a start, so under it no incarnation may be lost.
+    /// Nor may a seat, since a voter without any log answers nobody, so this ends if the voters change.
     RollBack(usize, MemoryDisk),
 }
 
@@ -43,6 +44,7 @@ impl BadDisks {
     pub fn strike(&mut self, world: &mut World, random: &mut Random) -> Option<usize> {
         let node = match &mut self.plan {
             Plan::Spare => return None,
+            Plan::RollBack(..) if world.checker.lineage.have_voters_changed => return None,
             Plan::Ruin(node, backup) | Plan::RollBack(node, backup) if random.chance(0.2) => {
                 *backup = world.back_up(*node);
                 return None;

@@ -25,7 +25,7 @@ pub(super) fn demand_writes(
     spoilt: &[usize],
     random: &mut Random,
 ) -> Checked {
-    let Some(core) = choose_core(world, spoilt, random) else { return Ok(()) };
+    let Some(core) = choose_core(world, spoilt, workload.seeds, random) else { return Ok(()) };
     tracing::info!("only {core:?} are healed");
     let known_before = world.checker.lineage.iter().count();
     world.calm();
@@ -68,10 +68,18 @@ fn first_late_write(world: &mut World, workload: &Workload, random: &mut Random)
     Ok(first_open(world))
 }
 
-/// Nodes that hold a majority of every group, and of which none could be spared.
-fn choose_core(world: &World, spoilt: &[usize], random: &mut Random) -> Option<BTreeSet<usize>> {
+/// Nodes that hold a majority of every group and one of the clients' `seeds`, and of which none could be spared.
+fn choose_core(
+    world: &World,
+    spoilt: &[usize],
+    seeds: usize,
+    random: &mut Random,
+) -> Option<BTreeSet<usize>> {
     let groups = groups(world);
-    let is_enough = |core: &BTreeSet<usize>| groups.iter().all(|group| holds_majority(core, group, world));
+    let is_enough = |core: &BTreeSet<usize>| {
+        core.first().is_some_and(|first| *first < seeds)
+            && groups.iter().all(|group| holds_majority(core, group, world))
+    };
     let mut candidates: Vec<_> = world.nodes().filter(|node| !spoilt.contains(node)).collect();
     candidates.shuffle(random);
     let mut core = Some(candidates.iter().copied().collect()).filter(is_enough)?;

@@ -43,6 +43,8 @@ pub(super) struct Workload {
     agenda: Agenda<(Deed, Duration)>,
     pub streams: &'static [&'static str],
     pub producers: Vec<Producer>,
+    /// How many nodes there were when the gateways started.
+    pub seeds: usize,
     pub vans: u32,
     /// The producers of the first stream, which alone has numbered vans.
     numbering: Vec<Producer>,
@@ -67,6 +69,7 @@ impl Workload {
             agenda: Agenda::default(),
             streams: &STREAMS[..if random.chance(0.2) { 2 } else { 1 }],
             producers: Vec::new(),
+            seeds: world.nodes().len(),
             vans: random.magnitude(2, 40) as u32,
             numbering: Vec::new(),
             consumers: 0,

@@ -153,6 +153,7 @@ impl World {
         let rounds = self.checker.lineage.iter().count() / self.setup.config.control.max_copies;
         let deadline = deadline + secs(rounds as u64);
         self.wait_out(deadline, Self::problem)?;
+        self.wait_out(deadline, |world| Ok(world.recovering_replica()))?;
         self.audit(deadline + RECOVERY_TIME)?;
         self.wait_out(deadline + RECOVERY_TIME, |world| Ok(world.consumer_lag()))?;
         let sealed = self.sealed_partitions();
@@ -173,6 +174,13 @@ impl World {
             self.run_for(ms(200))?;
         }
         Ok(())
+    }
+
+    /// The cluster's own account of itself may be a report behind.
+    fn recovering_replica(&self) -> Option<String> {
+        let mut replicas =
+            self.nodes().flat_map(|node| self.replicas_on(node).iter().map(move |it| (node, it)));
+        replicas.find(|(_, it)| it.is_recovering).map(|(node, replica)| format!("n{node} has {replica}"))
     }
 
     /// What keeps the cluster from being healthy, by its own account.

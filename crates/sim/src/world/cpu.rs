@@ -14,7 +14,7 @@ pub(super) struct Cpu {
     /// Its monotonic clock counts from here, so no two processes' instants can be compared.
     pub started_at: Instant,
     pub wall_skew_ms: i64,
-    /// Turns in a row that it asked for at once, and in which nothing had arrived.
+    /// Turns in which nothing had arrived, since it last had any wish to sleep.
     pub idle_spins: u32,
 }
 

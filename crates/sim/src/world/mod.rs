@@ -188,7 +188,7 @@ impl World {
         let now = self.now;
         let cpu = self.cpu(host);
         let wake_at = cpu.real_time_of(local_wake_at);
-        cpu.idle_spins = if wake_at <= now && !had_arrivals { cpu.idle_spins + 1 } else { 0 };
+        cpu.idle_spins = if wake_at <= now { cpu.idle_spins + u32::from(!had_arrivals) } else { 0 };
         require!(Sanity, cpu.idle_spins < MAX_IDLE_SPINS, "{host} spins");
         self.wake_at(host, wake_at);
         Ok(())

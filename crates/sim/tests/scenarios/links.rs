@@ -47,8 +47,11 @@ fn a_reader_resumes_through_a_node_that_knows_an_older_stream_by_the_name() {
         s.create(STREAM);
         let stream = s.map().stream_named(STREAM).unwrap().id;
         let start = Start::Checkpoint(tidelog_protocol::Checkpoint::origin(stream, HashRange::ALL));
-        s.add_consumer(STREAM, ReaderOptions { start, ..Default::default() }, ms(0), Some(stale));
+        let reader =
+            s.add_consumer(STREAM, ReaderOptions { start, ..Default::default() }, ms(0), Some(stale));
         s.wait(secs(1));
+        let progress = s.progress(reader);
+        s.expect(Promise::Checkpoints, *progress == Progress::Reading, format_args!("{progress:?}"));
     });
 }
 
