@@ -141,7 +141,12 @@ impl Reshard {
         let stopped = parents.map(|parent| parent.acknowledged.1).min().unwrap_or(0);
         let children = self.children.iter().filter_map(|(id, _)| activity.get(id));
         let awaited = children.filter(|child| child.intended.0 < self.published + SECOND);
-        awaited.map(|child| child.acknowledged.0.saturating_sub(stopped.max(child.intended.0))).max()
+        let pause = |child: &Activity| {
+            // A parent's acknowledgement that was held up on its way says nothing of when it stopped.
+            let stopped = if stopped < child.acknowledged.0 { stopped } else { 0 };
+            child.acknowledged.0.saturating_sub(stopped.max(child.intended.0))
+        };
+        awaited.map(pause).max()
     }
 }
 

@@ -178,13 +178,13 @@ fn staffing(workload: &Workload, options: &Options) -> Result<Vec<(Role, Shard)>
     Ok(shards(Role::Producers, producers).chain(shards(Role::Readers, readers)).collect())
 }
 
-/// The most records a second that the workers should be ready to send. History is written flat out, and
-/// the backlog of a silence is due all at once.
+/// The most records a second that the workers should be ready to send. History is written flat out, the
+/// backlog of a silence is due all at once, and after a fault every producer has something to settle.
 fn heaviest_rate(workload: &Workload) -> f64 {
     let history = workload.history.map(|_| 8.0 * SENDS_PER_WORKER);
     let silences = workload.events.iter().filter(|event| event.action == Action::Silence);
     let silent_s =
         silences.map(|event| event.share.unwrap_or(0.0) * event.lasts.unwrap_or(workload.seconds()));
     let backlogs = silent_s.map(|seconds| seconds * workload.peak_rate());
-    backlogs.chain(history).fold(workload.peak_rate().max(1.0), f64::max)
+    backlogs.chain(history).fold(workload.peak_rate().max(workload.fleet.producers.into()), f64::max)
 }
