@@ -71,13 +71,17 @@ impl StallLog {
 
     /// How long writes took to resume after an event, or `None` if none stopped while it `acted`.
     ///
-    /// If it took a majority away, what was still stalled when that came back is timed from then.
-    pub fn resumed_after(&self, acted: Range<Micros>, majority_back: Option<Micros>) -> Option<Micros> {
+    /// During the `outages` some partition had no majority, by this event or another. A stall is not
+    /// charged for one that it sat out.
+    pub fn resumed_after(&self, acted: Range<Micros>, outages: &[Range<Micros>]) -> Option<Micros> {
         let stalls = self.0.values().filter(|stall| stall.until > acted.start && stall.from < acted.end);
-        let timed = stalls.map(|stall| match majority_back {
-            Some(back) if stall.until > back && stall.from < back + ONSET => stall.until - back,
-            _ if stall.from < acted.start + ONSET => stall.until - acted.start,
-            _ => stall.length(),
+        let timed = stalls.map(|stall| {
+            let from = if stall.from < acted.start + ONSET { acted.start } else { stall.from };
+            let sat_out = outages.iter().filter(|outage| (stall.from..stall.until).contains(&outage.end));
+            match sat_out.max_by_key(|outage| outage.end) {
+                Some(outage) => outage.start.saturating_sub(from).max(stall.until - outage.end.max(from)),
+                None => stall.until - from,
+            }
         });
         timed.max()
     }
@@ -108,8 +112,11 @@ mod tests {
     fn resumption_counts_from_the_fault_or_from_the_return_of_a_majority() {
         let mut log = StallLog::default();
         log.add(Stall { from: 10 * SECOND + 900, until: 16 * SECOND });
-        assert_eq!(log.resumed_after(10 * SECOND..20 * SECOND, None), Some(6 * SECOND));
-        assert_eq!(log.resumed_after(10 * SECOND..20 * SECOND, Some(15 * SECOND)), Some(SECOND));
-        assert_eq!(log.resumed_after(17 * SECOND..20 * SECOND, None), None);
+        assert_eq!(log.resumed_after(10 * SECOND..20 * SECOND, &[]), Some(6 * SECOND));
+        let with_outage =
+            |from, to| log.resumed_after(10 * SECOND..20 * SECOND, &[from * SECOND..to * SECOND, 0..1]);
+        assert_eq!(with_outage(10, 15), Some(SECOND));
+        assert_eq!(with_outage(13, 15), Some(3 * SECOND), "it had stalled for that long before");
+        assert_eq!(log.resumed_after(17 * SECOND..20 * SECOND, &[]), None);
     }
 }

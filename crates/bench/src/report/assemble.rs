@@ -163,7 +163,7 @@ impl Gathered<'_> {
             _ if action.is_fault() => (until + AFTERMATH).min(next_fault.map_or(Micros::MAX, |next| next.at)),
             _ => until,
         };
-        let resumed = self.tally.stalls.resumed_after(at..blamed_until, took_majority.then_some(until));
+        let resumed = self.tally.stalls.resumed_after(at..blamed_until, &outages(all));
         let healing = happening.healthy_at.zip(happening.healing_from).map(|(healthy, from)| healthy - from);
         Event {
             at: round(self.stage.timetable().elapsed_s(at)),
@@ -177,6 +177,13 @@ impl Gathered<'_> {
             healthy_after_s: healing.map(|healing| round(seconds(healing))),
         }
     }
+}
+
+/// When a majority may have been away: from a fault that took it, until any fault then in force was undone.
+fn outages(all: &[Happening]) -> Vec<Range<Micros>> {
+    let in_force = |at| all.iter().filter(move |it| it.action.disables() && (it.at..=it.until).contains(&at));
+    let takers = all.iter().filter(|happening| happening.took_majority);
+    takers.flat_map(|taker| in_force(taker.at).map(|fault| taker.at..fault.until)).collect()
 }
 
 /// The most sealed ancestors, one after another, that any partition has.
