@@ -1,0 +1,117 @@
+"""What was said about partitions, against where the records are."""
+
+import json
+
+from .hashing import key_hash
+from .history import by_key
+from .registry import check
+
+
+def _hashes(partition):
+    return int(partition["first_hash"], 16), int(partition["last_hash"], 16)
+
+
+def _calls(h, *words):
+    return [(call, json.loads(call["out"])) for call in h.of("call")
+            if call["args"][0] == words[0] and call["args"][1:2] and call["args"][1] in words[1:]
+            and call["args"][2:3] == ["vans"] and call["out"]]
+
+
+def descriptions(h):
+    return [(call, answer["partitions"]) for call, answer in _calls(h, "stream", "describe")]
+
+
+def reshards(h):
+    return _calls(h, "partition", "split", "merge", "roll")
+
+
+def _parents(call):
+    return sorted(map(int, call["args"][3:5 if call["args"][1] == "merge" else 4]))
+
+
+@check("P3")
+def records_lie_inside_their_partition(h):
+    for each in h.log if h.partitions else []:
+        partition = h.partitions.get(each.partition)
+        if not partition:
+            yield f"{each} is in a partition that the lineage lacks"
+            continue
+        (first, last), end = _hashes(partition), partition["end_offset"]
+        if not (first <= key_hash(each.key) <= last and partition["start_offset"] <= each.offset
+                and (end is None or each.offset < end)):
+            yield f"{each} is outside {partition}"
+
+
+@check("P3")
+def a_seal_never_changes(h):
+    first_said = {}
+    for call, partitions in descriptions(h):
+        for each in partitions:
+            ending = (each["end_offset"], each["children"])
+            if each["state"] == "sealed" and first_said.setdefault(each["id"], ending) != ending:
+                yield f"partition {each['id']} ended at {first_said[each['id']]}, and at {call['t']:.2f} s at {ending}"
+
+
+@check("S1")
+def parent_and_child_never_both_take_writes(h):
+    """Once a child has acknowledged a write, none that is sent later may go to its parent."""
+    first_answer, last_send = {}, {}
+    for write in h.saved:
+        if write.key_seq is None:
+            partition = write.answers[0]["partition"]
+            first_answer[partition] = min(first_answer.get(partition, write.answered_at), write.answered_at)
+            last_send[partition] = max(last_send.get(partition, 0), write.sent_at)
+    for child, at in first_answer.items():
+        yield from (f"{parent} saved a write sent after its child {child} had saved one, at {at:.2f} s"
+                    for parent in h.partitions.get(child, {}).get("parents", []) if last_send.get(parent, 0) > at)
+
+
+@check("P2")
+def a_keys_offsets_only_rise(h):
+    for records in by_key(h.log).values():
+        yield from (f"{b} follows {a}" for a, b in zip(records, records[1:]) if b.offset <= a.offset)
+
+
+@check("I11")
+def open_partitions_tile_the_hashes(h):
+    for call, partitions in descriptions(h):
+        ranges = sorted(_hashes(each) for each in partitions if each["state"] == "open")
+        if [first for first, _ in ranges] + [2**64] != [0] + [last + 1 for _, last in ranges]:
+            yield f"at {call['t']:.2f} s the open ranges are {ranges}"
+        for each in partitions:
+            if not (each["state"] == "open") == (not each["children"]) == (each["end_offset"] is None):
+                yield f"at {call['t']:.2f} s: {each}"
+
+
+@check("I12")
+def reshards_did_what_they_said(h):
+    for call, answer in reshards(h) if h.partitions else []:
+        if (call["code"] == 0) != (answer["outcome"] == "done"):
+            yield f"{call['args']} said {answer} with exit code {call['code']}"
+        children = [h.partitions.get(child) for child in answer.get("children", [])]
+        if not all(child and sorted(child["parents"]) == _parents(call) for child in children):
+            yield f"{call['args']} said {answer}, and the lineage has {children}"
+        if "--at" in call["args"] and answer["outcome"] != "unknown":
+            at, parent = call["args"][call["args"].index("--at") + 1], h.partitions.get(_parents(call)[0], {})
+            happened = at in [h.partitions[child]["first_hash"] for child in parent.get("children", [])[1:]]
+            if happened != (answer["outcome"] == "done"):
+                yield f"{call['args']} said {answer}, and the lineage has {parent}"
+
+
+@check("I13")
+def a_finished_reshard_shows_from_any_node(h):
+    """Only while no node is impaired is it certain that every node can reach the metadata group."""
+    done = [(call["t"], _parents(call)[0]) for call, answer in reshards(h) if answer["outcome"] == "done"]
+    for call, partitions in descriptions(h):
+        if not any(stretch.fault["impaired"] for stretch in h.during(max(0, call["began"] - 5), call["t"])):
+            still_open = {each["id"] for each in partitions if each["state"] == "open"}
+            yield from (f"{call['via']} showed {parent} open at {call['began']:.2f} s; it was done at {at:.2f} s"
+                        for at, parent in done if at < call["began"] and parent in still_open)
+
+
+@check("I14")
+def healthy_means_three_equal_files(h):
+    for event in h.of("files"):
+        for partition, copies in event["copies"].items():
+            if len(copies) < 3 or None in copies.values() or len(set(copies.values())) > 1:
+                yield f"sealed partition {partition}: {copies}"

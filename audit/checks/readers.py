@@ -1,0 +1,96 @@
+"""What readers were given, against what the log holds in the end."""
+
+from .hashing import key_hash
+from .history import Checkpoint, Delivery, by_key
+from .registry import check
+
+CHECKPOINT_EVERY_S = 1
+# Times are taken at our end of a pipe. A second's rhythm cannot be judged more finely than this from there.
+PIPE_S = 0.5
+
+
+def _places(deliveries):
+    return {key: [each[:4] for each in records] for key, records in by_key(deliveries).items()}
+
+
+def _covered(reader):
+    """The records above the reader's last checkpoint."""
+    last = max((n for n, each in enumerate(reader.output) if isinstance(each, Checkpoint)), default=0)
+    return [each for each in reader.output[:last] if isinstance(each, Delivery)]
+
+
+def _in_range(reader, key):
+    first, last = reader.facts.get("range", (0, 2**64))
+    return first <= key_hash(key) <= last
+
+
+@check("P2")
+def readers_agree_on_each_key(h):
+    """Each reader gets an unbroken run of each key's records, at the same partitions and offsets as the log."""
+    log = _places(h.log)
+    index = {place: n for places in log.values() for n, place in enumerate(places)}
+    for reader in h.in_role("reader", "newcomer", "historian"):
+        for key, places in _places(reader.deliveries).items():
+            start = index.get(places[0], 0)
+            if places != log.get(key, [])[start:start + len(places)]:
+                yield f"{reader.name} disagrees with the log about {key}"
+
+
+@check("P5")
+def checkpoints_cover_exactly_the_lines_above(h):
+    """A consumer that keeps only what its checkpoints cover ends up with the log, once."""
+    for name, readers in h.chains().items():
+        kept = _places(each for reader in readers for each in _covered(reader))
+        due = _places(each for each in h.log if _in_range(readers[0], each.key))
+        for key in sorted(kept.keys() | due.keys()):
+            if kept.get(key) != due.get(key):
+                yield f"reader '{name}' kept {len(kept.get(key, []))} records of {key}; the log has {len(due.get(key, []))}"
+
+
+@check("I8")
+def checkpoints_come_every_second_and_at_exit(h):
+    for reader in h.in_role("reader"):
+        uncovered_since = None
+        for each in reader.output:
+            if isinstance(each, Checkpoint):
+                uncovered_since = None
+            elif uncovered_since is None:
+                uncovered_since = each.at
+            elif each.at - uncovered_since > CHECKPOINT_EVERY_S + PIPE_S:
+                yield f"{reader.name} had none from {uncovered_since:.2f} to {each.at:.2f} s, load {h.load_around(each.at)}"
+                break
+        if reader.ended_cleanly and uncovered_since is not None:
+            yield f"{reader.name} ended without one"
+
+
+@check("I7")
+def until_end_reaches_the_end(h):
+    for readers in h.chains().values():
+        kept = set()
+        for reader in readers:
+            kept.update(each.value for each in _covered(reader))
+            if "--until-end" in reader.facts["args"] and reader.ended_cleanly:
+                yield from (f"{reader.name}, started at {reader.facts['t']:.2f} s, missed {write}" for write in h.saved
+                            if write.answered_at < reader.facts["t"] and write.value not in kept
+                            and _in_range(reader, write.key))
+
+
+@check("I9")
+def from_end_starts_at_the_end(h):
+    """It gets nothing that was saved before it started, and skips nothing that was sent after its first line."""
+    writes = {write.value: write for write in h.writes if write.key_seq is None}
+    before = {b.value: a.value for records in by_key(h.log).values() for a, b in zip(records, records[1:])}
+    for reader in h.in_role("newcomer"):
+        for first, *_ in by_key(each for each in reader.deliveries if each.value in writes).values():
+            write, skipped = writes[first.value], writes.get(before.get(first.value))
+            if write.outcome == "saved" and write.answered_at < reader.facts["t"]:
+                yield f"{reader.name}, started at {reader.facts['t']:.2f} s, got {write}"
+            if skipped and skipped.sent_at > reader.output[0].at:
+                yield f"{reader.name} skipped {skipped}"
+
+
+@check("I10")
+def clients_wait_out_outages(h):
+    for client in h.clients.values():
+        if client.exit and not client.ended_cleanly and not client.signals:
+            yield f"{client.name} exited with {client.exit['code']} at {client.exit['t']:.2f} s: {client.exit['err']}"

@@ -1,0 +1,148 @@
+"""Shows that each check can fail: a small honest record passes them all, and for each there is a flaw that it finds."""
+
+import json
+import unittest
+
+from . import CHECKS, judge
+from .hashing import key_hash
+from .history import History
+
+KEY, NUMBERED = "aaa-00000001", "seq-00000099"
+TOKEN = {"checkpoint": "t"}
+
+
+def partition(number, start, end, parents, children):
+    return {"id": number, "first_hash": "0" * 16, "last_hash": "f" * 16, "state": "sealed" if children else "open",
+            "start_offset": start, "end_offset": end, "parents": parents, "children": children, "replicas": ["A", "B", "C"]}
+
+
+def lineage():
+    return [partition(1, 0, 2, [], [2]), partition(2, 2, None, [1], [])]
+
+
+def log():
+    places = [(KEY, "v0", 1), (KEY, "v1", 1), (KEY, "v2", 2), (NUMBERED, "n1", 2), (NUMBERED, "n2", 2)]
+    return [{"key": key, "value": value, "partition": number, "offset": offset}
+            for offset, (key, value, number) in enumerate(places)]
+
+
+def honest():
+    """Events by name, so that a flaw can point at one. Lines and answers are not yet JSON text."""
+    def saved(line, number, offset):
+        return {"line": line, "outcome": "saved", "partition": number, "offset": offset}
+
+    def spawn(t, client, role, args=(), **facts):
+        return {"t": t, "kind": "spawn", "client": client, "role": role, "args": args, **facts}
+
+    def lines(t, kind, client, *objects):
+        return {"t": t, "kind": kind, "client": client, "lines": list(objects)}
+
+    def call(t, args, out):
+        return {"t": t, "began": t - 0.1, "kind": "call", "args": args.split(), "via": "A", "code": 0, "out": out}
+
+    return {
+        "producer": spawn(0, "p", "producer", ["--deadline", "9"]),
+        "gateway": spawn(0, "g", "gateway"),
+        "member": spawn(0, "m", "member"),
+        "idle member": spawn(0, "i", "member"),
+        "first stint": spawn(0, "r1", "reader", chain="whole"),
+        "before": call(0.5, "stream describe vans", {"partitions": [partition(1, 0, None, [], [])]}),
+        "send 0": lines(1, "sent", "p", {"key": KEY, "value": "v0"}),
+        "answer 0": lines(1.1, "received", "p", saved(0, 1, 0)),
+        "newcomer": spawn(1.5, "n", "newcomer"),
+        "newcomer begins": lines(1.6, "received", "n", TOKEN),
+        "send 1": lines(2, "sent", "p", {"key": KEY, "value": "v1"}),
+        "answer 1": lines(2.1, "received", "p", saved(1, 1, 1)),
+        "first stint reads": lines(2.2, "received", "r1", log()[0], TOKEN, log()[1]),
+        "roll": call(3, "partition roll vans 1", {"outcome": "done", "children": [2]}),
+        "after": call(3.5, "stream describe vans", {"partitions": lineage()}),
+        "later": call(3.7, "stream describe vans", {"partitions": lineage()}),
+        "fault": {"t": 3.9, "kind": "fault", "what": "kill", "impaired": ["A"], "unable": ["A"]},
+        "send 2": lines(4, "sent", "p", {"key": KEY, "value": "v2"}),
+        "answer 2": lines(4.1, "received", "p", saved(2, 2, 2)),
+        "relay": lines(5, "sent", "g", *({"key": NUMBERED, "value": f"n{n}", "key_seq": n} for n in (1, 1, 2))),
+        "relayed": lines(5.1, "received", "g", saved(0, 2, 3), saved(1, 2, None), saved(2, 2, 4)),
+        "member reads": lines(6, "received", "m", *log()),
+        "idle member reads": lines(9, "received", "i"),
+        "newcomer reads": lines(6, "received", "n", *log()[1:]),
+        "second stint": spawn(7, "r2", "reader", ["--until-end"], chain="whole"),
+        "second stint reads": lines(7.1, "received", "r2", *log()[1:], TOKEN),
+        "final": spawn(8, "f", "reader", ["--until-end"], chain="final"),
+        "log": lines(8.1, "received", "f", *log(), TOKEN),
+        "lineage": {"t": 9, "kind": "lineage", "partitions": lineage()},
+        "files": {"t": 9, "kind": "files", "copies": {"1": {"A": "x", "B": "x", "C": "x"}}},
+        **{f"{name} exits": {"t": 30, "kind": "exit", "client": name, "code": 0, "err": ""} for name in "p g m i r2 f".split()},
+    }
+
+
+def history(events):
+    def as_text(event):
+        if "lines" in event:
+            return {**event, "lines": [json.dumps(line) for line in event["lines"]]}
+        return {**event, "out": json.dumps(event["out"])} if "out" in event else event
+
+    return History(sorted(map(as_text, events.values()), key=lambda event: event["t"]))
+
+
+def swap(items, a, b):
+    items[a], items[b] = items[b], items[a]
+
+
+def late_record(e):
+    e["more"] = {**e["first stint reads"], "t": 4, "lines": [log()[2]]}
+
+
+FLAWS = {
+    "something_was_checked": lambda e: e.pop("log"),
+    "saved_is_never_lost": lambda e: e["log"]["lines"].pop(1),
+    "stored_once": lambda e: e["log"]["lines"].insert(1, log()[0]),
+    "only_what_was_sent_is_delivered": lambda e: e["member reads"]["lines"][0].update(value="v9"),
+    "saved_where_it_says": lambda e: e["answer 0"]["lines"][0].update(offset=1),
+    "refused_is_never_stored": lambda e: e["answer 0"]["lines"][0].update(outcome="refused"),
+    "each_line_is_answered_once": lambda e: e["relayed"]["lines"].pop(),
+    "without_a_deadline_it_keeps_trying": lambda e: e["answer 0"]["lines"][0].update(outcome="unknown"),
+    "a_producer_keeps_input_order": lambda e: swap(e["log"]["lines"], 0, 1),
+    "acknowledged_first_comes_first": lambda e: swap(e["log"]["lines"], 1, 2),
+    "numbered_readings_run_on": lambda e: e["log"]["lines"].append(log()[4]),
+    "readers_agree_on_each_key": lambda e: swap(e["newcomer reads"]["lines"], 0, 1),
+    "checkpoints_cover_exactly_the_lines_above": lambda e: swap(e["first stint reads"]["lines"], 1, 2),
+    "checkpoints_come_every_second_and_at_exit": late_record,
+    "until_end_reaches_the_end": lambda e: e["second stint reads"]["lines"].pop(-2),
+    "from_end_starts_at_the_end": lambda e: e["newcomer reads"]["lines"].pop(0),
+    "clients_wait_out_outages": lambda e: e["f exits"].update(code=1),
+    "the_group_gets_everything": lambda e: e["member reads"]["lines"].pop(),
+    "only_a_death_repeats": lambda e: e["idle member reads"]["lines"].append(log()[0]),
+    "the_group_keeps_each_key_in_order": lambda e: e["idle member reads"]["lines"].append(e["member reads"]["lines"].pop(0)),
+    "keys_are_taken_over_within_15_s": lambda e: e["member reads"].update(t=19.2),
+    "writes_resume_within_5_s": lambda e: e["answer 2"].update(t=9.1),
+    "no_majority_no_write": lambda e: e["fault"].update(unable=["A", "B"]),
+    "a_deadline_brings_an_answer": lambda e: (e["producer"].update(has_deadline=True), e["answer 2"].update(t=15)),
+    "records_lie_inside_their_partition": lambda e: e["lineage"]["partitions"][0].update(end_offset=1),
+    "a_seal_never_changes": lambda e: e["later"]["out"]["partitions"][0].update(end_offset=3),
+    "parent_and_child_never_both_take_writes": lambda e: e["answer 0"]["lines"][0].update(partition=2),
+    "a_keys_offsets_only_rise": lambda e: e["log"]["lines"][2].update(offset=1),
+    "open_partitions_tile_the_hashes": lambda e: e["after"]["out"]["partitions"][1].update(first_hash="0" * 15 + "1"),
+    "reshards_did_what_they_said": lambda e: e["roll"]["out"].update(children=[3]),
+    "a_finished_reshard_shows_from_any_node": lambda e: e["after"].update(out=e["before"]["out"]),
+    "healthy_means_three_equal_files": lambda e: e["files"]["copies"]["1"].update(B="y"),
+}
+
+
+class Checks(unittest.TestCase):
+    def test_an_honest_record_passes(self):
+        self.assertEqual(judge(history(honest())), [])
+
+    def test_each_check_finds_its_flaw(self):
+        for name, (_, function) in CHECKS.items():
+            with self.subTest(name):
+                events = honest()
+                FLAWS[name](events)
+                self.assertTrue(list(function(history(events))))
+
+    def test_a_failed_expectation_is_a_finding(self):
+        events = {**honest(), "asked": {"t": 9, "kind": "expect", "promise": "I1", "held": False, "what": "", "saw": ""}}
+        self.assertEqual([finding.promise for finding in judge(history(events))], ["I1"])
+
+    def test_the_hash_is_that_of_the_reference_library(self):
+        self.assertEqual(key_hash(KEY), 0xFEF8455CE60D7506)
+        self.assertEqual(key_hash("123456789"), 0x72DCB18B67A17DFF)

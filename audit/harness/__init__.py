@@ -1,0 +1,1 @@
+"""Drives the `tidelog` program from outside, and writes down all that it says. It judges nothing."""

@@ -1,0 +1,99 @@
+"""Client commands. A line is recorded before it is sent, and after it is received."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+from dataclasses import dataclass
+
+
+@dataclass
+class Reply:
+    code: int
+    out: str
+    err: str
+
+    @property
+    def objects(self):
+        return [json.loads(line) for line in self.out.split("\n") if line]
+
+    @property
+    def json(self):
+        return self.objects[-1] if self.out.strip() else {}
+
+
+class Cli:
+    def __init__(self, program, record):
+        self.program, self.record = program, record
+        self.addresses = []
+        self._numbers = itertools.count()
+
+    def argv(self, *args):
+        return [self.program, *map(str, args)]
+
+    def environment(self, via=None):
+        return {**os.environ, "TIDELOG_CLUSTER": via or ",".join(self.addresses)}
+
+    def call(self, *args, via=None, stdin="", patience_s=60, json_flag=("--json",)):
+        """Runs a command to its end. The code is None if it had to be killed."""
+        began = self.record.now()
+        try:
+            done = subprocess.run(self.argv(*args, *json_flag), env=self.environment(via), input=stdin.encode(),
+                                  capture_output=True, timeout=patience_s)
+            code, out, err = done.returncode, done.stdout, done.stderr
+        except subprocess.TimeoutExpired as late:
+            code, out, err = None, late.stdout or b"", late.stderr or b""
+        reply = Reply(code, out.decode(), err.decode(errors="replace"))
+        self.record.add("call", began=began, args=list(map(str, args)), via=via, stdin=stdin, **vars(reply))
+        return reply
+
+    def spawn(self, role, *args, on_line=None, **facts):
+        return Client(self, f"{role}-{next(self._numbers)}", role, args, on_line, facts)
+
+
+class Client:
+    """A `produce` or a `consume` that runs in the background. `facts` tell the checker what it was asked for."""
+
+    def __init__(self, cli, name, role, args, on_line, facts):
+        self.name, self._record, self._on_line = name, cli.record, on_line
+        self.lines_sent = self.lines_received = 0
+        self._record.add("spawn", client=name, role=role, args=list(map(str, args)), **facts)
+        self._process = subprocess.Popen(cli.argv(*args, "--json"), env=cli.environment(), stdin=subprocess.PIPE,
+                                         stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self._listener = self._record.background(self._listen)
+
+    def send(self, objects):
+        lines = [json.dumps(each) for each in objects]
+        self._record.add("sent", client=self.name, lines=lines)
+        self.lines_sent += len(lines)
+        self._process.stdin.write("".join(line + "\n" for line in lines).encode())
+        self._process.stdin.flush()
+
+    def end_input(self):
+        self._process.stdin.close()
+
+    def signal(self, number):
+        self._record.add("signal", client=self.name, signal=signal.Signals(number).name)
+        self._process.send_signal(number)
+
+    def exits_within(self, limit_s):
+        self._listener.join(limit_s)
+        return not self._listener.is_alive()
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        self._listener.join()
+
+    def _listen(self):
+        rest = b""
+        while chunk := os.read(self._process.stdout.fileno(), 1 << 20):
+            *whole, rest = (rest + chunk).split(b"\n")
+            lines = [line.decode() for line in whole]
+            self._record.add("received", client=self.name, lines=lines)
+            if self._on_line:
+                for line in lines:
+                    self._on_line(line)
+            self.lines_received += len(lines)
+        errors = self._process.stderr.read().decode(errors="replace")
+        self._record.add("exit", client=self.name, code=self._process.wait(), err=errors[-2000:])

@@ -1,0 +1,43 @@
+"""Splits, merges and rolls `vans` at random, and asks a random node about the result."""
+
+import random
+import threading
+
+from .traffic import STREAM
+
+FEWEST, MOST = 3, 10
+
+
+def open_partitions(cli, stream=STREAM):
+    partitions = cli.call("stream", "describe", stream, "--timeout", 3).json.get("partitions", [])
+    return sorted(partitions, key=lambda partition: partition["first_hash"])
+
+
+class Resharder:
+    def __init__(self, cli, seed):
+        self._cli, self._random = cli, random.Random(f"{seed} reshards")
+        self._stop = threading.Event()
+        self.paused = threading.Lock()
+        self._thread = cli.record.background(self._run)
+
+    def stop(self):
+        self._stop.set()
+        self._thread.join()
+
+    def _run(self):
+        while not self._stop.wait(self._random.uniform(0.1, 0.6)):
+            with self.paused:
+                if partitions := open_partitions(self._cli):
+                    self._cli.call("partition", *self._choose(partitions), "--timeout", 4)
+                    witness = self._random.choice(self._cli.addresses)
+                    self._cli.call("stream", "describe", STREAM, "--lineage", "--timeout", 1, via=witness)
+
+    def _choose(self, partitions):
+        place = self._random.randrange(len(partitions))
+        one = partitions[place]
+        first, last = int(one["first_hash"], 16), int(one["last_hash"], 16)
+        if self._random.random() < 0.15 or first == last:
+            return "roll", STREAM, one["id"]
+        if len(partitions) > self._random.randrange(FEWEST, MOST):
+            return "merge", STREAM, one["id"], partitions[place - 1 if place else 1]["id"]
+        return "split", STREAM, one["id"], "--at", f"{self._random.randint(first + 1, last):016x}"

@@ -1,0 +1,100 @@
+"""One scenario's world: a founded cluster under load and resharding, and the questions asked at the end."""
+
+import hashlib
+import random
+import time
+from dataclasses import dataclass
+from typing import Callable
+
+from .clients import Cli
+from .cluster import HEALTHY_WITHIN_S, Cluster
+from .record import Record, within
+from .resharder import Resharder, open_partitions
+from .traffic import STREAM, Traffic
+
+SCENARIOS = {}
+
+
+@dataclass
+class Scenario:
+    script: Callable
+    nodes: int = 5
+    node_flags: tuple = ()
+    stream_flags: tuple = ()
+    prepare: Callable = None
+    must_break: str = None
+
+
+def scenario(**settings):
+    def register(script):
+        SCENARIOS[script.__name__.replace("_", "-")] = Scenario(script, **settings)
+        return script
+
+    return register
+
+
+class Stage:
+    def __init__(self, program, folder, seed):
+        self.folder, self._seed = folder, seed
+        self.random = random.Random(f"{seed} {folder.name}")
+        self.record = Record(folder / "record.jsonl")
+        self.cli = Cli(program, self.record)
+        self.expect = self.record.expect
+
+    def play(self, scenario):
+        if scenario.must_break:
+            self.record.add("control", must_break=scenario.must_break)
+        self._found(scenario)
+        self.traffic = Traffic(self.cli, self._seed)
+        self.resharder = Resharder(self.cli, self._seed)
+        time.sleep(2)
+        self.record.guarded(scenario.script, self)
+        self.resharder.stop()
+        self.traffic.end_writing()
+        if not scenario.must_break:
+            self.traffic.end_reading()
+            self._take_stock()
+
+    def _found(self, scenario):
+        self.cluster = Cluster(self.cli, self.folder, scenario.nodes, scenario.node_flags)
+        if scenario.prepare:
+            scenario.prepare(self)
+        self.cluster.start(*self.cluster.nodes)
+        assert self.cli.call("init").code == 0
+        self.cluster.await_healthy()
+        assert self.cli.call("stream", "create", STREAM, "--partitions", 4, *scenario.stream_flags).code == 0
+
+    def _take_stock(self):
+        for node in self.running():
+            self.cluster.expect_running(node)
+        for node in self.cluster.nodes:
+            panics = [line for line in node.log.read_text().splitlines() if "panicked" in line]
+            self.expect("I2", not panics, "no node panics", panics)
+        self.cluster.await_healthy()
+        # Until a replica has made its file it has the log, which is as good. We can see only files, so we wait for them.
+        within(HEALTHY_WITHIN_S, self._look_at_files, every_s=1)
+        self.record.add("lineage", partitions=self._lineage)
+        self.record.add("files", copies=self._copies)
+
+    def _look_at_files(self):
+        """Returns whether every holder of a sealed partition has a file for it."""
+        self._lineage = self.cli.call("stream", "describe", STREAM, "--lineage").json["partitions"]
+        self._copies = {each["id"]: {address: self._fingerprint(address, each["id"]) for address in each["replicas"]}
+                        for each in self._lineage if each["state"] == "sealed"}
+        return all(all(copies.values()) for copies in self._copies.values())
+
+    def _fingerprint(self, address, partition):
+        path = self.cluster.at(address).dir / f"sealed-{partition}"
+        return hashlib.sha1(path.read_bytes()).hexdigest() if path.exists() else None
+
+    def running(self):
+        return [node for node in self.cluster.nodes if node.process]
+
+    def any_partition(self):
+        return self.random.choice([each for each in open_partitions(self.cli) if each["leader"]])
+
+    def victim(self):
+        """A node that matters: the metadata group's leader, or a partition's."""
+        if self.random.random() < 0.4 and (leader := self.cluster.status()["metadata"]["leader"]):
+            return self.cluster.at(leader)
+        return self.cluster.at(self.any_partition()["leader"])
