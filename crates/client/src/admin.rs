@@ -2,11 +2,12 @@
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, Founding, Identity, Nonce,
-    Request, Reshard, ReshardOutcome, Response, Risk,
+    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, End, Founding, HistoryPage,
+    Identity, Nonce, Request, Reshard, ReshardOutcome, Response, Risk,
 };
 use tidelog_protocol::{
-    Address, Credential, CredentialId, Grant, HashFunction, Hidden, PartitionId, Stream, StreamSettings,
+    Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
+    StreamSettings,
 };
 use tidelog_security::{Proof, Secret};
 
@@ -101,6 +102,30 @@ impl Admin {
         let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
         let AdminResponse::Description(description) = response else { return Err(Error::Protocol) };
         Ok(description)
+    }
+
+    /// One partition and its holders. Unlike [`describe`](Self::describe), it spares the metadata group, and
+    /// may be a moment behind.
+    pub async fn partition(&self, stream: &str, id: PartitionId) -> Result<Located, Error> {
+        let Response::Partition(located) = self.call(Request::Partition(stream.into(), id)).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(located)
+    }
+
+    /// Some of the partitions that were sealed after `after`. It too spares the metadata group.
+    pub async fn history(&self, stream: &str, after: Option<PartitionId>) -> Result<HistoryPage, Error> {
+        let Response::History(page) = self.call(Request::History { stream: stream.into(), after }).await?
+        else {
+            return Err(Error::Protocol);
+        };
+        Ok(page)
+    }
+
+    /// Where a partition ends, counting every record acknowledged before this call.
+    pub async fn end_of(&self, id: PartitionId) -> Result<End, Error> {
+        let Response::End(end) = self.call(Request::End(id)).await? else { return Err(Error::Protocol) };
+        Ok(end)
     }
 
     /// The last `key_seq` saved for `key`, counting every record acknowledged before this call. A van that

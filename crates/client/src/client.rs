@@ -50,6 +50,12 @@ impl Client {
         Ok(Self { seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?, options })
     }
 
+    /// A client of the same cluster, with other options.
+    #[must_use]
+    pub fn with(&self, options: ClientOptions) -> Self {
+        Self { seeds: self.seeds.clone(), options }
+    }
+
     /// The addresses that it was given.
     pub fn seeds(&self) -> &[Address] {
         &self.seeds

@@ -5,7 +5,7 @@ use tidelog_protocol::wire::{
     Description, GroupChange, GroupKey, GroupRequest, GroupResponse, MemberState, Nonce, Request, Response,
     Shards,
 };
-use tidelog_protocol::{Checkpoint, HashRange};
+use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId};
 
 use crate::client::fresh_random;
 use crate::{Admin, Error, ReaderOptions, Start};
@@ -77,6 +77,32 @@ impl Admin {
         })
     }
 
+    /// A group's lag alone, against a recent description of its stream's open partitions. This costs the
+    /// metadata group nothing, so it suits a monitor.
+    pub async fn group_lag(&self, open: &Description, group: &str) -> Result<u64, Error> {
+        let key = GroupKey { stream: open.stream.id, name: group.into() };
+        let GroupResponse::Description(state) = self.ask_group(GroupRequest::Describe(key)).await? else {
+            return Err(Error::Protocol);
+        };
+        let from = Checkpoint { stream: open.stream.id, range: HashRange::ALL, next: state.committed };
+        let (mut records, mut after) = (0.0, PartitionId(0));
+        loop {
+            let Response::Lineage(page) = self.call(Request::Lineage { from: from.clone(), after }).await?
+            else {
+                return Err(Error::Protocol);
+            };
+            for partition in page.partitions.iter().map(|located| &located.partition) {
+                let place = open.partitions.binary_search_by_key(&partition.id, |it| it.partition.id);
+                let reported_end = place.map_or(0, |place| open.partitions[place].next_offset);
+                records += unread(partition, reported_end, &from, HashRange::ALL);
+                after = partition.id;
+            }
+            if !page.more {
+                return Ok(records.round() as u64);
+            }
+        }
+    }
+
     /// Moves a group that has no members to `start`, or makes it there.
     pub async fn reset_group(&self, stream: &str, group: &str, start: Start) -> Result<(), Error> {
         let (waited, options) =
@@ -108,15 +134,17 @@ impl Admin {
 
 /// About how many records of `range` are above `committed`.
 fn lag(lineage: &Description, committed: &Checkpoint, range: HashRange) -> u64 {
-    let mut records = 0.0;
-    for status in &lineage.partitions {
-        let partition = &status.partition;
-        let Some(shared) = partition.range.intersection(range) else { continue };
-        let end = partition.ending.map_or(status.next_offset, |ending| ending.offset);
-        for (run, next) in committed.next.within(shared) {
-            let unread = end.saturating_sub(partition.start.max(*next));
-            records += unread as f64 * (run.width() as f64 / partition.range.width() as f64);
-        }
-    }
-    records.round() as u64
+    let each = lineage.partitions.iter().map(|it| unread(&it.partition, it.next_offset, committed, range));
+    each.sum::<f64>().round() as u64
+}
+
+/// The same for one partition, which ends at `reported_end` unless it is sealed.
+fn unread(partition: &Partition, reported_end: Offset, committed: &Checkpoint, range: HashRange) -> f64 {
+    let Some(shared) = partition.range.intersection(range) else { return 0.0 };
+    let end = partition.ending.map_or(reported_end, |ending| ending.offset);
+    let in_run = |(run, next): (HashRange, &Offset)| {
+        let unread = end.saturating_sub(partition.start.max(*next));
+        unread as f64 * (run.width() as f64 / partition.range.width() as f64)
+    };
+    committed.next.within(shared).map(in_run).sum()
 }

@@ -4,6 +4,7 @@ pub mod machine;
 
 mod admin;
 mod client;
+mod deputy;
 mod driver;
 mod error;
 mod groups;
@@ -15,6 +16,7 @@ mod write;
 
 pub use admin::Admin;
 pub use client::{Client, ClientOptions};
+pub use deputy::Deputy;
 pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};

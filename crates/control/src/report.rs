@@ -38,6 +38,8 @@ pub struct Report {
     pub recovering: Vec<LogId>,
     /// Peers that answer, but much too slowly.
     pub slow_peers: Vec<NodeId>,
+    /// How many log entries it has acknowledged after about each wait, since its last report.
+    pub commit_waits: Vec<(Duration, u64)>,
     /// The actual voters of the metadata group and the ledgers, for those that it leads.
     pub groups_led: Vec<(LogId, Vec<NodeId>)>,
     /// What it holds of each condemned partition that is not sealed yet.

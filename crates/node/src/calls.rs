@@ -1,7 +1,7 @@
 //! Clients' questions. Nearly all are answered from this node's own map.
 
 use rand::seq::IteratorRandom;
-use tidelog_control::Map;
+use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Member, PartitionId};
 use tidelog_replica::{Errand, Question, Task};
@@ -41,12 +41,14 @@ impl Node {
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 return self.petition(0, Petition::Call(call, request));
             }
-            Request::Locate(_) | Request::Resolve(_) | Request::Lineage { .. } => {
-                match look_up(self.map.map(), &request) {
-                    Lookup::Found(response) => Ok(response),
-                    Lookup::Missing(_) => return self.petition(0, Petition::Call(call, request)),
-                }
-            }
+            Request::Locate(_)
+            | Request::Resolve(_)
+            | Request::Lineage { .. }
+            | Request::Partition(..)
+            | Request::History { .. } => match look_up(self.map.map(), &request) {
+                Lookup::Found(response) => Ok(response),
+                Lookup::Missing(_) => return self.petition(0, Petition::Call(call, request)),
+            },
         };
         self.answer(call.caller, NodeFrame::Reply(call.id, reply));
     }
@@ -93,6 +95,25 @@ pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
             let page = map.lineage(from, *after, LINEAGE_PAGE).map(Response::Lineage);
             or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
         }
+        Request::Partition(stream, id) => look_up_partition(map, stream, *id),
+        Request::History { stream, after } => {
+            let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LINEAGE_PAGE));
+            or_missing(page.map(Response::History), Refusal::UnknownStream(stream.clone()))
+        }
         _ => Lookup::Missing(Refusal::Invalid("the map has no answer to that".into())),
+    }
+}
+
+fn look_up_partition(map: &Map, name: &str, id: PartitionId) -> Lookup {
+    let Some(stream) = map.stream_named(name) else {
+        return Lookup::Missing(Refusal::UnknownStream(name.into()));
+    };
+    match map.standing(id) {
+        Standing::Open(partition) | Standing::Sealed(partition) if partition.stream == stream.id => {
+            Lookup::Found(Response::Partition(map.locate(partition)))
+        }
+        // Its parent may have named it to a reader already.
+        Standing::Reserved(..) => Lookup::Missing(Refusal::Unavailable(format!("partition {id} is opening"))),
+        _ => Lookup::Missing(Refusal::NotFound(format!("stream `{name}` has no partition {id}"))),
     }
 }

@@ -10,6 +10,7 @@
 mod base;
 mod calls;
 mod clients;
+mod commit_waits;
 mod config;
 mod founding;
 mod ledgers;

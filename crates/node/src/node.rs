@@ -13,6 +13,7 @@ use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
 use crate::base::Base;
 use crate::clients::Clients;
+use crate::commit_waits::CommitWaits;
 use crate::ledgers::Ledgers;
 use crate::links::Links;
 use crate::map_copy::MapCopy;
@@ -45,6 +46,7 @@ pub struct Node {
     pub(crate) ledgers: Ledgers,
     pub(crate) reporter: Reporter,
     pub(crate) counters: Counters,
+    pub(crate) commit_waits: CommitWaits,
     /// What storage and the links held at the end of the last turn.
     pub(crate) buffered_bytes: usize,
     synced: u64,
@@ -92,6 +94,7 @@ impl Node {
             ledgers: Ledgers::new(snapshot_after_bytes),
             reporter: Reporter::new(now.instant),
             counters: Counters::default(),
+            commit_waits: CommitWaits::new(),
             buffered_bytes: 0,
             was_reluctant: false,
             tick_at: now.instant,

@@ -108,6 +108,7 @@ impl Node {
             })
         });
         let (led, slow_peers) = (led.collect(), self.base.links.take_slow_peers());
+        let commit_waits = self.commit_waits.take_for_report();
         let seats = self.groups().filter(|group| !matches!(group.id(), LogId::Partition(_)));
         let seats_led = seats.filter(|group| group.leading_term().is_some());
         Report {
@@ -123,6 +124,7 @@ impl Node {
             lacking_count: self.lacking().count(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
             slow_peers,
+            commit_waits,
             remains: self.durable_remains(),
             groups_led: seats_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }

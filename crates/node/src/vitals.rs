@@ -1,5 +1,7 @@
 //! What can be seen of a node from outside: figures for metrics, and a closer view for the simulator.
 
+use std::time::Duration;
+
 use tidelog_consensus::Group;
 use tidelog_control::Map;
 use tidelog_protocol::{Block, BootId, Digest, LogId, NodeId, Offset, PartitionId};
@@ -110,6 +112,11 @@ impl Node {
             subscriptions: self.feeds.subscriptions(),
             buffered_bytes: self.buffered_bytes + self.partitions.waiting_bytes,
         }
+    }
+
+    /// How many log entries it has acknowledged after about each wait, shortest first.
+    pub fn commit_waits(&self) -> Vec<(Duration, u64)> {
+        self.commit_waits.since_start()
     }
 
     /// Whether it leads `partition`, and has proposed a step of a reshard that is not yet applied.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{Batch, Caller, NodeFrame, Receipt, Skip, Verdict};
-use tidelog_protocol::{BlockWriter, FastMap, Offset, ProducerId, Records, codec, marks};
+use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Records, codec, marks};
 
 use crate::keys::Span;
 use crate::state::{Command, State};
@@ -31,6 +31,7 @@ pub(crate) struct Appender {
 /// The receipts that wait for an entry.
 struct InFlight {
     index: u64,
+    since: Instant,
     receipts: Vec<(Caller, Receipt)>,
 }
 
@@ -109,8 +110,9 @@ impl Appender {
         Ok(())
     }
 
-    /// Puts the draft in the log. If it holds only repeats, its receipts wait for the originals.
-    pub fn propose(&mut self, draft: Draft, group: &mut Group, around: &Surroundings<'_>) {
+    /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its receipts
+    /// wait for the originals.
+    pub fn propose(&mut self, draft: Draft, since: Instant, group: &mut Group, around: &Surroundings<'_>) {
         let Draft { block, sessions, has_key_seqs, receipts } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
@@ -120,9 +122,9 @@ impl Appender {
         } else if marks::rule("a repeat waits for the original") {
             self.in_flight.back().map_or(0, |last| last.index)
         } else {
-            return self.in_flight.push_front(InFlight { index: 0, receipts });
+            return self.in_flight.push_front(InFlight { index: 0, since, receipts });
         };
-        self.in_flight.push_back(InFlight { index, receipts });
+        self.in_flight.push_back(InFlight { index, since, receipts });
     }
 
     /// How many drafts have receipts that wait.
@@ -131,9 +133,10 @@ impl Appender {
     }
 
     /// Sends the receipts of the entries up to `applied`.
-    pub fn acknowledge(&mut self, applied: u64, state: &State, effects: &mut Vec<Effect>) {
+    pub fn acknowledge(&mut self, now: Instant, applied: u64, state: &State, effects: &mut Vec<Effect>) {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
+            effects.extend((!entry.receipts.is_empty()).then(|| Effect::Waited(now - entry.since)));
             for (caller, receipt) in entry.receipts {
                 if let Verdict::Committed { next_seq, .. } = receipt.verdict
                     && self.ahead.get(&receipt.session.producer) == Some(&next_seq)

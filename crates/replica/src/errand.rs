@@ -1,5 +1,7 @@
 //! What a replica is asked to do, and what it asks of its node.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Batch, CallId, Caller, NodeFrame, Receipt, Refusal, Verdict};
@@ -81,6 +83,8 @@ pub enum Effect {
     Redirect(Errand),
     /// This block has been committed, and readers may have it.
     Committed(Bytes),
+    /// An entry has been acknowledged, this long after the first of its batches reached this replica.
+    Waited(Duration),
     /// Send this to every replica of a partition: to those named, or else to those in the map.
     Signal(PartitionId, Option<Vec<NodeId>>, Signal),
     /// Tell the controller how an intent ended.

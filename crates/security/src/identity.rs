@@ -9,11 +9,12 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{NoClientAuth, WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::CredentialId;
 
-use crate::{ClusterKey, Error, file, tls};
+use crate::{ClusterKey, Credentials, Error, Proof, file, tls};
 
 /// One node's certificate and keys.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NodeIdentity {
     pub(crate) cluster_key: ClusterKey,
     pub(crate) private_key: String,
@@ -35,6 +36,11 @@ impl NodeIdentity {
     /// What it checks clients' secrets with.
     pub fn cluster_key(&self) -> &ClusterKey {
         &self.cluster_key
+    }
+
+    /// A client's credentials, for acting with that client's rights once it has proved who it is.
+    pub fn credentials_of(&self, id: CredentialId) -> Result<Credentials, Error> {
+        Credentials::new(Proof { id, secret: self.cluster_key.secret_of(id) }, &self.authority)
     }
 
     /// For the port that nodes and clients share. A certificate is optional there, but one that is shown

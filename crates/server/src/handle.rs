@@ -19,7 +19,7 @@ pub(crate) enum Command {
 
 /// Lets HTTP routes look at the running node.
 #[derive(Clone, Debug)]
-pub struct NodeHandle(pub(crate) Mailbox<Command>);
+pub(crate) struct NodeHandle(pub(crate) Mailbox<Command>);
 
 impl NodeHandle {
     /// Runs `look` on the node's loop, which does nothing else meanwhile, so keep it short. `None` if

@@ -26,8 +26,9 @@ use std::path::PathBuf;
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
 
-pub use axum::Router;
-pub use handle::NodeHandle;
+use handle::NodeHandle;
+
+pub use http::Routes;
 pub use startup::run;
 pub use tidelog_node::Config as NodeConfig;
 

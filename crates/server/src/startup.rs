@@ -17,7 +17,7 @@ use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
 use crate::net::{self, Keys, Limits, Resolver, Sockets};
 use crate::node_loop::NodeLoop;
-use crate::{NodeHandle, Options, Router, Security, http, process};
+use crate::{NodeHandle, Options, Routes, Security, http, process};
 
 /// A process that has just been killed takes a moment to let go of its folder and its ports.
 const PREDECESSOR_TIME: Duration = Duration::from_secs(1);
@@ -29,10 +29,7 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread aborts it.
-///
-/// `routes` are served beside `/metrics`. Under [`Security::Tls`] a request reaches them only with a
-/// valid credential, which it carries as an extension of type [`tidelog_protocol::Credential`].
-pub fn run(options: Options, routes: impl FnOnce(&NodeHandle) -> Router) -> Result<()> {
+pub fn run(options: Options, routes: Routes) -> Result<()> {
     let Options { dir, listen, http, security, node: config } = options;
     process::abort_on_panic();
     let limits = limits(process::raise_descriptor_limit(), config.memory_bytes);
@@ -49,7 +46,7 @@ pub fn run(options: Options, routes: impl FnOnce(&NodeHandle) -> Router) -> Resu
     side.block_on(async { process::forward_signals(&mailbox) })?;
     if let Some(listener) = http_listener {
         let handle = NodeHandle(mailbox.clone());
-        side.block_on(async { http::start(listener, identity, routes(&handle), handle) })?;
+        side.block_on(async { http::start(listener, identity, routes, handle) })?;
     }
 
     let (clock, advertise) = (Clock::new(), config.advertise.clone());

@@ -114,6 +114,7 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
         node.up = heard.is_some();
         node.drained = node.draining && census.is_idle(now, map, id);
         node.leads = leads.get(&id).copied().unwrap_or(0);
+        node.commit_waits = heard.map(|it| it.report.commit_waits.clone()).unwrap_or_default();
         node.repairing =
             heard.map_or(0, |it| it.report.lacking_count.saturating_add(it.report.recovering.len())) as u32;
     }
@@ -137,6 +138,7 @@ fn outline(map: &Map) -> ClusterStatus {
             leads: 0,
             sealed_replicas: node.placed.len() as u32 - count(&open) - count(&reserved),
             repairing: 0,
+            commit_waits: Vec::new(),
         }
     };
     let mut nodes: Vec<_> = map.nodes().filter(|node| !node.superseded).map(status).collect();

@@ -48,7 +48,7 @@ impl Lineage {
     }
 
     /// The sealed partitions, oldest first.
-    pub fn sealed(&self) -> impl Iterator<Item = PartitionId> {
+    pub fn sealed(&self) -> impl DoubleEndedIterator<Item = PartitionId> + ExactSizeIterator {
         self.sealed.iter().copied()
     }
 

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Founding, LineagePage, Nonce, Routes};
+use tidelog_protocol::wire::{Founding, HistoryPage, LineagePage, Nonce, Routes};
 use tidelog_protocol::{
     Checkpoint, Child, Intent, IntentId, KeyHash, Located, LogId, Member, NodeId, Partition, PartitionId,
     Stream, StreamId, Timestamp,
@@ -253,6 +253,27 @@ impl Map {
             partitions,
             more: unread.next().is_some(),
             floor: lineage.floor_within(from.range),
+        })
+    }
+
+    /// Up to `limit` of the partitions that were sealed after `after`, or else of the oldest that are kept.
+    pub fn history(&self, stream: StreamId, after: Option<PartitionId>, limit: usize) -> Option<HistoryPage> {
+        let lineage = self.streams.get(&stream)?;
+        let is_news = |id: &PartitionId| Some(*id) != after;
+        let newer = match after.map(|id| self.standing(id)) {
+            None | Some(Standing::Gone) => lineage.sealed().len(),
+            Some(Standing::Sealed(_)) => lineage.sealed().rev().take_while(is_news).count(),
+            // Whoever asks has seen a later map than this one.
+            Some(_) => 0,
+        };
+        let ids = lineage.sealed().skip(lineage.sealed().len() - newer).take(limit);
+        let sealed =
+            ids.filter_map(|id| self.entry(id)).map(|it| (it.partition.clone(), it.opened_at..it.sealed_at));
+        Some(HistoryPage {
+            stream,
+            sealed: sealed.collect(),
+            more: newer > limit,
+            oldest: lineage.sealed().next(),
         })
     }
 

@@ -367,6 +367,7 @@ impl Cluster {
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),
             recovering: node.recovering.clone(),
+            commit_waits: Vec::new(),
             slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),
             remains: Vec::new(),
             groups_led: groups.filter(|(_, voters)| n == 0 && self.has_majority(voters)).collect(),

@@ -79,6 +79,7 @@ impl Node {
                     );
                     self.feeds.on_committed(self.base.now.instant, id, block);
                 }
+                Effect::Waited(wait) => self.commit_waits.record(wait),
                 Effect::Signal(to, replicas, signal) => self.signal(to, replicas.as_deref(), &signal),
                 Effect::Outcome(intent, decision) => self.petition(0, Petition::Outcome(intent, decision)),
             }

@@ -160,6 +160,8 @@ pub struct NodeStatus {
     pub sealed_replicas: u32,
     /// How many of its replicas are catching up or being copied.
     pub repairing: u32,
+    /// How many log entries it acknowledged after about each wait, between its last two reports.
+    pub commit_waits: Vec<(std::time::Duration, u64)>,
 }
 
 /// A stream at one moment. Its open partitions tile the hash space.

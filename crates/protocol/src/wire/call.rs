@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, LineagePage, Routes};
+use super::{
+    AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, HistoryPage, LineagePage, Routes,
+};
 use crate::net::ConnId;
-use crate::{BootId, Checkpoint, Member, NodeId, PartitionId, Stream};
+use crate::{BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
 
 /// Chosen by the client. It repeats only when the same question is asked again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +70,15 @@ pub enum Request {
     Identify,
     /// Something for a consumer group's coordinator.
     Group(GroupRequest),
+    /// One partition of the stream with this name, from the node's own map.
+    Partition(String, PartitionId),
+    /// A stream's sealed partitions in the order of their seals, from the node's own map.
+    History {
+        /// The stream's name.
+        stream: String,
+        /// The last one that is known already.
+        after: Option<PartitionId>,
+    },
 }
 
 /// An answer. Each variant goes with the request of the same name.
@@ -91,6 +102,10 @@ pub enum Response {
     Identify(Identity),
     /// The coordinator's answer.
     Group(GroupResponse),
+    /// The partition.
+    Partition(Located),
+    /// A page of history.
+    History(HistoryPage),
 }
 
 /// Who a node is.

@@ -97,6 +97,8 @@ pub enum Verdict {
     StreamDeleted,
     /// The batch breaks the protocol, and none of it was stored.
     Invalid(String),
+    /// The client's credentials do not allow it, and none of it was stored.
+    Denied(String),
 }
 
 /// Why a record used up its number without being stored.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HashRange, Located, NodeId, Offset, Page, PartitionId, RangeMap};
+use crate::{
+    HashRange, Located, NodeId, Offset, Page, Partition, PartitionId, RangeMap, StreamId, Timestamp,
+};
 
 /// Chosen by the client, and not reused on a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -64,4 +66,17 @@ pub struct LineagePage {
     pub more: bool,
     /// Retention has deleted records below these offsets, and none at or above them.
     pub floor: RangeMap<Offset>,
+}
+
+/// Some of a stream's sealed partitions, from one node's map, which may be behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPage {
+    /// The stream that has the name.
+    pub stream: StreamId,
+    /// In the order of their seals, each with when it was opened and when it was sealed.
+    pub sealed: Vec<(Partition, std::ops::Range<Timestamp>)>,
+    /// Whether more follow the last.
+    pub more: bool,
+    /// The first in that order that retention has kept.
+    pub oldest: Option<PartitionId>,
 }

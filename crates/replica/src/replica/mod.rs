@@ -86,7 +86,7 @@ pub struct Replica {
     tuning: Tuning,
     state: State,
     lead: Option<Lead>,
-    /// Errands, and when each runs out of patience.
+    /// Errands, and since when each has waited.
     waiting: VecDeque<(Instant, Errand)>,
     waiting_bytes: usize,
     /// The ending that the map has published, once this log is known to reach it.
@@ -170,7 +170,7 @@ impl Replica {
         }
         self.follow_leadership(effects);
         if let Some(lead) = &mut self.lead {
-            lead.appender.acknowledge(self.group.applied().index, &self.state, effects);
+            lead.appender.acknowledge(around.now.instant, self.group.applied().index, &self.state, effects);
         }
         self.answer_confirmed(around.now.instant, effects);
     }
@@ -191,7 +191,7 @@ impl Replica {
 
     /// When [`advance`](Self::advance) next has work, if nothing else happens.
     pub fn wake_at(&self) -> Instant {
-        let errands = self.waiting.front().map_or(Instant::NEVER, |(deadline, _)| *deadline);
+        let errands = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + serving::HOLD_TIME);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
         self.group.wake_at().min(errands).min(resharding)
     }

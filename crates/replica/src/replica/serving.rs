@@ -10,7 +10,7 @@ use super::{Lead, Replica};
 use crate::{Effect, Errand, Phase, Question, Task};
 
 /// How long an errand waits for an election or a reshard before it is turned away.
-const HOLD_TIME: Duration = Duration::from_millis(1000);
+pub(super) const HOLD_TIME: Duration = Duration::from_millis(1000);
 /// How much may wait for one partition before producers are told to slow down.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// An entry takes no more batches once it is this large.
@@ -38,7 +38,7 @@ impl Replica {
             return Some(errand);
         }
         self.waiting_bytes += errand.bytes();
-        self.waiting.push_back((now + HOLD_TIME, errand));
+        self.waiting.push_back((now, errand));
         None
     }
 
@@ -96,7 +96,7 @@ impl Replica {
                 self.propose_entry(around, effects);
             }
         }
-        while let Some((_, errand)) = self.waiting.pop_front_if(|(deadline, _)| *deadline <= now) {
+        while let Some((_, errand)) = self.waiting.pop_front_if(|(since, _)| *since + HOLD_TIME <= now) {
             marks::reached("errand waited too long");
             self.waiting_bytes -= errand.bytes();
             let answer = if self.takes_writes() { errand.busy() } else { errand.unavailable() };
@@ -124,7 +124,7 @@ impl Replica {
 
     /// Turns the errands at the front of the queue into one entry.
     fn propose_entry(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
-        let Some(lead) = &mut self.lead else { return };
+        let (Some(lead), Some(&(since, _))) = (&mut self.lead, self.waiting.front()) else { return };
         let (mut count, mut bytes) = (0, 0);
         for (_, errand) in &self.waiting {
             if bytes >= FULL_ENTRY_BYTES {
@@ -146,7 +146,7 @@ impl Replica {
                 effects.push(Effect::Answer(errand.caller, NodeFrame::Receipt(receipt)));
             }
         }
-        lead.appender.propose(draft, &mut self.group, around);
+        lead.appender.propose(draft, since, &mut self.group, around);
     }
 
     /// Gives up every errand that is waiting.

@@ -57,6 +57,7 @@ impl<'a> Bearer<'a> {
             Request::LastKeySeq { stream, .. }
             | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
+            | Request::History { stream, .. }
             | Request::Admin(AdminRequest::Describe { stream, .. }) => self
                 .on_name(Right::Produce, Some(stream))
                 .or_else(|_| self.on_name(Right::Consume, Some(stream))),
@@ -64,7 +65,10 @@ impl<'a> Bearer<'a> {
                 self.on_name(Right::Produce, None).or_else(|_| self.on_name(Right::Consume, None))
             }
             Request::Lineage { from, .. } => self.on_stream(Right::Consume, from.stream),
-            Request::End(partition) => self.on_partition(Right::Consume, *partition),
+            Request::Partition(stream, _) => self.on_name(Right::Consume, Some(stream)),
+            Request::End(partition) => self
+                .on_partition(Right::Produce, *partition)
+                .or_else(|_| self.on_partition(Right::Consume, *partition)),
             Request::Group(GroupRequest::List(_)) => self.on_name(Right::Consume, None),
             Request::Group(
                 GroupRequest::Describe(group)
@@ -126,6 +130,6 @@ fn behind() -> Refusal {
 /// Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
 fn receipt(batch: &Batch, why: Refusal) -> NodeFrame {
     let verdict =
-        if let Refusal::Denied(reason) = why { Verdict::Invalid(reason) } else { Verdict::Unavailable };
+        if let Refusal::Denied(reason) = why { Verdict::Denied(reason) } else { Verdict::Unavailable };
     NodeFrame::Receipt(Receipt { session: batch.session, verdict })
 }

@@ -1,5 +1,5 @@
-//! `/metrics`. The node keeps plain numbers, which are copied when someone asks. None has a label, so
-//! the number of series does not grow with streams, partitions or clients.
+//! `/metrics`. The node keeps plain numbers, which are copied when someone asks. The only labels are a
+//! histogram's buckets, so the number of series does not grow with streams, partitions or clients.
 
 use std::time::Duration;
 
@@ -7,6 +7,8 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -17,8 +19,11 @@ use crate::NodeHandle;
 use crate::net::Traffic;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const WAIT_BUCKETS_S: [f64; 13] =
+    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, f64::MAX];
 
 struct Figures {
+    commit_waits: Waits,
     vitals: Vitals,
     traffic: Traffic,
     connections: usize,
@@ -27,6 +32,7 @@ struct Figures {
 
 pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
     let figures = node.look_at_loop(|node_loop| Figures {
+        commit_waits: Waits(node_loop.node().commit_waits()),
         vitals: node_loop.node().vitals(),
         traffic: node_loop.sockets.traffic(),
         connections: node_loop.sockets.connections(),
@@ -49,6 +55,8 @@ impl Figures {
         for (name, help, level) in self.gauges() {
             registry.register(name, help, ConstGauge::new(level as i64));
         }
+        let help = "Time from a write reaching its leader here to its receipt, for each log entry";
+        registry.register("commit_wait_seconds", help, self.commit_waits.clone());
         encode(&mut text, &registry).expect("a string takes any write");
         text
     }
@@ -93,5 +101,25 @@ impl Figures {
             ("subscriptions", "Its readers' subscriptions", vitals.subscriptions),
             ("buffered_bytes", "Memory held by records on their way to peers or disk", vitals.buffered_bytes),
         ]
+    }
+}
+
+/// How often each wait has been seen.
+#[derive(Clone, Debug)]
+struct Waits(Vec<(Duration, u64)>);
+
+impl EncodeMetric for Waits {
+    fn encode(&self, mut encoder: MetricEncoder<'_>) -> std::fmt::Result {
+        let (mut buckets, mut total_s, mut entries) = (WAIT_BUCKETS_S.map(|limit| (limit, 0)), 0.0, 0);
+        for &(wait, count) in &self.0 {
+            buckets[WAIT_BUCKETS_S.partition_point(|limit| *limit < wait.as_secs_f64())].1 += count;
+            total_s += wait.as_secs_f64() * count as f64;
+            entries += count;
+        }
+        encoder.encode_histogram::<NoLabelSet>(total_s, entries, &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }

@@ -28,21 +28,35 @@ pub(crate) const MAX_CONNECTIONS: usize = 128;
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_HEADER_BYTES: usize = 64 << 10;
 
+/// What is served beside health checks and metrics. Pages of other websites can reach none of it.
+#[derive(Debug, Default)]
+pub struct Routes {
+    /// Under [`Security::Tls`](crate::Security::Tls) a request reaches these only with a valid credential,
+    /// which it carries as an extension of type [`tidelog_protocol::Credential`].
+    pub guarded: Router,
+    /// These find out for themselves who is asking.
+    pub self_guarding: Router,
+}
+
 /// Serves on the current runtime.
 pub(crate) fn start(
     listener: std::net::TcpListener,
     identity: Option<&NodeIdentity>,
-    extra: Router,
+    extra: Routes,
     node: NodeHandle,
 ) -> Result<()> {
     let mut routes =
-        Router::new().route("/metrics", get(metrics::serve)).with_state(node.clone()).merge(extra);
+        Router::new().route("/metrics", get(metrics::serve)).with_state(node.clone()).merge(extra.guarded);
     if let Some(identity) = identity {
         let state = (node.clone(), identity.cluster_key().clone());
         routes = routes.layer(from_fn_with_state(state, guard::require_credential));
     }
     let checks = Router::new().route("/healthz", get(health::alive)).route("/readyz", get(health::ready));
-    routes = checks.with_state(node).merge(routes).layer(from_fn(guard::refuse_other_sites));
+    routes = checks
+        .with_state(node)
+        .merge(extra.self_guarding)
+        .merge(routes)
+        .layer(from_fn(guard::refuse_other_sites));
     if identity.is_none() && listener.local_addr()?.ip().is_loopback() {
         routes = routes.layer(from_fn(guard::refuse_other_hosts));
     }

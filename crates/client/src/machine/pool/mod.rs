@@ -199,7 +199,7 @@ impl<T> Pool<T> {
         for producer in waiting {
             match target.clone() {
                 Ok(target) => self.producers[producer].resolve(target),
-                Err(refusal) => self.abandon(producer, &Reason::Cluster(Box::new(refusal.clone())), refusal),
+                Err(refusal) => self.refuse(producer, refusal),
             }
             self.producers.mark_for_reroute(producer);
         }

@@ -55,10 +55,8 @@ impl<T> Pool<T> {
                 let gone = Refusal::UnknownStream(self.producers[owner].name.to_string());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
-            Verdict::Invalid(why) => {
-                let refusal = Refusal::Invalid(why);
-                self.abandon(owner, &Reason::Cluster(Box::new(refusal.clone())), refusal);
-            }
+            Verdict::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
+            Verdict::Denied(why) => self.refuse(owner, Refusal::Denied(why)),
         }
         self.lanes.schedule(tag);
         self.producers.remove_if_finished(owner);
@@ -82,6 +80,10 @@ impl<T> Pool<T> {
     fn learn(&mut self, owner: ProducerHandle, routes: &Routes) {
         self.producers[owner].learn(routes, &mut self.latest_routes, &mut self.lanes);
         self.producers.mark_for_reroute(owner);
+    }
+
+    pub(super) fn refuse(&mut self, owner: ProducerHandle, refusal: Refusal) {
+        self.abandon(owner, &Reason::Cluster(Box::new(refusal.clone())), refusal);
     }
 
     /// Fails all of a producer's records. Its next one starts from the stream's name.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
-use tidelog_server::{NodeConfig, Options, Router, Security};
+use tidelog_server::{NodeConfig, Options, Routes, Security};
 
 use crate::{Usage, logging, session, units};
 
@@ -84,7 +84,7 @@ pub fn run(mut args: Args) -> Result<()> {
         listen: args.listen,
         http: args.http,
     };
-    tidelog_server::run(options, |_| Router::new())
+    tidelog_server::run(options, Routes::default())
 }
 
 impl Args {
