@@ -65,7 +65,7 @@ def checkpoints_come_every_second_and_at_exit(h):
 
 @check("I7")
 def until_end_reaches_the_end(h):
-    for readers in h.chains().values():
+    for readers in [*h.chains().values(), *([reader] for reader in h.in_role("historian"))]:
         kept = set()
         for reader in readers:
             kept.update(each.value for each in _covered(reader))

@@ -7,12 +7,16 @@ RESUME_S = 5
 DEADLINE_SLACK_S = 1
 
 
+def _is_spared(partition, spared):
+    return spared == "all" or partition in spared
+
+
 def longest_waits(h, waits):
     """The longest of the waits (start, end, partition) in each stretch where limits run, with a description."""
     longest = {}
     for start, end, partition in waits:
         for stretch in h.during(start, end):
-            if len(stretch.fault["impaired"]) < 2 or partition in stretch.fault.get("spared", ()):
+            if len(stretch.fault["impaired"]) < 2 or _is_spared(partition, stretch.fault.get("spared", ())):
                 since = max(start, stretch.start)
                 wait = (min(end, stretch.end) - since, since, partition, stretch.fault["what"], stretch.fault["impaired"])
                 if wait[0] > longest.get(stretch.start, (0,))[0]:

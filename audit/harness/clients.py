@@ -48,19 +48,19 @@ class Cli:
         self.record.add("call", began=began, args=list(map(str, args)), via=via, stdin=stdin, **vars(reply))
         return reply
 
-    def spawn(self, role, *args, on_line=None, **facts):
-        return Client(self, f"{role}-{next(self._numbers)}", role, args, on_line, facts)
+    def spawn(self, role, *args, on_line=None, via=None, **facts):
+        return Client(self, f"{role}-{next(self._numbers)}", args, on_line, {"role": role, "via": via, **facts})
 
 
 class Client:
     """A `produce` or a `consume` that runs in the background. `facts` tell the checker what it was asked for."""
 
-    def __init__(self, cli, name, role, args, on_line, facts):
+    def __init__(self, cli, name, args, on_line, facts):
         self.name, self._record, self._on_line = name, cli.record, on_line
         self.lines_sent = self.lines_received = 0
-        self._record.add("spawn", client=name, role=role, args=list(map(str, args)), **facts)
-        self._process = subprocess.Popen(cli.argv(*args, "--json"), env=cli.environment(), stdin=subprocess.PIPE,
-                                         stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self._record.add("spawn", client=name, args=list(map(str, args)), **facts)
+        self._process = subprocess.Popen(cli.argv(*args, "--json"), env=cli.environment(facts["via"]),
+                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         self._listener = self._record.background(self._listen)
 
     def send(self, objects):

@@ -16,6 +16,7 @@ HEALTHY_WITHIN_S = 30
 
 class Node:
     def __init__(self, name, folder, network):
+        self.flags = []
         self.host, self.enter = network.add_host()
         self.address, self.http = f"{self.host}:7450", f"{self.host}:7451"
         self.dir, self.log = folder / "data" / name, folder / f"{name}.log"
@@ -48,7 +49,7 @@ class Cluster:
 
     def launch(self, node, *flags):
         argv = self._cli.argv("node", "--dir", node.dir, "--listen", node.address, "--http", node.http, "--insecure",
-                              "--seeds", ",".join(self._cli.addresses[:3]), *self._flags, *flags)
+                              "--seeds", ",".join(self._cli.addresses[:3]), *self._flags, *node.flags, *flags)
         with open(node.log, "a") as log:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
 

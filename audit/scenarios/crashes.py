@@ -2,6 +2,7 @@
 
 import signal
 import time
+from functools import partial
 
 from harness.record import within
 from harness.resharder import open_partitions
@@ -140,6 +141,58 @@ def storm(s):
     for node, undo in undoings.items():
         undo(node)
     time.sleep(LONG_S)
+
+
+@scenario()
+def flapping_links(s):
+    """Links between random pairs fail and mend, faster than elections settle."""
+    s.cluster.note("any link may fail", impaired=s.cluster.nodes)
+    for _ in range(20):
+        for node in s.random.sample(s.cluster.nodes, 2):
+            s.cluster.cut(node, peers=s.random.sample(s.cluster.nodes, 3), clients=s.random.random() < 0.3,
+                          inbound=s.random.random() < 0.5)
+        time.sleep(s.random.uniform(0.2, 1.5))
+        s.cluster.heal()
+    s.cluster.note("all links are mended", well=s.cluster.nodes)
+    time.sleep(LONG_S)
+
+
+@scenario()
+def deposed_leaders(s):
+    """Readers know only a leader that has been replaced and has not heard. The last sleeps until it is given up for dead."""
+    def cut_from_peers(node):
+        s.cluster.cut(node, clients=False)
+
+    for strike, undo, seconds in ((cut_from_peers, s.cluster.heal, 3), (s.cluster.pause, s.cluster.resume, 2),
+                                  (s.cluster.pause, s.cluster.resume, 20)):
+        node = s.victim()
+        strike(node)
+        readers = []
+        for _ in range(2):
+            time.sleep(seconds / 2)
+            readers.append(s.record.background(partial(s.traffic.read_everything, via=node.address)))
+        time.sleep(0.5)
+        undo(node)
+        for reader in readers:
+            reader.join()
+        s.cluster.await_healthy()
+
+
+def _deal_out_zones(s):
+    for n, node in enumerate(s.cluster.nodes):
+        node.flags = ["--zone", n % 3]
+
+
+@scenario(nodes=6, prepare=_deal_out_zones)
+def lost_zones(s):
+    """Replicas are in different zones, so every partition keeps its majority."""
+    for zone in range(3):
+        nodes = s.cluster.nodes[zone::3]
+        s.cluster.kill(*nodes, spared="all")
+        time.sleep(LONG_S)
+        s.cluster.start(*nodes)
+        s.cluster.await_healthy()
+        time.sleep(2)
 
 
 @scenario()

@@ -130,6 +130,27 @@ def _expect_mended(s, node, image):
 
 
 @scenario(nodes=3)
+def two_old_disks(s):
+    """Two nodes go back together, and agree with each other. Only the third knows better, and it returns last."""
+    for _ in range(2):
+        *pair, third = s.random.sample(s.cluster.nodes, 3)
+        images = [disks.copy(node.dir) for node in pair]
+        time.sleep(3)
+        for node in pair:
+            s.cluster.kill(node)
+            time.sleep(1)
+        s.cluster.kill(third)
+        for node, image in zip(pair, images):
+            disks.restore_as_copy(node.dir, image)
+            s.cluster.launch(node)
+        time.sleep(4)
+        s.cluster.note("the old disks can catch up", impaired=pair)
+        s.cluster.start(third)
+        s.cluster.await_healthy()
+        s.cluster.note("they have", well=pair)
+
+
+@scenario(nodes=3)
 def rot_everywhere(s):
     """A different bit of each sealed file flips on every replica, while the nodes run and after they restart."""
     for restart in (False, True):

@@ -46,6 +46,9 @@ def rolling_restart(s):
 @scenario(nodes=3)
 def replace_every_node(s):
     """Three nodes join, and the founders are drained and destroyed in turn."""
+    hopeless = s.cli.call("node", "drain", s.cluster.nodes[0].address, patience_s=3)
+    s.expect("O3", hopeless.code != 0, "with nowhere to move to, a node is not called safe to stop", hopeless)
+    s.cli.call("node", "undrain", s.cluster.nodes[0].address)
     founders, newcomers = list(s.cluster.nodes), [s.cluster.add() for _ in range(3)]
     s.cli.addresses += [node.address for node in newcomers]
     loaded = within(15, lambda: all(any(node.address in each["replicas"] for each in open_partitions(s.cli)) for node in newcomers))
@@ -60,6 +63,25 @@ def replace_every_node(s):
         status = s.cluster.status()
         s.expect("O3", not left and node.address not in status["metadata"]["voters"], "a drained node holds nothing", (left, status))
         s.cluster.note("it was drained, and so is no loss", well=[node])
+
+
+@scenario()
+def drain_under_fire(s):
+    """While a node drains, it and the metadata leader die. When the drain returns, it stops, and another loses its disk."""
+    time.sleep(5)
+    node, other = s.random.sample(s.cluster.nodes, 2)
+    s.cli.call("node", "drain", node.address, "--no-wait")
+    for victim in (node, s.cluster.at(s.cluster.status()["metadata"]["leader"])):
+        s.cluster.kill(victim)
+        s.cluster.start(victim)
+        time.sleep(0.3)
+    reply = s.cli.call("node", "drain", node.address, patience_s=90)
+    s.expect("O3", reply.code == 0, "a drain returns", reply)
+    s.cluster.kill(node, other, spared="all")
+    disks.wipe(other.dir)
+    time.sleep(LONG_S)
+    s.cluster.start(other)
+    s.cluster.await_healthy()
 
 
 @scenario()

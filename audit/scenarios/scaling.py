@@ -1,5 +1,6 @@
 """Load that changes, load that is too much, and producers whose maps are stale."""
 
+import itertools
 import json
 import os
 import re
@@ -7,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import namedtuple
 from pathlib import Path
 
 from harness.record import within
@@ -15,7 +17,7 @@ from harness.stage import scenario
 
 FLEET_KEYS = 300_000
 MEMORY_MIB = 128
-FLOODERS, FLOOD_LINES, FLOOD_VALUE_BYTES = 8, 3000, 16_000
+Flood = namedtuple("Flood", "producers keys_each records_per_key value_bytes")
 
 
 def _total(s, metric):
@@ -90,6 +92,15 @@ def _relay(s, seq):
 
 @scenario(nodes=3, node_flags=("--memory", f"{MEMORY_MIB}MiB"))
 def overload(s):
+    _overload(s, Flood(producers=8, keys_each=20, records_per_key=150, value_bytes=16_000))
+
+
+@scenario(nodes=3, node_flags=("--memory", f"{MEMORY_MIB}MiB"))
+def overload_by_many(s):
+    _overload(s, Flood(producers=96, keys_each=2, records_per_key=2, value_bytes=1_000_000))
+
+
+def _overload(s, flood):
     """Slow disks, a stuck reader, and producers that write three times a node's memory as fast as they can.
 
     The flood is too big for the record, so only its tallies are there.
@@ -103,13 +114,13 @@ def overload(s):
     s.cluster.note("overload", impaired=s.cluster.nodes)
     for node in s.cluster.nodes:
         (node.dir / "sync-delay-ms").write_text("300")
-    for thread in [s.record.background(_flood, s, n) for n in range(FLOODERS)]:
+    for thread in [s.record.background(_pour, s, flood, n) for n in range(flood.producers)]:
         thread.join()
     for node in s.cluster.nodes:
         (node.dir / "sync-delay-ms").unlink()
     s.cluster.note("the flood is over", well=s.cluster.nodes)
     s.expect("P8", _total(s, "elections_won") == elections, "overload starts no election", _total(s, "elections_won") - elections)
-    _expect_runs(s, "P8", "flood", [list(range(FLOOD_LINES // 20))] * 20 * FLOODERS)
+    _expect_runs(s, "P8", "flood", [list(range(flood.records_per_key))] * flood.keys_each * flood.producers)
     for node in s.cluster.nodes:
         peak_mib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]) // 1024
         s.expect("P8", peak_mib <= MEMORY_MIB, f"a node's memory stays under its limit of {MEMORY_MIB} MiB", f"{peak_mib} MiB")
@@ -118,20 +129,20 @@ def overload(s):
 
 def _run_unrecorded(s, *args):
     return subprocess.Popen(["timeout", "120", *s.cli.argv(*args, "--json")], env=s.cli.environment(), text=True,
-                            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 
 
-def _flood(s, flooder):
-    producer, padding = _run_unrecorded(s, "produce", "flood"), os.urandom(FLOOD_VALUE_BYTES // 2).hex()
+def _pour(s, flood, number):
+    producer, padding = _run_unrecorded(s, "produce", "flood"), os.urandom(flood.value_bytes // 2).hex()
 
     def feed():
         with producer.stdin:
-            for n in range(FLOOD_LINES):
-                producer.stdin.write(f'{{"key": "{flooder}-{n % 20}", "value": "{n // 20} {padding}"}}\n')
+            for n, key in itertools.product(range(flood.records_per_key), range(flood.keys_each)):
+                producer.stdin.write(f'{{"key": "{number}-{key}", "value": "{n} {padding}"}}\n')
 
     threading.Thread(target=feed, daemon=True).start()
     saved = sum(json.loads(line)["outcome"] == "saved" for line in producer.stdout)
-    s.expect("P8", saved == FLOOD_LINES, "overload only slows a producer down", saved)
+    s.expect("P8", saved == flood.records_per_key * flood.keys_each, "overload only slows a producer down", saved)
 
 
 def _expect_runs(s, promise, stream, runs):
