@@ -2,6 +2,8 @@
 //!
 //! A worker is told its share of a workload and when things happen. It can be made to do nothing else.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -51,7 +53,7 @@ pub enum Order {
     Start(Micros),
     /// New seals, and the moment up to which there are no others.
     Seals(Vec<Seal>, Micros),
-    Silence(Cohort, Micros),
+    Silence(Cohort, Range<Micros>),
     Restart(Cohort),
     /// These readers have found the stream's end, so count what has been sent so far. Then done.
     Mark(usize),

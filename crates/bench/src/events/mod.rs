@@ -22,6 +22,7 @@ use health::HealthLog;
 
 /// How long an event looks for a target, such as a leader in the middle of an election.
 const PATIENCE: Micros = 15 * SECOND;
+const NOTICE: Micros = 200 * MILLISECOND;
 const RETRY: Micros = 50 * MILLISECOND;
 
 /// What one occurrence of an event did.
@@ -191,12 +192,16 @@ impl Director {
     }
 
     async fn disturb_fleet(&self, scene: &mut Scene) -> Result<Happening> {
+        // Workers are told of a silence ahead of time, so that not one record slips into it.
+        let due = scene.due;
+        scene.due -= if scene.event.action == Action::Silence { NOTICE } else { 0 };
         let _turn = self.cue(scene).await?;
         let mut happening = self.begin(scene);
+        happening.at = happening.at.max(due);
         let cohort = Cohort { share: scene.event.share.unwrap_or(0.0), seed: scene.random.random() };
         let order = if happening.action == Action::Silence {
             happening.until = self.undoing(scene, happening.at);
-            Order::Silence(cohort, happening.until)
+            Order::Silence(cohort, happening.at..happening.until)
         } else {
             Order::Restart(cohort)
         };

@@ -104,10 +104,7 @@ impl Producers {
                 return Some(self.give_up());
             }
             Order::Start(_) => self.start(),
-            Order::Silence(cohort, until) => {
-                let vans = &mut self.state.borrow_mut().vans;
-                vans.silence(&vans.members(cohort, self.worker.clock.now()), until);
-            }
+            Order::Silence(cohort, span) => self.state.borrow_mut().vans.silence(cohort, span),
             Order::Restart(cohort) => self.restart(cohort),
             _ => {}
         }

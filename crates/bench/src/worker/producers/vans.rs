@@ -1,6 +1,7 @@
 //! The vans behind one worker's producers: what each has sent, and what is waiting to go.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use tidelog_protocol::{FastMap, Random};
@@ -38,6 +39,8 @@ pub struct Vans {
     shard: Shard,
     keys: Vec<Key>,
     seconds: FastMap<u32, Second>,
+    /// Silences that have been announced and not begun, in order.
+    silences: VecDeque<(Cohort, Range<Micros>)>,
     /// For each producer.
     silent_until: Vec<Micros>,
     /// The backlogs of silent producers, by when they speak again.
@@ -55,13 +58,27 @@ impl Vans {
             acknowledged: [0; 2],
         };
         let seconds = shared.map(|(n, key)| (n, second(key))).collect();
-        let (held, due) = Default::default();
-        Self { fleet: fleet.clone(), shard, keys, seconds, silent_until: vec![0; producers], held, due }
+        let (silences, held, due) = Default::default();
+        Self {
+            fleet: fleet.clone(),
+            shard,
+            keys,
+            seconds,
+            silences,
+            silent_until: vec![0; producers],
+            held,
+            due,
+        }
     }
 
     /// The key has a new reading. Says when it is to be sent, which a silence puts off.
     #[inline]
     pub fn offer(&mut self, key: usize, intended: Micros, random: &mut Random) -> Micros {
+        while let Some((cohort, span)) = self.silences.pop_front_if(|(_, span)| span.start <= intended) {
+            self.members(cohort, span.start)
+                .into_iter()
+                .for_each(|producer| self.silent_until[producer] = span.end);
+        }
         let Key { serial, sent, .. } = &mut self.keys[key];
         let second =
             (*serial < self.fleet.shared_keys).then(|| self.seconds.get_mut(&(key as u32))).flatten();
@@ -122,8 +139,8 @@ impl Vans {
         producers.filter(|n| random.random_bool(cohort.share) && self.silent_until[*n] <= now).collect()
     }
 
-    pub fn silence(&mut self, producers: &[usize], until: Micros) {
-        producers.iter().for_each(|&producer| self.silent_until[producer] = until);
+    pub fn silence(&mut self, cohort: Cohort, span: Range<Micros>) {
+        self.silences.push_back((cohort, span));
     }
 
     /// When the next backlog is to be sent.
@@ -162,5 +179,27 @@ impl Vans {
             .chain(seconds)
             .filter(|(_, sent)| *sent > 0)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::random_for;
+    use crate::workload::Workload;
+
+    #[test]
+    fn a_silence_holds_back_exactly_its_records_and_times_them_from_its_end() {
+        let day = Workload::parse(include_str!("../../../../../workloads/day.toml"), &[]).unwrap();
+        let key = Key { serial: 0, lane: 0, producer: 0, sent: 0 };
+        let (mut vans, mut random) =
+            (Vans::new(&day.fleet, Shard { index: 0, of: 1 }, vec![key], 1), random_for(1, "test", 0));
+        vans.silence(Cohort { share: 1.0, seed: 0 }, 100..200);
+        assert_eq!([99, 100, 199].map(|intended| vans.offer(0, intended, &mut random)), [99, 200, 200]);
+        assert_eq!((vans.due.len(), vans.next_release()), (1, Some(200)));
+        vans.release();
+        vans.offer(0, 201, &mut random);
+        let sent: Vec<_> = vans.due.iter().map(|ticket| (ticket.seq, ticket.intended)).collect();
+        assert_eq!(sent, [(0, 99), (1, 200), (2, 200), (3, 201)]);
     }
 }
