@@ -12,9 +12,11 @@ use super::{Checked, Checker};
 use crate::history::{Place, Van, WriteId};
 use crate::require;
 
+type VanLog = Vec<(Place, WriteId)>;
+
 impl Checker {
     /// Each van's stored writes in each stream, by offset.
-    pub(super) fn logs_by_van(&self) -> BTreeMap<(Option<StreamId>, Van), Vec<(Place, WriteId)>> {
+    pub(super) fn logs_by_van(&self) -> BTreeMap<(Option<StreamId>, Van), VanLog> {
         let mut logs = BTreeMap::<_, Vec<_>>::new();
         for (id, write, place) in self.history.stored() {
             logs.entry((self.lineage.stream_of(place.partition), write.reading.van))

@@ -109,7 +109,11 @@ fn groups(world: &World) -> Vec<Vec<NodeId>> {
 
 fn break_node(world: &mut World, node: usize, random: &mut Random) {
     let host = [Host::Node(node)];
-    let others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host[0]).collect();
+    let mut others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host[0]).collect();
+    // A node that reaches only some of the others can keep a lead that the rest cannot use.
+    if random.chance(0.4) {
+        others.retain(|_| random.random());
+    }
     match random.random_range(0..6) {
         0 => world.kill(node),
         1 => world.cut_power(node),

@@ -24,10 +24,7 @@ enum Fault {
     Shutdown,
     Pause,
     PauseClient,
-    Isolate,
-    Split,
-    CutLink,
-    CutClient,
+    Cut(Cut),
     ResetConnection,
     StallConnection,
     JumpClock,
@@ -38,6 +35,19 @@ enum Fault {
     AddNode,
 }
 
+/// What is cut off from what.
+#[derive(Clone, Copy, Debug)]
+enum Cut {
+    /// One node from all others.
+    Node,
+    /// Half of the nodes from the rest.
+    Half,
+    /// One node from one other.
+    Link,
+    /// A client from half of the nodes.
+    Client,
+}
+
 /// Each kind, with the share of runs that have it.
 const FAULTS: [(Fault, f64); 18] = [
     (Fault::Kill, 0.5),
@@ -46,10 +56,10 @@ const FAULTS: [(Fault, f64); 18] = [
     (Fault::Shutdown, 0.2),
     (Fault::Pause, 0.4),
     (Fault::PauseClient, 0.2),
-    (Fault::Isolate, 0.4),
-    (Fault::Split, 0.3),
-    (Fault::CutLink, 0.4),
-    (Fault::CutClient, 0.3),
+    (Fault::Cut(Cut::Node), 0.4),
+    (Fault::Cut(Cut::Half), 0.3),
+    (Fault::Cut(Cut::Link), 0.4),
+    (Fault::Cut(Cut::Client), 0.3),
     (Fault::ResetConnection, 0.3),
     (Fault::StallConnection, 0.3),
     (Fault::JumpClock, 0.15),
@@ -132,72 +142,61 @@ impl Nemesis {
         self.faults += 1;
         let (host, client) = (Host::Node(node), self.random.one_of(world.clients()));
         let duration = self.random.span(self.longest_fault / 64, self.longest_fault);
-        let mut others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host).collect();
-        others.shuffle(&mut self.random);
-        let undo = match fault {
-            Fault::Kill => then(world.kill(node), Event::Start(node)),
-            Fault::PowerLoss => then(world.cut_power(node), Event::Start(node)),
-            Fault::Shutdown => then(world.shut_down(node), Event::Start(node)),
-            Fault::SpoilDisk => self.bad_disks.strike(world, &mut self.random).map(Event::Start),
-            Fault::Pause => then(world.pause(host), Event::Resume(host)),
-            Fault::PauseClient => then(world.pause(client), Event::Resume(client)),
-            Fault::Isolate => self.cut(world, vec![host], others),
-            Fault::Split => {
-                let other_side = others.split_off(others.len() / 2);
-                self.cut(world, [vec![host], others].concat(), other_side)
-            }
-            Fault::CutLink => self.cut(world, vec![host], others.pop().into_iter().collect()),
-            Fault::CutClient => {
-                self.cut(world, vec![client], [&[host], &others[..others.len() / 2]].concat())
-            }
-            Fault::FailSync => then(world.fail_sync(node), Event::RepairDisk(node)),
-            Fault::FillDisk => {
-                then(world.fill_disk(node, self.random.magnitude(1, 256 << 10)), Event::RepairDisk(node))
-            }
-            _ => return self.strike_without_undo(world, fault, node, duration),
+        let mut undo = match fault {
+            Fault::Kill | Fault::PowerLoss | Fault::Shutdown => Some(Event::Start(node)),
+            Fault::FailSync | Fault::FillDisk => Some(Event::RepairDisk(node)),
+            Fault::Pause => Some(Event::Resume(host)),
+            Fault::PauseClient => Some(Event::Resume(client)),
+            _ => None,
         };
+        match fault {
+            Fault::Kill => world.kill(node),
+            Fault::PowerLoss => world.cut_power(node),
+            Fault::PowerLossEverywhere => self.black_out(world, duration),
+            Fault::Shutdown => world.shut_down(node),
+            Fault::Pause => world.pause(host),
+            Fault::PauseClient => world.pause(client),
+            Fault::Cut(cut) => undo = Some(self.cut(world, cut, host, client)),
+            Fault::ResetConnection => world.reset_connection(host),
+            Fault::StallConnection => world.stall_connection(host, duration),
+            Fault::JumpClock => {
+                world.skew_clock(host, self.random.one_of([-1, 1]) * self.random.magnitude(1, 1 << 36) as i64)
+            }
+            Fault::StallDisk => world.stall_disk(node, duration),
+            Fault::FailSync => world.fail_sync(node),
+            Fault::FillDisk => world.fill_disk(node, self.random.magnitude(1, 256 << 10)),
+            Fault::SpoilDisk => undo = self.bad_disks.strike(world, &mut self.random).map(Event::Start),
+            Fault::AddNode if world.nodes().len() == MAX_NODES => {}
+            Fault::AddNode => _ = world.add_node(world.nodes().len().min(3))?,
+        }
         undo.into_iter().for_each(|undo| self.agenda.add(world.now() + duration, undo));
         Ok(())
     }
 
-    fn strike_without_undo(
-        &mut self,
-        world: &mut World,
-        fault: Fault,
-        node: usize,
-        duration: Duration,
-    ) -> Checked {
-        let host = Host::Node(node);
-        match fault {
-            Fault::PowerLossEverywhere => {
-                for node in world.nodes() {
-                    world.cut_power(node);
-                    self.agenda.add(world.now() + self.random.up_to(duration), Event::Start(node));
-                }
-            }
-            Fault::ResetConnection => world.reset_connection(host),
-            Fault::StallConnection => world.stall_connection(host, duration),
-            Fault::StallDisk => world.stall_disk(node, duration),
-            Fault::JumpClock => {
-                let skew_ms = self.random.magnitude(1, 1 << 36) as i64;
-                world.skew_clock(host, if self.random.random() { skew_ms } else { -skew_ms });
-            }
-            Fault::AddNode if world.nodes().len() < MAX_NODES => {
-                _ = world.add_node(world.nodes().len().min(3))?
-            }
-            _ => {}
+    fn black_out(&mut self, world: &mut World, longest: Duration) {
+        for node in world.nodes() {
+            world.cut_power(node);
+            self.agenda.add(world.now() + self.random.up_to(longest), Event::Start(node));
         }
-        Ok(())
     }
 
     /// Cuts both ways, or either one.
-    fn cut(&mut self, world: &mut World, one: Vec<Host>, other: Vec<Host>) -> Option<Event> {
+    fn cut(&mut self, world: &mut World, cut: Cut, host: Host, client: Host) -> Event {
+        let mut others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host).collect();
+        others.shuffle(&mut self.random);
+        let (near, far) = others.split_at(others.len() / 2);
+        let (one, other) = match cut {
+            Cut::Node => (vec![host], others.clone()),
+            Cut::Half => ([&[host], near].concat(), far.to_vec()),
+            Cut::Link => (vec![host], far.iter().take(1).copied().collect()),
+            Cut::Client => (vec![client], [&[host], near].concat()),
+        };
         match self.random.random_range(0..4) {
             0 => world.cut_one_way(&one, &other),
             1 => world.cut_one_way(&other, &one),
             _ => world.cut(&one, &other),
         }
-        Some(Event::Mend(one, other))
+        Event::Mend(one, other)
     }
 
     fn restart(&mut self, world: &mut World, node: usize) -> Checked {
@@ -209,8 +208,4 @@ impl Nemesis {
         }
         world.start(node)
     }
-}
-
-fn then((): (), undo: Event) -> Option<Event> {
-    Some(undo)
 }
