@@ -33,6 +33,8 @@ pub enum Trust {
 pub(crate) struct Standing {
     pub term: u64,
     pub last: LogPosition,
+    /// It reaches no majority, so it cannot be elected, however long its log.
+    pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
     pub members: (LogPosition, Membership),
 }
@@ -100,16 +102,16 @@ impl Inquiry {
 
     /// The least log that this replica may stand with or vote for.
     ///
-    /// Without a sign of rollback, a member that has since been lost or removed no longer counts. Its tail may never
+    /// Without a sign of rollback, a member that is lost, stranded or removed no longer counts. Its tail may never
     /// have been committed, and waiting for it would let one dead node stop the group.
     pub fn floor(&self, is_reachable: impl Fn(NodeId) -> bool) -> LogPosition {
-        let counts = |node: NodeId| {
-            (self.doubted || (is_reachable(node) && self.members.1.contains(node)))
-                && marks::rule("no vote goes to a log behind the best answer")
+        let could_lead = |node, answer: &Standing| {
+            is_reachable(node) && self.members.1.contains(node) && !answer.is_stranded
         };
         self.answers
             .iter()
-            .filter(|(node, _)| counts(**node))
+            .filter(|(node, answer)| self.doubted || could_lead(**node, answer))
+            .filter(|_| marks::rule("no vote goes to a log behind the best answer"))
             .map(|(_, answer)| answer.last)
             .max()
             .unwrap_or_default()
@@ -117,6 +119,7 @@ impl Inquiry {
 
     /// Whether a log that ends at `last` has all that this replica could have forgotten.
     pub fn is_satisfied_by(&self, last: LogPosition) -> bool {
-        self.concluded && last >= self.floor(|_| true)
+        let is_behind = self.answers.values().any(|answer| answer.is_stranded && last < answer.last);
+        self.concluded && last >= self.floor(|_| true) && !is_behind
     }
 }

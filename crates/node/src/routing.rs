@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
+use tidelog_consensus::Group;
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Batch, Caller, End, NodeFrame, Receipt, Refusal, Response, Routes, Verdict};
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Partition, marks};
@@ -34,14 +35,17 @@ impl Node {
         match self.map.map().standing(id) {
             Standing::Open(Partition { replicas, .. })
             | Standing::Reserved(_, tidelog_protocol::Child { replicas, .. }) => {
-                // A replica that is still finding its feet may not hear of the leader for a long time.
-                let local =
-                    self.partitions.replica(id).map(|it| (it.group.leader(), it.group.is_recovering()));
+                // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
+                let is_lost = |group: &Group| group.is_recovering() || group.is_adrift(self.base.now.instant);
+                let local = self.partitions.replica(id).map(|it| (it.group.leader(), is_lost(&it.group)));
                 let elsewhere = || self.base.likely_leader(LogId::Partition(id), replicas);
                 match local {
                     Some((Some(leader), _)) if leader != self.base.me => self.forward(Some(leader), errand),
                     Some((None, true)) if errand.hops < 2 && elsewhere().is_some() => {
                         self.forward(elsewhere(), errand)
+                    }
+                    Some((None, true)) if errand.hops == 1 => {
+                        self.answer(errand.caller, errand.unavailable())
                     }
                     Some(_) => self.submit(errand),
                     None => self.forward(elsewhere(), errand),

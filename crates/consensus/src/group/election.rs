@@ -20,7 +20,7 @@ impl Group {
     pub(super) fn mind_elections(&mut self, around: &mut Surroundings<'_>) {
         let (now, peers) = (around.now.instant, &*around.peers);
         let reachable = |node| node == self.me || peers.is_reachable(node);
-        let has_majority = self.members.has_majority(reachable);
+        let has_majority = self.reaches_a_majority(peers);
         match self.leader() {
             // It could not stand again, so followers that still reach it would never learn that it had gone.
             _ if self.is_outgoing_leader() => {}
@@ -31,6 +31,8 @@ impl Group {
             Some(leader) if !reachable(leader) => self.forget_leader(),
             _ => {}
         }
+        self.leaderless_since =
+            if self.leader().is_some() { Instant::NEVER } else { self.leaderless_since.min(now) };
         if self.leader().is_some() || !has_majority || !self.may_stand(peers) {
             self.stand_at = Instant::NEVER;
             return;
@@ -47,6 +49,15 @@ impl Group {
             self.give_election_time(around);
             let _ = self.raw.campaign();
         }
+    }
+
+    pub(super) fn reaches_a_majority(&self, peers: &dyn Peers) -> bool {
+        self.members.has_majority(|node| node == self.me || peers.is_reachable(node))
+    }
+
+    /// Whether it has gone without a leader for longer than an election takes. The others may well have one.
+    pub fn is_adrift(&self, now: Instant) -> bool {
+        self.leader().is_none() && now - self.leaderless_since >= RETRY.end
     }
 
     /// It is about to stand, and must not spoil that election by starting another.

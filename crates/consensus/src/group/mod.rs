@@ -54,6 +54,7 @@ pub struct Group {
     inquiry: Option<Inquiry>,
     /// Present while it leads.
     tenure: Option<Tenure>,
+    leaderless_since: Instant,
     /// When to stand for election, if there is still no leader.
     stand_at: Instant,
     /// When to go on replaying the log, after a start.
@@ -101,6 +102,7 @@ impl Group {
             unsynced: VecDeque::new(),
             inquiry: None,
             tenure: None,
+            leaderless_since: around.now.instant,
             stand_at: Instant::NEVER,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
             bytes_since_snapshot: 0,

@@ -49,8 +49,17 @@ impl Group {
 
     pub(super) fn on_inquire(&mut self, from: NodeId, peers: &mut dyn Peers) {
         self.note_not_leading(from);
-        let standing =
-            Standing { term: self.raw.raft.term, last: self.last(), members: self.newest_members() };
+        // The asker may be waiting for this replica to stand, while it trusts a leader that has resigned.
+        if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
+            self.send(leader, Body::StillLeading, peers);
+        }
+        let is_stranded = !self.reaches_a_majority(peers);
+        let standing = Standing {
+            term: self.raw.raft.term,
+            last: self.last(),
+            is_stranded,
+            members: self.newest_members(),
+        };
         self.send(from, Body::Standing(Box::new(standing)), peers);
     }
 

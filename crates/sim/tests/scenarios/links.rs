@@ -26,6 +26,25 @@ fn most_of_a_cluster_is_lost_but_no_majority() {
 }
 
 #[test]
+fn restarted_voters_can_hear_a_longer_log_that_cannot_be_elected() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [leader, ahead, a, b, c] = s.members(P1);
+        s.write_through(leader);
+        s.save(Van(1));
+        s.kill(a);
+        s.kill(b);
+        s.kill(c);
+        s.send(Van(1));
+        s.wait(ms(1));
+        s.kill(leader);
+        s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
+        s.save(Van(2));
+    });
+}
+
+#[test]
 fn a_reader_catches_up_over_a_slow_link() {
     Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
         for _ in 0..16 {
