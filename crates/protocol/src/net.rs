@@ -16,6 +16,12 @@ pub trait Network {
     /// Starts a connection. It can be written to at once.
     fn dial(&mut self, address: &Address) -> ConnId;
 
+    /// The same, for a connection that its owner cannot do without. Where dials have to queue, it does not
+    /// wait behind the others.
+    fn dial_urgently(&mut self, address: &Address) -> ConnId {
+        self.dial(address)
+    }
+
     /// The buffer to append whole frames to, or `None` if the connection is gone.
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>>;
 

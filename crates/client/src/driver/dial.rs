@@ -13,7 +13,9 @@ use tokio_rustls::TlsConnector;
 
 /// A handshake is dear, and one that is given up half way is wasted. If a process began thousands at once,
 /// none would finish in time and its working connections would starve too. So few run together.
-static HANDSHAKES: Semaphore = Semaphore::const_new(16);
+pub(super) static ORDINARY: Semaphore = Semaphore::const_new(16);
+/// The queue of [`dial_urgently`](tidelog_protocol::net::Network::dial_urgently).
+pub(super) static URGENT: Semaphore = Semaphore::const_new(16);
 /// A dial that has waited this long for its turn fails, and is tried again like any other. A handshake
 /// that has taken this long is waiting for its node, and lets the next begin.
 const TURN: Duration = Duration::from_millis(150);
@@ -23,9 +25,13 @@ pub(super) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Pipe for T {}
 
-pub(super) async fn dial(address: Address, credentials: Option<Credentials>) -> io::Result<Box<dyn Pipe>> {
+pub(super) async fn dial(
+    address: Address,
+    credentials: Option<Credentials>,
+    queue: &Semaphore,
+) -> io::Result<Box<dyn Pipe>> {
     let Some(credentials) = credentials else { return Ok(Box::new(connect(&address).await?)) };
-    let turn = timeout(TURN, HANDSHAKES.acquire()).await?;
+    let turn = timeout(TURN, queue.acquire()).await?;
     // Boxed, or every plain dial would carry room for a handshake.
     let mut handshake = Box::pin(shake_hands(&address, &credentials));
     if let Ok(outcome) = timeout(TURN, &mut handshake).await {

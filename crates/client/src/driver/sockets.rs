@@ -12,8 +12,9 @@ use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, codec, frame};
 use tidelog_security::Credentials;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Semaphore;
 
-use super::dial::{Pipe, dial};
+use super::dial::{ORDINARY, Pipe, URGENT, dial};
 use super::{Shared, now};
 
 const READ_BYTES: usize = 256 << 10;
@@ -96,6 +97,14 @@ impl Sockets {
             }
         }
         self.closing.clear();
+    }
+
+    fn dial_from(&mut self, queue: &'static Semaphore, address: &Address) -> ConnId {
+        self.next_id += 1;
+        let conn = ConnId(self.next_id);
+        let stream = Stream::Dialling(Box::pin(dial(address.clone(), self.credentials.clone(), queue)));
+        self.open.insert(conn, Socket { stream, partial: Vec::new(), outbox: Vec::new(), written: 0 });
+        conn
     }
 
     fn receive_from<E: Endpoint>(
@@ -181,11 +190,11 @@ impl Stream {
 
 impl Network for Sockets {
     fn dial(&mut self, address: &Address) -> ConnId {
-        self.next_id += 1;
-        let conn = ConnId(self.next_id);
-        let stream = Stream::Dialling(Box::pin(dial(address.clone(), self.credentials.clone())));
-        self.open.insert(conn, Socket { stream, partial: Vec::new(), outbox: Vec::new(), written: 0 });
-        conn
+        self.dial_from(&ORDINARY, address)
+    }
+
+    fn dial_urgently(&mut self, address: &Address) -> ConnId {
+        self.dial_from(&URGENT, address)
     }
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {

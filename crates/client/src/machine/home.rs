@@ -239,7 +239,7 @@ impl Home {
         // Until every node has failed, it is likelier that some are down than that the network is slow.
         let laps =
             usize::from(self.backoff.failures()) / (self.seeds.len() + self.learned.len()).min(MAX_LAP);
-        let mut link = Link::dial(address, net).after_failures(laps as u8);
+        let mut link = Link::dial_urgently(address, net).after_failures(laps as u8);
         if self.backoff.failures() > 0 {
             link.doubt();
         }

@@ -37,7 +37,15 @@ enum Watch {
 impl Link {
     /// Dials `address`. The link can be written to at once.
     pub fn dial(address: &Address, net: &mut dyn Network) -> Self {
-        let conn = net.dial(address);
+        Self::greet(net.dial(address), address, net)
+    }
+
+    /// The same for a home, whose loss would cost a group's member its place.
+    pub fn dial_urgently(address: &Address, net: &mut dyn Network) -> Self {
+        Self::greet(net.dial_urgently(address), address, net)
+    }
+
+    fn greet(conn: ConnId, address: &Address, net: &mut dyn Network) -> Self {
         net.send(conn, &Greeting::from(Role::Client));
         Self { conn, address: address.clone(), pong_within: PONG_WITHIN, watch: Watch::Idle }
     }
