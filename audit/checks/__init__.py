@@ -12,11 +12,19 @@ Finding = namedtuple("Finding", "promise check breaches")
 
 def judge(history):
     findings = [Finding(promise, name, list(function(history))) for name, (promise, function) in CHECKS.items()]
-    findings += [Finding(each["promise"], each["what"],
-                         [f"at {each['t']:.1f} s, load average {history.load_around(each['t'])}: {each['saw']}"])
-                 for each in history.of("expect") if not each["held"]]
+    findings += [
+        Finding(
+            each["promise"],
+            each["what"],
+            [f"at {each['t']:.1f} s, load average {history.load_around(each['t'])}: {each['saw']}"],
+        )
+        for each in history.of("expect")
+        if not each["held"]
+    ]
     findings = [finding for finding in findings if finding.breaches]
     for control in history.of("control"):
         was_caught = history.log and any(finding.check == control["must_break"] for finding in findings)
-        return [] if was_caught else [Finding("harness", control["must_break"], ["it missed a breach that was certain"])]
+        return (
+            [] if was_caught else [Finding("harness", control["must_break"], ["it missed a breach that was certain"])]
+        )
     return findings

@@ -47,7 +47,9 @@ def the_group_keeps_each_key_in_order(h):
     for member in h.in_role("member"):
         if not _died(member):
             for key, records in by_key(member.deliveries).items():
-                yield from (f"{member.name} got {b} after {a}" for a, b in zip(records, records[1:]) if b.offset < a.offset)
+                yield from (
+                    f"{member.name} got {b} after {a}" for a, b in zip(records, records[1:]) if b.offset < a.offset
+                )
 
 
 @check("G4")

@@ -12,6 +12,8 @@ def key_hash(key):
     low = int.from_bytes(data[:8], "little") ^ 0x1F67B3B7A4A44072 ^ 0x78E5C0CC4EE679CB
     high = int.from_bytes(data[-8:], "little") ^ 0x2172FFCC7DD05A82 ^ 0x8E2443F7744608B8
     product = low * high
-    mixed = (len(data) + int.from_bytes(low.to_bytes(8, "little"), "big") + high + (product & MASK ^ product >> 64)) & MASK
+    mixed = (
+        len(data) + int.from_bytes(low.to_bytes(8, "little"), "big") + high + (product & MASK ^ product >> 64)
+    ) & MASK
     mixed = (mixed ^ mixed >> 37) * 0x165667919E3779F9 & MASK
     return mixed ^ mixed >> 32

@@ -12,9 +12,15 @@ def _hashes(partition):
 
 
 def _calls(h, *words):
-    return [(call, json.loads(call["out"])) for call in h.of("call")
-            if call["args"][0] == words[0] and call["args"][1:2] and call["args"][1] in words[1:]
-            and call["args"][2:3] == ["vans"] and call["out"]]
+    return [
+        (call, json.loads(call["out"]))
+        for call in h.of("call")
+        if call["args"][0] == words[0]
+        and call["args"][1:2]
+        and call["args"][1] in words[1:]
+        and call["args"][2:3] == ["vans"]
+        and call["out"]
+    ]
 
 
 def descriptions(h):
@@ -26,7 +32,7 @@ def reshards(h):
 
 
 def _parents(call):
-    return sorted(map(int, call["args"][3:5 if call["args"][1] == "merge" else 4]))
+    return sorted(map(int, call["args"][3 : 5 if call["args"][1] == "merge" else 4]))
 
 
 @check("P3")
@@ -37,8 +43,11 @@ def records_lie_inside_their_partition(h):
             yield f"{each} is in a partition that the lineage lacks"
             continue
         (first, last), end = _hashes(partition), partition["end_offset"]
-        if not (first <= key_hash(each.key) <= last and partition["start_offset"] <= each.offset
-                and (end is None or each.offset < end)):
+        if not (
+            first <= key_hash(each.key) <= last
+            and partition["start_offset"] <= each.offset
+            and (end is None or each.offset < end)
+        ):
             yield f"{each} is outside {partition}"
 
 
@@ -62,8 +71,11 @@ def parent_and_child_never_both_take_writes(h):
             first_answer[partition] = min(first_answer.get(partition, write.answered_at), write.answered_at)
             last_send[partition] = max(last_send.get(partition, 0), write.sent_at)
     for child, at in first_answer.items():
-        yield from (f"{parent} saved a write sent after its child {child} had saved one, at {at:.2f} s"
-                    for parent in h.partitions.get(child, {}).get("parents", []) if last_send.get(parent, 0) > at)
+        yield from (
+            f"{parent} saved a write sent after its child {child} had saved one, at {at:.2f} s"
+            for parent in h.partitions.get(child, {}).get("parents", [])
+            if last_send.get(parent, 0) > at
+        )
 
 
 @check("P2")
@@ -105,8 +117,11 @@ def a_finished_reshard_shows_from_any_node(h):
     for call, partitions in descriptions(h):
         if not any(stretch.fault["impaired"] for stretch in h.during(max(0, call["began"] - 5), call["t"])):
             still_open = {each["id"] for each in partitions if each["state"] == "open"}
-            yield from (f"{call['via']} showed {parent} open at {call['began']:.2f} s; it was done at {at:.2f} s"
-                        for at, parent in done if at < call["began"] and parent in still_open)
+            yield from (
+                f"{call['via']} showed {parent} open at {call['began']:.2f} s; it was done at {at:.2f} s"
+                for at, parent in done
+                if at < call["began"] and parent in still_open
+            )
 
 
 @check("I14")

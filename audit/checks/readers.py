@@ -32,7 +32,7 @@ def readers_agree_on_each_key(h):
     for reader in h.in_role("reader", "newcomer", "historian"):
         for key, places in _places(reader.deliveries).items():
             start = index.get(places[0], 0)
-            if places != log.get(key, [])[start:start + len(places)]:
+            if places != log.get(key, [])[start : start + len(places)]:
                 yield f"{reader.name} disagrees with the log about {key}"
 
 
@@ -44,7 +44,7 @@ def checkpoints_cover_exactly_the_lines_above(h):
         due = _places(each for each in h.log if _in_range(readers[0], each.key))
         for key in sorted(kept.keys() | due.keys()):
             if kept.get(key) != due.get(key):
-                yield f"reader '{name}' kept {len(kept.get(key, []))} records of {key}; the log has {len(due.get(key, []))}"
+                yield f"'{name}' kept {len(kept.get(key, []))} records of {key}, of {len(due.get(key, []))} due"
 
 
 @check("I8")
@@ -57,7 +57,8 @@ def checkpoints_come_every_second_and_at_exit(h):
             elif uncovered_since is None:
                 uncovered_since = each.at
             elif each.at - uncovered_since > CHECKPOINT_EVERY_S + PIPE_S:
-                yield f"{reader.name} had none from {uncovered_since:.2f} to {each.at:.2f} s, load {h.load_around(each.at)}"
+                load = h.load_around(each.at)
+                yield f"{reader.name} had none from {uncovered_since:.2f} to {each.at:.2f} s, load average {load}"
                 break
         if reader.ended_cleanly and uncovered_since is not None:
             yield f"{reader.name} ended without one"
@@ -70,9 +71,13 @@ def until_end_reaches_the_end(h):
         for reader in readers:
             kept.update(each.value for each in _covered(reader))
             if "--until-end" in reader.facts["args"] and reader.ended_cleanly:
-                yield from (f"{reader.name}, started at {reader.facts['t']:.2f} s, missed {write}" for write in h.saved
-                            if write.answered_at < reader.facts["t"] and write.value not in kept
-                            and _in_range(reader, write.key))
+                yield from (
+                    f"{reader.name}, started at {reader.facts['t']:.2f} s, missed {write}"
+                    for write in h.saved
+                    if write.answered_at < reader.facts["t"]
+                    and write.value not in kept
+                    and _in_range(reader, write.key)
+                )
 
 
 @check("I9")

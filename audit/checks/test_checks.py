@@ -12,8 +12,17 @@ TOKEN = {"checkpoint": "t"}
 
 
 def partition(number, start, end, parents, children):
-    return {"id": number, "first_hash": "0" * 16, "last_hash": "f" * 16, "state": "sealed" if children else "open",
-            "start_offset": start, "end_offset": end, "parents": parents, "children": children, "replicas": ["A", "B", "C"]}
+    return {
+        "id": number,
+        "first_hash": "0" * 16,
+        "last_hash": "f" * 16,
+        "state": "sealed" if children else "open",
+        "start_offset": start,
+        "end_offset": end,
+        "parents": parents,
+        "children": children,
+        "replicas": ["A", "B", "C"],
+    }
 
 
 def lineage():
@@ -22,12 +31,15 @@ def lineage():
 
 def log():
     places = [(KEY, "v0", 1), (KEY, "v1", 1), (KEY, "v2", 2), (NUMBERED, "n1", 2), (NUMBERED, "n2", 2)]
-    return [{"key": key, "value": value, "partition": number, "offset": offset}
-            for offset, (key, value, number) in enumerate(places)]
+    return [
+        {"key": key, "value": value, "partition": number, "offset": offset}
+        for offset, (key, value, number) in enumerate(places)
+    ]
 
 
 def honest():
     """Events by name, so that a flaw can point at one. Lines and answers are not yet JSON text."""
+
     def saved(line, number, offset):
         return {"line": line, "outcome": "saved", "partition": number, "offset": offset}
 
@@ -71,7 +83,10 @@ def honest():
         "log": lines(8.1, "received", "f", *log(), TOKEN),
         "lineage": {"t": 9, "kind": "lineage", "partitions": lineage()},
         "files": {"t": 9, "kind": "files", "copies": {"1": {"A": "x", "B": "x", "C": "x"}}},
-        **{f"{name} exits": {"t": 30, "kind": "exit", "client": name, "code": 0, "err": ""} for name in "p g m i r2 f".split()},
+        **{
+            f"{name} exits": {"t": 30, "kind": "exit", "client": name, "code": 0, "err": ""}
+            for name in "p g m i r2 f".split()
+        },
     }
 
 
@@ -112,7 +127,9 @@ FLAWS = {
     "clients_wait_out_outages": lambda e: e["f exits"].update(code=1),
     "the_group_gets_everything": lambda e: e["member reads"]["lines"].pop(),
     "only_a_death_repeats": lambda e: e["idle member reads"]["lines"].append(log()[0]),
-    "the_group_keeps_each_key_in_order": lambda e: e["idle member reads"]["lines"].append(e["member reads"]["lines"].pop(0)),
+    "the_group_keeps_each_key_in_order": lambda e: e["idle member reads"]["lines"].append(
+        e["member reads"]["lines"].pop(0)
+    ),
     "keys_are_taken_over_within_15_s": lambda e: e["member reads"].update(t=19.2),
     "writes_resume_within_5_s": lambda e: e["answer 2"].update(t=9.1),
     "no_majority_no_write": lambda e: e["fault"].update(unable=["A", "B"]),
@@ -140,7 +157,10 @@ class Checks(unittest.TestCase):
                 self.assertTrue(list(function(history(events))))
 
     def test_a_failed_expectation_is_a_finding(self):
-        events = {**honest(), "asked": {"t": 9, "kind": "expect", "promise": "I1", "held": False, "what": "", "saw": ""}}
+        events = {
+            **honest(),
+            "asked": {"t": 9, "kind": "expect", "promise": "I1", "held": False, "what": "", "saw": ""},
+        }
         self.assertEqual([finding.promise for finding in judge(history(events))], ["I1"])
 
     def test_the_hash_is_that_of_the_reference_library(self):

@@ -18,12 +18,23 @@ def longest_waits(h, waits):
         for stretch in h.during(start, end):
             if len(stretch.fault["impaired"]) < 2 or _is_spared(partition, stretch.fault.get("spared", ())):
                 since = max(start, stretch.start)
-                wait = (min(end, stretch.end) - since, since, partition, stretch.fault["what"], stretch.fault["impaired"])
+                wait = (
+                    min(end, stretch.end) - since,
+                    since,
+                    partition,
+                    stretch.fault["what"],
+                    stretch.fault["impaired"],
+                )
                 if wait[0] > longest.get(stretch.start, (0,))[0]:
                     longest[stretch.start] = wait
     for fault_at, (seconds, since, partition, what, impaired) in longest.items():
-        yield seconds, (f"waited {seconds:.2f} s from {since:.2f} s (partition {partition}), after '{what}' at "
-                        f"{fault_at:.2f} s with {impaired} impaired, load average {h.load_around(since + seconds)}")
+        yield (
+            seconds,
+            (
+                f"waited {seconds:.2f} s from {since:.2f} s (partition {partition}), after '{what}' at "
+                f"{fault_at:.2f} s with {impaired} impaired, load average {h.load_around(since + seconds)}"
+            ),
+        )
 
 
 def write_waits(h):
@@ -39,13 +50,19 @@ def writes_resume_within_5_s(h):
 def no_majority_no_write(h):
     """A resent reading may have been saved earlier, so only others count."""
     # Sealed files move between nodes, so only what was said of a partition while it was open names its group.
-    groups = {each["id"]: set(each["replicas"]) for _, partitions in descriptions(h) for each in partitions
-              if each["state"] == "open"}
+    groups = {
+        each["id"]: set(each["replicas"])
+        for _, partitions in descriptions(h)
+        for each in partitions
+        if each["state"] == "open"
+    }
     for write in h.saved:
         replicas = groups.get(write.answers[0]["partition"])
         if write.key_seq is None and replicas:
-            if all(2 * len(replicas & set(stretch.fault["unable"])) > len(replicas)
-                   for stretch in h.during(write.sent_at, write.answered_at)):
+            if all(
+                2 * len(replicas & set(stretch.fault["unable"])) > len(replicas)
+                for stretch in h.during(write.sent_at, write.answered_at)
+            ):
                 yield f"saved without a majority of {sorted(replicas)}: {write}"
 
 

@@ -42,8 +42,11 @@ def saved_where_it_says(h):
 
 @check("I5")
 def refused_is_never_stored(h):
-    return (f"stored: {write}" for write in h.writes
-            if write.outcome == "refused" and write.key_seq is None and write.value in h.stored)
+    return (
+        f"stored: {write}"
+        for write in h.writes
+        if write.outcome == "refused" and write.key_seq is None and write.value in h.stored
+    )
 
 
 @check("I3")

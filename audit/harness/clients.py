@@ -39,8 +39,13 @@ class Cli:
         """Runs a command to its end. The code is None if it had to be killed."""
         began = self.record.now()
         try:
-            done = subprocess.run(self.argv(*args, *json_flag), env=self.environment(via), input=stdin.encode(),
-                                  capture_output=True, timeout=patience_s)
+            done = subprocess.run(
+                self.argv(*args, *json_flag),
+                env=self.environment(via),
+                input=stdin.encode(),
+                capture_output=True,
+                timeout=patience_s,
+            )
             code, out, err = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired as late:
             code, out, err = None, late.stdout or b"", late.stderr or b""
@@ -59,8 +64,13 @@ class Client:
         self.name, self._record, self._on_line = name, cli.record, on_line
         self.lines_sent = self.lines_received = 0
         self._record.add("spawn", client=name, args=list(map(str, args)), **facts)
-        self._process = subprocess.Popen(cli.argv(*args, "--json"), env=cli.environment(facts["via"]),
-                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self._process = subprocess.Popen(
+            cli.argv(*args, "--json"),
+            env=cli.environment(facts["via"]),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
         self._listener = self._record.background(self._listen)
 
     def send(self, objects):

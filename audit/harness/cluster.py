@@ -44,12 +44,30 @@ class Cluster:
     def note(self, what, impaired=(), unable=(), well=(), **facts):
         self._impaired = self._impaired - set(well) | set(impaired) | set(unable)
         self._unable = self._unable - set(well) - set(impaired) | set(unable)
-        self._record.add("fault", what=what, impaired=sorted(node.address for node in self._impaired),
-                         unable=sorted(node.address for node in self._unable), **facts)
+        self._record.add(
+            "fault",
+            what=what,
+            impaired=sorted(node.address for node in self._impaired),
+            unable=sorted(node.address for node in self._unable),
+            **facts,
+        )
 
     def launch(self, node, *flags):
-        argv = self._cli.argv("node", "--dir", node.dir, "--listen", node.address, "--http", node.http, "--insecure",
-                              "--seeds", ",".join(self._cli.addresses[:3]), *self._flags, *node.flags, *flags)
+        argv = self._cli.argv(
+            "node",
+            "--dir",
+            node.dir,
+            "--listen",
+            node.address,
+            "--http",
+            node.http,
+            "--insecure",
+            "--seeds",
+            ",".join(self._cli.addresses[:3]),
+            *self._flags,
+            *node.flags,
+            *flags,
+        )
         with open(node.log, "a") as log:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
 
@@ -94,8 +112,9 @@ class Cluster:
         """Cuts `node` off from `peers` (by default all), and perhaps from the clients."""
         others = [peer.host for peer in (self.nodes if peers is None else peers) if peer is not node]
         others += [CLIENTS] * clients
-        self._network.drop([(other, node.host) for other in others if inbound]
-                           + [(node.host, other) for other in others if outbound])
+        self._network.drop(
+            [(other, node.host) for other in others if inbound] + [(node.host, other) for other in others if outbound]
+        )
         self.note("cut", impaired=[node], hosts=others, inbound=inbound, outbound=outbound)
 
     def heal(self, *nodes):
@@ -120,4 +139,6 @@ class Cluster:
 
     def expect_running(self, node):
         if node.process.poll() is not None:
-            self._record.expect("I2", False, "no node exits by itself", f"{node.log.name}: {node.log.read_text()[-900:]}")
+            self._record.expect(
+                "I2", False, "no node exits by itself", f"{node.log.name}: {node.log.read_text()[-900:]}"
+            )

@@ -74,8 +74,9 @@ def garble_all(folder, random):
         path.write_bytes(random.randbytes(path.stat().st_size))
 
 
-def rot_sealed_files(folder, random):
-    for path in folder.glob("sealed-*"):
+def rot(folder, random, kind):
+    """Flips one bit of each file of this kind, in place, so that the node may be running."""
+    for path in (path for path in sorted(folder.glob(f"{kind}-*")) if path.stat().st_size):
         with open(path, "r+b") as file:
             place = file.seek(random.randrange(path.stat().st_size))
             byte = file.read(1)[0]

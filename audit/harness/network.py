@@ -38,10 +38,19 @@ class Network:
 
     def _plug_in(self, pid, enter):
         n = len(self.hosts)
-        _ip(self._router.enter, f"link add port{n} type veth peer name eth0 netns {pid}",
-            f"addr add 10.77.{n}.1/24 dev port{n}", f"link set port{n} up")
-        _ip(enter, "link set lo up", f"addr add 10.77.{n}.2/24 dev eth0", "link set eth0 up",
-            f"route add default via 10.77.{n}.1")
+        _ip(
+            self._router.enter,
+            f"link add port{n} type veth peer name eth0 netns {pid}",
+            f"addr add 10.77.{n}.1/24 dev port{n}",
+            f"link set port{n} up",
+        )
+        _ip(
+            enter,
+            "link set lo up",
+            f"addr add 10.77.{n}.2/24 dev eth0",
+            "link set eth0 up",
+            f"route add default via 10.77.{n}.1",
+        )
         self.hosts.append(f"10.77.{n}.2")
         return self.hosts[-1]
 

@@ -71,7 +71,7 @@ class Stage:
             panics = [line for line in node.log.read_text().splitlines() if "panicked" in line]
             self.expect("I2", not panics, "no node panics", panics)
         self.cluster.await_healthy()
-        # Until a replica has made its file it has the log, which is as good. We can see only files, so we wait for them.
+        # Until a replica has made its file it has the log, which is as good. We see only files, so we wait.
         within(HEALTHY_WITHIN_S, self._look_at_files, every_s=1)
         self.record.add("lineage", partitions=self._lineage)
         self.record.add("files", copies=self._copies)
@@ -79,8 +79,11 @@ class Stage:
     def _look_at_files(self):
         """Returns whether every holder of a sealed partition has a file for it."""
         self._lineage = self.cli.call("stream", "describe", STREAM, "--lineage").json["partitions"]
-        self._copies = {each["id"]: {address: self._fingerprint(address, each["id"]) for address in each["replicas"]}
-                        for each in self._lineage if each["state"] == "sealed"}
+        self._copies = {
+            each["id"]: {address: self._fingerprint(address, each["id"]) for address in each["replicas"]}
+            for each in self._lineage
+            if each["state"] == "sealed"
+        }
         return all(all(copies.values()) for copies in self._copies.values())
 
     def _fingerprint(self, address, partition):

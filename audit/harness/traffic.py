@@ -79,8 +79,18 @@ class Traffic:
                 resume[:] = ["--checkpoint", json.loads(line)["checkpoint"]]
 
         def begin(*flags):
-            return self._cli.spawn("reader", "consume", STREAM, "--range", f"{first:016x}..{last:016x}", *resume, *flags,
-                                   on_line=remember, chain=chain, range=[first, last])
+            return self._cli.spawn(
+                "reader",
+                "consume",
+                STREAM,
+                "--range",
+                f"{first:016x}..{last:016x}",
+                *resume,
+                *flags,
+                on_line=remember,
+                chain=chain,
+                range=[first, last],
+            )
 
         while not self._stop_reading.is_set():
             ending = rng.choice([signal.SIGKILL, signal.SIGTERM, None])

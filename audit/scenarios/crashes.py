@@ -41,16 +41,25 @@ def whole_cuts(s):
 @scenario()
 def partial_cuts(s):
     """Clients still reach the node, or only they do not."""
+
     def some_peers(node):
         return s.random.sample([peer for peer in s.cluster.nodes if peer is not node], 2)
 
-    _cut_in_turn(s, [lambda _: {"clients": False}, lambda _: {"clients": False, "outbound": False},
-                     lambda node: {"clients": False, "peers": some_peers(node)}, lambda _: {"peers": []}])
+    _cut_in_turn(
+        s,
+        [
+            lambda _: {"clients": False},
+            lambda _: {"clients": False, "outbound": False},
+            lambda node: {"clients": False, "peers": some_peers(node)},
+            lambda _: {"peers": []},
+        ],
+    )
 
 
 @scenario(nodes=3)
 def one_link_of_three(s):
     """Two nodes cannot talk, and the third hears both."""
+
     def one_peer(node):
         return [s.random.choice([peer for peer in s.cluster.nodes if peer is not node])]
 
@@ -86,6 +95,7 @@ def majorities(s):
 @scenario(nodes=7)
 def metadata_down(s):
     """First with no reshard under way, so that it is known which partitions must carry on. Then in the thick of it."""
+
     def majority():
         voters = s.cluster.status()["metadata"]["voters"]
         return s.random.sample(voters, len(voters) // 2 + 1)
@@ -111,7 +121,7 @@ def mid_split(s):
     s.resharder.stop()
     for attempt in range(8):
         partitions = open_partitions(s.cli)
-        left, right = partitions[(place := s.random.randrange(len(partitions) - 1)):place + 2]
+        left, right = partitions[(place := s.random.randrange(len(partitions) - 1)) : place + 2]
         order = ("merge", STREAM, left["id"], right["id"]) if attempt % 2 else ("split", STREAM, left["id"])
         node = s.cluster.at(left["leader"] or left["replicas"][0])
         step = s.random.choice(["begun", "sealing", "sealed"])
@@ -135,7 +145,9 @@ def storm(s):
         if node in undoings:
             undoings.pop(node)(node)
         elif len(undoings) < 3:
-            strike, undoings[node] = s.random.choice([(s.cluster.kill, s.cluster.start), (s.cluster.pause, s.cluster.resume)])
+            strike, undoings[node] = s.random.choice(
+                [(s.cluster.kill, s.cluster.start), (s.cluster.pause, s.cluster.resume)]
+            )
             strike(node)
         time.sleep(s.random.uniform(0.05, 1.5))
     for node, undo in undoings.items():
@@ -149,8 +161,12 @@ def flapping_links(s):
     s.cluster.note("any link may fail", impaired=s.cluster.nodes)
     for _ in range(20):
         for node in s.random.sample(s.cluster.nodes, 2):
-            s.cluster.cut(node, peers=s.random.sample(s.cluster.nodes, 3), clients=s.random.random() < 0.3,
-                          inbound=s.random.random() < 0.5)
+            s.cluster.cut(
+                node,
+                peers=s.random.sample(s.cluster.nodes, 3),
+                clients=s.random.random() < 0.3,
+                inbound=s.random.random() < 0.5,
+            )
         time.sleep(s.random.uniform(0.2, 1.5))
         s.cluster.heal()
     s.cluster.note("all links are mended", well=s.cluster.nodes)
@@ -159,12 +175,16 @@ def flapping_links(s):
 
 @scenario()
 def deposed_leaders(s):
-    """Readers know only a leader that has been replaced and has not heard. The last sleeps until it is given up for dead."""
+    """Readers know only a leader that was replaced and has not heard. The last sleeps until it passes for dead."""
+
     def cut_from_peers(node):
         s.cluster.cut(node, clients=False)
 
-    for strike, undo, seconds in ((cut_from_peers, s.cluster.heal, 3), (s.cluster.pause, s.cluster.resume, 2),
-                                  (s.cluster.pause, s.cluster.resume, 20)):
+    for strike, undo, seconds in (
+        (cut_from_peers, s.cluster.heal, 3),
+        (s.cluster.pause, s.cluster.resume, 2),
+        (s.cluster.pause, s.cluster.resume, 20),
+    ):
         node = s.victim()
         strike(node)
         readers = []

@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 from harness import disks
+from harness.resharder import open_partitions
 from harness.stage import scenario
 
 from .crashes import LONG_S
@@ -157,12 +158,30 @@ def rot_everywhere(s):
         time.sleep(6)
         if restart:
             s.cluster.kill(*s.cluster.nodes)
-        for node in s.cluster.nodes[:3 if restart else 2]:
-            disks.rot_sealed_files(node.dir, s.random)
+        for node in s.cluster.nodes[: 3 if restart else 2]:
+            disks.rot(node.dir, s.random, "sealed")
         if restart:
             s.cluster.start(*s.cluster.nodes)
         s.traffic.read_everything()
     s.cluster.await_healthy()
+
+
+@scenario(nodes=3)
+def damage_to_open_partitions(s):
+    """With no resharding, so that old records lie in open segments. Each node is hit in turn, twice over."""
+    s.resharder.stop()
+    time.sleep(8)
+    damages = [disks.cut_files, disks.lose_files, disks.zero_pages, disks.flip_bits]
+    for node in s.cluster.nodes * 2:
+        s.cluster.kill(node)
+        s.random.choice(damages)(node.dir, s.random)
+        s.cluster.start(node)
+        s.cluster.await_healthy()
+    for node in s.cluster.nodes:
+        disks.rot(node.dir, s.random, "segment")
+    for partition in open_partitions(s.cli):
+        s.cli.call("partition", "roll", "vans", partition["id"])
+    time.sleep(5)
 
 
 @scenario(nodes=3)
@@ -219,7 +238,29 @@ def damage_to_two(s):
             _expect_mended(s, node, image)
 
 
-@scenario(prepare=lambda s: disks.mount_small_disk(s.cluster.nodes[0].dir, megabytes=400))
+def _mount_small_disks(s):
+    for node in s.cluster.nodes:
+        disks.mount_small_disk(node.dir, megabytes=400)
+
+
+@scenario(nodes=3, prepare=_mount_small_disks)
+def no_space_anywhere(s):
+    """Something else takes the last byte of every disk, and the nodes restart before there is room."""
+    s.cluster.note("no space left", impaired=s.cluster.nodes)
+    ballasts = [disks.fill(node.dir) for node in s.cluster.nodes]
+    time.sleep(5)
+    s.cluster.kill(*s.cluster.nodes)
+    for node in s.cluster.nodes:
+        disks.fill(node.dir)
+        s.cluster.launch(node)
+    time.sleep(3)
+    s.cluster.note("room again", well=s.cluster.nodes)
+    for ballast in ballasts:
+        ballast.unlink()
+    time.sleep(LONG_S)
+
+
+@scenario(prepare=_mount_small_disks)
 def full_disks(s):
     """One disk really has no byte left. Then every node is over its quota."""
     node = s.cluster.nodes[0]

@@ -14,7 +14,9 @@ HANDOVER_S = 3
 
 
 def _lines(count, tag, padding=0):
-    return "".join(json.dumps({"key": f"van-{n % 50:08}", "value": f"{tag}{n}" + " " * padding}) + "\n" for n in range(count))
+    return "".join(
+        json.dumps({"key": f"van-{n % 50:08}", "value": f"{tag}{n}" + " " * padding}) + "\n" for n in range(count)
+    )
 
 
 def _save(s, stream, lines):
@@ -51,7 +53,9 @@ def replace_every_node(s):
     s.cli.call("node", "undrain", s.cluster.nodes[0].address)
     founders, newcomers = list(s.cluster.nodes), [s.cluster.add() for _ in range(3)]
     s.cli.addresses += [node.address for node in newcomers]
-    loaded = within(15, lambda: all(any(node.address in each["replicas"] for each in open_partitions(s.cli)) for node in newcomers))
+    loaded = within(
+        15, lambda: all(any(node.address in each["replicas"] for each in open_partitions(s.cli)) for node in newcomers)
+    )
     s.expect("O2", loaded, "new nodes take load within seconds")
     for node in founders:
         reply = s.cli.call("node", "drain", node.address, patience_s=90)
@@ -61,13 +65,18 @@ def replace_every_node(s):
         lineage = s.cli.call("stream", "describe", "vans", "--lineage").json["partitions"]
         left = [each["id"] for each in lineage if node.address in each["replicas"]]
         status = s.cluster.status()
-        s.expect("O3", not left and node.address not in status["metadata"]["voters"], "a drained node holds nothing", (left, status))
+        s.expect(
+            "O3",
+            not left and node.address not in status["metadata"]["voters"],
+            "a drained node holds nothing",
+            (left, status),
+        )
         s.cluster.note("it was drained, and so is no loss", well=[node])
 
 
 @scenario()
 def drain_under_fire(s):
-    """While a node drains, it and the metadata leader die. When the drain returns, it stops, and another loses its disk."""
+    """A draining node and the metadata leader die. Once it is drained it stops, and another node loses its disk."""
     time.sleep(5)
     node, other = s.random.sample(s.cluster.nodes, 2)
     s.cli.call("node", "drain", node.address, "--no-wait")
@@ -112,22 +121,31 @@ def forced_seal(s):
     s.cluster.kill(*gone)
     time.sleep(15)
     asked = s.cli.call(*force)
-    s.expect("O5", open_partitions(s.cli, "doomed")[0]["id"] == partition["id"] and "lost" in asked.out + asked.err,
-             "it first says what may be lost, and does nothing", asked)
+    s.expect(
+        "O5",
+        open_partitions(s.cli, "doomed")[0]["id"] == partition["id"] and "lost" in asked.out + asked.err,
+        "it first says what may be lost, and does nothing",
+        asked,
+    )
     forced = s.cli.call(*force, "--accept-loss")
     if s.expect("O5", forced.code == 0, "the forced seal is done", forced):
         _save(s, "doomed", _lines(200, "new"))
     s.cluster.start(*gone)
     s.cluster.await_healthy()
     reply, values, _ = _read(s, "doomed")
-    s.expect("O5", sorted(values) == _names(200, "new") + _names(200, "old"), "what the survivor had is kept", reply.err)
+    s.expect(
+        "O5", sorted(values) == _names(200, "new") + _names(200, "old"), "what the survivor had is kept", reply.err
+    )
     reply, values, _ = _read(s, "doomed", "--checkpoint", checkpoint)
     s.expect("O5", sorted(values) == _names(200, "new"), "an earlier checkpoint skips nothing new", reply.err)
 
 
 @scenario()
 def retention(s):
-    for stream, limit in (("by-age", ("--retention", "4s")), ("by-size", ("--retention-bytes", "300KB", "--roll-bytes", "100KB"))):
+    for stream, limit in (
+        ("by-age", ("--retention", "4s")),
+        ("by-size", ("--retention-bytes", "300KB", "--roll-bytes", "100KB")),
+    ):
         created = s.cli.call("stream", "create", stream, "--partitions", 2, *limit)
         assert created.code == 0, created
         _, _, expired = _read(s, stream)
@@ -138,11 +156,20 @@ def retention(s):
         s.cluster.start(node)
         for flags in (("--checkpoint", expired), ("--group", "late")):
             reply, _, _ = _read(s, stream, *flags)
-            s.expect("P5", reply.code == 1 and any(map(str.isdigit, reply.err)),
-                     f"an expired {flags[0][2:]} is an error that names the gap", (reply.code, reply.err))
+            s.expect(
+                "P5",
+                reply.code == 1 and any(map(str.isdigit, reply.err)),
+                f"an expired {flags[0][2:]} is an error that names the gap",
+                (reply.code, reply.err),
+            )
         _save(s, stream, _lines(10, "fresh"))
         reply, values, _ = _read(s, stream)
-        s.expect("O7", reply.code == 0 and set(_names(10, "fresh")) <= set(values), "what is young is kept", (reply.code, reply.err))
+        s.expect(
+            "O7",
+            reply.code == 0 and set(_names(10, "fresh")) <= set(values),
+            "what is young is kept",
+            (reply.code, reply.err),
+        )
         s.cluster.await_healthy()
 
 
@@ -151,6 +178,8 @@ def _outlive_retention(s, stream):
 
     def first_are_gone():
         _save(s, stream, _lines(100, "old", padding=1000))
-        return not first & {each["id"] for each in s.cli.call("stream", "describe", stream, "--lineage").json["partitions"]}
+        return not first & {
+            each["id"] for each in s.cli.call("stream", "describe", stream, "--lineage").json["partitions"]
+        }
 
     s.expect("O7", within(60, first_are_gone, every_s=1), "old partitions leave the lineage", stream)

@@ -54,7 +54,9 @@ def stale_maps(s):
 
     assert write_everywhere()
     for _ in range(30):
-        assert s.cli.call("partition", "split", "stale", s.random.choice(open_partitions(s.cli, "stale"))["id"]).code == 0
+        assert (
+            s.cli.call("partition", "split", "stale", s.random.choice(open_partitions(s.cli, "stale"))["id"]).code == 0
+        )
     requests, redirects, began = _total(s, "metadata_requests"), _total(s, "redirects"), time.monotonic()
     s.expect("S2", write_everywhere(), "stale producers are answered")
     busy, seconds = _total(s, "metadata_requests") - requests, time.monotonic() - began
@@ -68,7 +70,7 @@ def stale_maps(s):
 
 @scenario(nodes=3)
 def many_numbered_keys(s):
-    """Big key tables are inherited at full speed while leaders die. Each reading is sent twice, through two gateways."""
+    """Big key tables are inherited while leaders die. Each reading is sent twice, through two gateways."""
     s.cli.call("stream", "create", "fleet")
     rounds = s.record.background(lambda: [_relay(s, seq) for seq in (1, 2, 1, 3, 2, 3)])
     while rounds.is_alive():
@@ -119,17 +121,33 @@ def _overload(s, flood):
     for node in s.cluster.nodes:
         (node.dir / "sync-delay-ms").unlink()
     s.cluster.note("the flood is over", well=s.cluster.nodes)
-    s.expect("P8", _total(s, "elections_won") == elections, "overload starts no election", _total(s, "elections_won") - elections)
+    s.expect(
+        "P8",
+        _total(s, "elections_won") == elections,
+        "overload starts no election",
+        _total(s, "elections_won") - elections,
+    )
     _expect_runs(s, "P8", "flood", [list(range(flood.records_per_key))] * flood.keys_each * flood.producers)
     for node in s.cluster.nodes:
         peak_mib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]) // 1024
-        s.expect("P8", peak_mib <= MEMORY_MIB, f"a node's memory stays under its limit of {MEMORY_MIB} MiB", f"{peak_mib} MiB")
+        s.expect(
+            "P8",
+            peak_mib <= MEMORY_MIB,
+            f"a node's memory stays under its limit of {MEMORY_MIB} MiB",
+            f"{peak_mib} MiB",
+        )
     s.cli.call("stream", "delete", "flood")
 
 
 def _run_unrecorded(s, *args):
-    return subprocess.Popen(["timeout", "120", *s.cli.argv(*args, "--json")], env=s.cli.environment(), text=True,
-                            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    return subprocess.Popen(
+        ["timeout", "120", *s.cli.argv(*args, "--json")],
+        env=s.cli.environment(),
+        text=True,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+    )
 
 
 def _pour(s, flood, number):
