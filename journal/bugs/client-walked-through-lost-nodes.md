@@ -1,0 +1,15 @@
+# A client took over five seconds to find a node that worked
+
+**Found by** the random search, with three to six nodes out of seven or eight lost and every majority up. Scenario:
+`most_of_a_cluster_is_lost_but_no_majority`.
+
+A client tries one node after another, and each bad one cost about a second. No one cause was large:
+
+- A node relayed to the first replica that it *presumed* reachable, and took 0.7 s to learn better. It now prefers one that it
+  is connected to.
+- A node that was cut off from all others answered pings, and kept the client for a second. It now says that it is alone, and
+  the client gives it 0.2 s.
+- The client waited longer after each failure, in case the network was slow. It now does that only after a whole lap.
+- It waited 0.2 s before its first ping. After a failure it now pings at once.
+
+The cost still grows with the number of lost nodes in a row. Asking several at once would end that, and was not tried.

@@ -1,0 +1,12 @@
+# A node that was only partly cut off stopped writes
+
+**Found by** the random search, in 4 of 5,000 seeds, once it left such nodes outside the healed majority. Scenario:
+`restarted_voters_can_hear_a_longer_log_that_cannot_be_elected`, for the second cause only.
+
+1. **A replica without a leader held writes for an election that was not coming.** The others had a leader that it could not
+   reach. After 0.4 s without one it now passes writes to another replica, or turns them away so that the relay tries another.
+2. **Restarted voters deferred to a log that could not win.** With five replicas, one can have the longest log, be heard by a
+   restarted voter, and reach no majority. An answer now says so, and does not count. That changes nothing for a disk under
+   suspicion, nor with three replicas, where whoever can answer reaches a majority.
+3. **The one replica that could win trusted a leader that had resigned.** It checks on its leader when it is asked for a vote,
+   but restarted voters that are behind ask for none. Their inquiries now make it check too.

@@ -1,0 +1,61 @@
+# The simulator
+
+**Problem.** The promises are about rare orders of events. Real processes meet few of them in an hour, and cannot meet
+the same one twice. `docs/simulator.md` says what was built. This says why, and what went wrong on the way.
+
+## Choices
+
+**Our own loop, not `turmoil`.** The machines do no I/O already, so there is no runtime to fake, and we needed a disk that
+tears writes. We did not try `turmoil`.
+
+**Connections behave like TCP, and worse between nodes.** A blocked segment is retried after 200 ms, then 400, and so on.
+So a connection can stay silent for long after its link has healed, and a hang-up can be stuck behind it. That one detail
+found `old-connection-hid-the-new-one`. Between nodes, whole frames are also lost, doubled and reordered.
+
+**A consumer is checked as a database would see it.** It stores its output with its checkpoint, and a restart rolls both
+back to an earlier transaction. P5 is then one sentence: the output holds each record once.
+
+**Checks run after every turn**, on whatever changed. A run stops at the turn that broke the promise, not at the reader
+that noticed later.
+
+**Each seed leaves things out.** Each kind of fault is in 10 to 50% of the runs, and most kinds of work in 10 to 90%.
+
+**Liveness is demanded twice**: of bare majorities within five seconds, and of the healed cluster. Nearly every bug that
+the search found broke one of these two, or was a panic.
+
+## What it found
+About twenty bugs in its first hour, all in `bugs/`. None lost, doubled or reordered a record. The rules for that came
+from models, and held. The bugs were in what had only been reasoned: changes of voters, links between nodes, and
+how long a client takes to find a node that works. The two that could stop a cluster for good each showed about once
+in 10,000 seeds, which is the case for running many.
+
+RULES
+
+## Where the simulator itself was wrong
+Each of these made a test fail that should not have. Each change is a weaker demand or a kinder world, so each is listed.
+
+- **Late frames outlived the storm.** Frames held back for up to 8 s kept a paused leader looking alive during the five
+  seconds. The fault had not ended. They are now lost when the weather calms.
+- **An abandoned dial was still retried**, and delivered a greeting 12 s late. No kernel does that.
+- **The healed majority was miscounted** in three ways. A stream that was being made could be placed on nodes outside it.
+  A change of voters needs the earlier voters until it has been vouched for. And a client needs one of its seeds.
+- **A machine was scrapped while another fault was still on.** That is two failures of three voters. It now dies after
+  the cluster is healthy, and the five seconds are demanded again, which they were not before.
+- **Thirty seconds for repair ignored the limit on copies.** With two files at a time and 139 to copy, repair was on time
+  and the test was not. The limit now grows by a second for each round of copies.
+- **A slow consumer stayed slow**, and was blamed for it. It now speeds up when the faults end.
+- **A deleted stream's group** can be made again by a member that has not heard. Its commits are no longer checked.
+
+One change made it stricter. At first every node outside the majority was cut off from *all* others. A scripted scenario
+showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/partly-cut-off-node`).
+
+## Known, and not fixed
+- **Strict recovery can wait for ever.** It waits for every member after a start, so it cannot outlive a wiped one. Nor
+  can it outlive a voter whose disk goes back to before it had a seat, if the map no longer wants it there: that node
+  has no log, and answers nobody. Letting it answer "I have nothing" would be unsafe, since a node that was removed says
+  the same. The search keeps both cases out of its strict runs.
+- **A client with one seed** learns of other nodes only when it connects.
+- **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
+
+## Speed
+SPEED
