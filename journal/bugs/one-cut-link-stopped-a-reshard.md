@@ -1,8 +1,7 @@
 # One cut link could leave a range dead
 
 **Found by** reading the code, and then by scenarios that cut the link between two leaders at each step of a merge
-(`cuts.rs`). The random search had not found it. When it demands progress, it first mends all links among the
-majority that it heals.
+(`cuts.rs`). The random search had not found it. When it demanded progress, it left no node partly cut off.
 
 Every node was up and every group had a leader and a majority. There were two faults.
 
@@ -12,7 +11,8 @@ the child, for as long as the link was down. Nothing would have moved either lea
 
 Now a signal lists the replicas that its sender finds out of reach, and a follower whose leader is listed passes it on.
 Having followers pass on every signal would have been simpler, and would have trebled them in every reshard. The price
-of the list is the 0.7 s that it takes to notice a silent link.
+of the list is the 0.7 s that it takes to notice a silent link. (A detour through any other node has since replaced the
+list: see `partly-cut-off-node.md`.)
 
 **Outcomes.** A metadata voter that knows of no leader holds its petitions, since it expects an election. One that is
 merely cut off from the leader holds them for ever. If it led the decider, the children took writes but the reshard was

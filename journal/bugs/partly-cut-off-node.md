@@ -10,3 +10,10 @@
    suspicion, nor with three replicas, where whoever can answer reaches a majority.
 3. **The one replica that could win trusted a leader that had resigned.** It checks on its leader when it is asked for a vote,
    but restarted voters that are behind ask for none. Their inquiries now make it check too.
+
+The next 4,000 seeds found two more.
+
+4. **Answers and signals had only the direct road.** A write reached the leader by way of a follower, and the answer could not
+   get back to the client's node. A sealed parent reached no replica of its child that knew the leader. Both now go by way of
+   a random other node when the link is known to be down. That replaced an earlier fix, in which followers passed signals on.
+5. **A demoted replica had the longest log**, and could not hear every member, so could never stand. That counts as the second case.

@@ -1,10 +1,12 @@
 //! The parts of a node that everything it hosts shares.
 
+use rand::seq::IteratorRandom;
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::{FastMap, LogId, NodeId, Now, Random};
+use tidelog_protocol::{FastMap, LogId, NodeId, Now, Random, codec, marks};
 use tidelog_storage::Store;
 
 use crate::links::Links;
+use crate::message::PeerMessage;
 use crate::suspicion::Suspicion;
 
 pub(crate) struct Base {
@@ -35,6 +37,15 @@ impl Base {
 
     pub fn is_reluctant(&self) -> bool {
         self.stopping || self.store.is_full()
+    }
+
+    /// Sends `message` to `to`, or if only the link between the two is cut, may get it there by way of another.
+    pub fn post_or_detour(&mut self, to: NodeId, message: PeerMessage) {
+        if self.links.is_reachable(to) || !marks::rule("signals and answers take a detour round a cut link") {
+            self.links.post(to, message);
+        } else if let Some(other) = self.links.connected().choose(&mut self.random) {
+            self.links.post(other, PeerMessage::Detour(to, codec::encode(&message).into()));
+        }
     }
 
     /// The best guess at who leads `log`, other than this node. Any member would pass a message on.

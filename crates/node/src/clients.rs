@@ -63,7 +63,7 @@ impl Node {
     /// Sends `frame` to a client, through the node that it is connected to.
     pub(crate) fn answer(&mut self, caller: Caller, frame: NodeFrame) {
         if caller.node != self.base.me {
-            self.base.links.post(caller.node, PeerMessage::Answer(caller, frame));
+            self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
             self.clients.answers.push((caller.conn, frame));
         }

@@ -4,6 +4,7 @@
 //! each frame is an [`Envelope`] followed by all the [`PeerMessage`]s of one turn, whichever groups and
 //! clients they are for.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
 use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Request};
@@ -54,8 +55,10 @@ pub(crate) enum PeerMessage {
     Answer(Caller, NodeFrame),
     /// "I lead this: next time, come straight here."
     Leads(LogId),
-    /// Between the partitions in a reshard, with the replicas that its sender could not reach.
-    Signal(PartitionId, Signal, Vec<NodeId>),
+    /// Between the partitions in a reshard.
+    Signal(PartitionId, Signal),
+    /// An encoded answer or signal for that node, which the sender cannot reach.
+    Detour(NodeId, Bytes),
     /// On its way to the leader of the metadata group, after so many hops.
     Petition(u8, Box<Petition>),
     /// On its way to a coordinator of consumer groups, after so many hops.

@@ -56,9 +56,16 @@ impl Node {
                 self.with_group(log, |group, around| group.receive(from, message, around))
             }
             PeerMessage::Errand(errand) => self.route(errand),
+            PeerMessage::Detour(to, encoded) => {
+                if let Ok(message @ (PeerMessage::Answer(..) | PeerMessage::Signal(..))) =
+                    codec::decode(&encoded)
+                {
+                    self.base.links.post(to, message);
+                }
+            }
             PeerMessage::Answer(caller, frame) => self.relay_answer(from, caller, frame),
             PeerMessage::Leads(log) => self.on_leader_known(log, from),
-            PeerMessage::Signal(partition, signal, missed) => self.on_signal(partition, signal, &missed),
+            PeerMessage::Signal(partition, signal) => self.on_signal(partition, signal),
             PeerMessage::Petition(hops, petition) => self.petition(hops, *petition),
             PeerMessage::GroupCall(hops, call, request) => self.ask_coordinator(hops, call, *request),
             PeerMessage::NoCoordinator(shard) => self.on_no_coordinator(shard, from),

@@ -53,7 +53,8 @@ impl Group {
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
             self.send(leader, Body::StillLeading, peers);
         }
-        let is_stranded = !self.reaches_a_majority(peers);
+        let misses_a_member = || self.peers().any(|member| !peers.is_reachable(member));
+        let is_stranded = !self.reaches_a_majority(peers) || (self.is_demoted() && misses_a_member());
         let standing = Standing {
             term: self.raw.raft.term,
             last: self.last(),

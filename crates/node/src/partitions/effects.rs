@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{NodeId, PartitionId, marks};
+use tidelog_protocol::{NodeId, PartitionId};
 use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
@@ -50,13 +50,7 @@ impl Node {
         self.partitions.schedule(id);
     }
 
-    pub(crate) fn on_signal(&mut self, id: PartitionId, signal: Signal, missed: &[NodeId]) {
-        if let Some(leader) = self.partitions.replica(id).and_then(|replica| replica.group.leader())
-            && missed.contains(&leader)
-            && marks::rule("a follower passes on a signal that missed its leader")
-        {
-            return self.base.links.post(leader, PeerMessage::Signal(id, signal, Vec::new()));
-        }
+    pub(crate) fn on_signal(&mut self, id: PartitionId, signal: Signal) {
         let mut effects = std::mem::take(&mut self.partitions.effects);
         if let Some(replica) = self.partitions.touch(id) {
             replica.on_signal(self.base.now.instant, signal, outlook(self.map.map(), replica), &mut effects);
@@ -93,10 +87,8 @@ impl Node {
             Standing::Open(partition) => &partition.replicas[..],
             _ => &[],
         };
-        let (replicas, links) = (replicas.unwrap_or(mapped), &mut self.base.links);
-        let missed: Vec<_> = replicas.iter().copied().filter(|node| !links.is_reachable(*node)).collect();
-        for node in replicas {
-            links.post(*node, PeerMessage::Signal(to, signal.clone(), missed.clone()));
+        for node in replicas.unwrap_or(mapped) {
+            self.base.post_or_detour(*node, PeerMessage::Signal(to, signal.clone()));
         }
     }
 }

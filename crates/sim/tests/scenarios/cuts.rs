@@ -60,7 +60,7 @@ fn the_partner_cannot_reach_the_childs_leader() {
 #[test]
 fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
     Scenario::of(5, 2)
-        .needs("a follower passes on a signal that missed its leader")
+        .needs("signals and answers take a detour round a cut link")
         .play(|s| cut_at(s, [Leader::Decider, Leader::Child], Step::Sealing));
 }
 
