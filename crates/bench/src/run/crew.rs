@@ -21,6 +21,7 @@ const DELIVERIES_PER_WORKER: f64 = 40_000.0;
 /// A process may have 20,000 files open, and a connection that is being replaced takes two.
 const CONNECTIONS_PER_WORKER: u32 = 12_000;
 const CLOCK_PROBES: usize = 32;
+const INTERVIEWS_AT_ONCE: usize = 16;
 const LOCAL_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
@@ -53,16 +54,26 @@ impl Crew {
             command.args(["bench", "--join", &own.local_addr()?.to_string()]);
             processes.push(command.stdin(Stdio::null()).process_group(0).kill_on_drop(true).spawn()?);
         }
-        let (mut hands, mut inboxes, mut clock_error_ns) = (Vec::new(), Vec::new(), 0);
-        for (role, shard) in places {
+        // Hundreds of workers, questioned one after another, would take most of a minute.
+        let (mut interviews, turns) = (Vec::new(), Arc::new(Semaphore::new(INTERVIEWS_AT_ONCE)));
+        for _ in &places {
             let (stream, _) = match &options.listener {
                 Some(listener) => listener.accept().await?,
                 None => tokio::time::timeout(LOCAL_PATIENCE, own.accept())
                     .await
                     .context("a worker did not start")??,
             };
-            let (mut inbox, outbox) = link::open(stream)?;
-            let (ahead_ns, error_ns) = compare_clocks(&mut inbox, &outbox).await?;
+            let ((mut inbox, outbox), turn) = (link::open(stream)?, turns.clone().acquire_owned().await?);
+            interviews.push(tokio::spawn(async move {
+                let offset = compare_clocks(&mut inbox, &outbox).await;
+                drop(turn);
+                (inbox, outbox, offset)
+            }));
+        }
+        let (mut hands, mut inboxes, mut clock_error_ns) = (Vec::new(), Vec::new(), 0);
+        for ((role, shard), interview) in places.into_iter().zip(interviews) {
+            let (inbox, outbox, offset) = interview.await?;
+            let (ahead_ns, error_ns) = offset?;
             clock_error_ns = clock_error_ns.max(2 * error_ns);
             hands.push(Hand {
                 role,

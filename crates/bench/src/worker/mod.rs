@@ -8,6 +8,7 @@ mod readers;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidelog_client::{Client, ClientOptions, PoolOptions, Routing};
@@ -89,6 +90,7 @@ impl Worker {
         let pool = PoolOptions {
             routing: if share.dial_leaders { Routing::Direct } else { Routing::Relay },
             buffer_bytes: buffer_bytes(workload.fleet.clients, PoolOptions::default().buffer_bytes),
+            linger: Duration::from_millis(workload.fleet.linger_ms),
         };
         let clock = Clock { epoch_ns: share.epoch_ns };
         Ok(Self {

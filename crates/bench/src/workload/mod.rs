@@ -83,6 +83,8 @@ pub struct Fleet {
     pub shared_keys: u32,
     #[serde(default)]
     pub key_seq: bool,
+    #[serde(default)]
+    pub linger_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

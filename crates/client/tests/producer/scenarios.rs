@@ -41,6 +41,20 @@ fn producers_that_start_together_share_a_lookup_and_a_frame() {
 }
 
 #[test]
+fn a_lingering_pool_sends_the_first_record_at_once_and_the_next_ones_together() {
+    let (mut world, producer) = start_with(4, PoolOptions { linger: SOON, ..PoolOptions::default() });
+    let first = world.submit(producer, Write::new("van", "x"));
+    for van in 0..10 {
+        world.run_ms(5);
+        assert!(is_saved(&world, first));
+        world.submit(producer, Write::new(&van.to_string(), "x"));
+    }
+    world.run_ms(100);
+    let frames = world.heard.iter().filter(|(_, frame)| matches!(frame, ClientFrame::Produce(_)));
+    assert_eq!((frames.count(), world.model.log.len()), (2, 11));
+}
+
+#[test]
 fn each_stale_producer_needs_one_redirect_of_its_own() {
     let (mut world, first) = start(2);
     let second = world.pool.open(STREAM);

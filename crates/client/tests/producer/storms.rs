@@ -22,7 +22,9 @@ struct Sent {
 /// Keys with an even number carry a `key_seq`, and now and then skip one.
 fn storm(seed: u64) -> Result<(), String> {
     let routing = if seed.is_multiple_of(4) { Routing::Direct } else { Routing::Relay };
-    let mut world = World::new(seed, 1 + seed as u32 % 3, PoolOptions { routing, ..PoolOptions::default() });
+    let linger = Duration::from_millis(if seed.is_multiple_of(5) { 20 } else { 0 });
+    let mut world =
+        World::new(seed, 1 + seed as u32 % 3, PoolOptions { routing, linger, ..PoolOptions::default() });
     let mut up_to =
         |most: f64| if world.random.random() { world.random.random_range(0.0..most) } else { 0.0 };
     let (loss, doubling, delay, busy) = (up_to(0.3), up_to(0.3), up_to(0.5), up_to(0.2));

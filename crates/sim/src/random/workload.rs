@@ -170,6 +170,7 @@ impl Workload {
         let options = PoolOptions {
             routing: self.random.one_of([Routing::Relay, Routing::Relay, Routing::Direct]),
             buffer_bytes: self.random.magnitude(8 << 10, 1 << 20) as usize,
+            ..PoolOptions::default()
         };
         for (producer, stream) in world.add_gateway(&streams, options, None).into_iter().zip(streams) {
             self.producers.push(producer);

@@ -36,8 +36,6 @@ use routes::{RouteMap, Target};
 
 /// Finding the records whose deadline has passed takes a look at all of them, so it is not done oftener.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(20);
-/// How soon to look again at a connection that was too far behind to be written to.
-const BACKLOG_POLL: Duration = Duration::from_millis(5);
 
 /// How records reach a partition's leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,11 +54,14 @@ pub struct PoolOptions {
     pub routing: Routing,
     /// The memory for records without an outcome, and outcomes not yet taken. Beyond it, callers wait.
     pub buffer_bytes: usize,
+    /// The least time between two sends. It adds up to this much to a record's wait, and spares the
+    /// cluster a packet for each record when there are tens of thousands of pools.
+    pub linger: Duration,
 }
 
 impl Default for PoolOptions {
     fn default() -> Self {
-        Self { routing: Routing::default(), buffer_bytes: 32 << 20 }
+        Self { routing: Routing::default(), buffer_bytes: 32 << 20, linger: Duration::ZERO }
     }
 }
 
@@ -85,6 +86,9 @@ pub struct Pool<T = u64> {
     home: Home,
     /// The home connection that batches were last sent on.
     sent_on: Option<ConnId>,
+    linger: Duration,
+    /// Nothing is sent before this.
+    send_at: Instant,
     direct: Direct,
     producers: Producers<T>,
     lanes: Lanes<T>,
@@ -101,6 +105,8 @@ impl<T> Pool<T> {
         Self {
             home,
             sent_on: None,
+            linger: options.linger,
+            send_at: Instant(0),
             direct: Direct::new(options.routing),
             producers: Producers::new(),
             lanes: Lanes::new(),
@@ -267,10 +273,7 @@ impl<T> Endpoint for Pool<T> {
             if self.sent_on.replace(conn) != Some(conn) {
                 self.lanes.probe_all();
             }
-            self.send_ready(now, conn, net);
-            if self.lanes.any_ready() {
-                wake = wake.min(now + BACKLOG_POLL);
-            }
+            wake = wake.min(self.send_when_due(now, conn, net));
         }
         wake.min(self.lanes.next_alarm()).min(self.next_deadline)
     }

@@ -1,5 +1,7 @@
 //! Putting what is waiting on the wire: one frame for all the producers of a pool.
 
+use std::time::Duration;
+
 use bytes::BytesMut;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Batch, ClientFrame, Session};
@@ -15,6 +17,8 @@ const FRAME_BYTES: usize = 256 << 10;
 const BATCH_HEADER_BYTES: usize = 32;
 /// Behind more than this, records wait in their lanes, where they can still be rerouted or refused.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
+/// How soon to look again at a connection that was too far behind to be written to.
+const BACKLOG_POLL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 struct Frame {
@@ -32,7 +36,23 @@ impl Frame {
 }
 
 impl<T> Pool<T> {
-    pub(super) fn send_ready(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) {
+    /// Sends what is ready, unless the pool is lingering, and says when to try again.
+    pub(super) fn send_when_due(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) -> Instant {
+        if !self.lanes.any_ready() {
+            return Instant::NEVER;
+        }
+        if now < self.send_at {
+            return self.send_at;
+        }
+        self.send_ready(now, home, net);
+        if self.lanes.any_ready() {
+            return now + BACKLOG_POLL;
+        }
+        self.send_at = now + self.linger;
+        Instant::NEVER
+    }
+
+    fn send_ready(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
         let mut has_room = net.backlog(home) < MAX_BACKLOG_BYTES;
