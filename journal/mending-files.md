@@ -33,3 +33,5 @@ An idle node should use under 0.5% of a core, and a small cluster should be whol
 return. No one rate does both. So a start checks 512 MiB at once, and after that the rate is 2 MiB a second, with
 each file counted as at least 256 KiB. These figures are reasoned, not measured. At that rate a round of 1 TB takes
 six days, and until then the cluster may call itself healthy with damage that nobody has read.
+
+That was not enough: see [healthy with damaged files](bugs/healthy-with-damaged-files.md), which replaced the burst.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::{Instant, NodeId, Partition, PartitionId, Random};
-use tidelog_storage::{Store, Upkeep};
+use tidelog_storage::{Progress, Store, Upkeep};
 
 use crate::lender::Lender;
 use crate::message::{Message, Outbox};
@@ -15,9 +15,13 @@ use crate::scrubber::Scrubber;
 pub struct Options {
     /// How fast this node copies from others.
     pub bytes_per_s: u64,
-    /// How fast it checks its own files.
+    /// How fast it reads, after a start, the files that may have been touched while it was down.
+    pub check_bytes_per_s: u64,
+    /// How much it then also reads of files that look untouched.
+    pub spot_check_bytes: u64,
+    /// How fast it checks its files from then on.
     pub scrub_bytes_per_s: u64,
-    /// How much it checks at full speed after a start.
+    /// How much of that it may save up, and read at full speed.
     pub scrub_burst_bytes: u64,
     /// The pause between one round of checking and the next.
     pub scrub_rest: Duration,
@@ -27,8 +31,10 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             bytes_per_s: 64 << 20,
+            check_bytes_per_s: 256 << 20,
+            spot_check_bytes: 512 << 20,
             scrub_bytes_per_s: 2 << 20,
-            scrub_burst_bytes: 512 << 20,
+            scrub_burst_bytes: 128 << 20,
             scrub_rest: Duration::from_secs(20),
         }
     }
@@ -40,19 +46,17 @@ pub struct Archive {
     puller: Puller,
     lender: Lender,
     scrubber: Scrubber,
-
     outbox: Outbox,
 }
 
 impl Archive {
-    /// An archive that wants nothing yet.
-    pub fn new(me: NodeId, options: Options, random: Random) -> Self {
+    /// An archive that wants nothing yet, for a store that has just been opened.
+    pub fn new(store: &mut Store, options: Options, random: Random) -> Self {
         Self {
-            me,
+            me: store.node(),
             puller: Puller::new(options.bytes_per_s, random),
             lender: Lender::default(),
-            scrubber: Scrubber::new(&options),
-
+            scrubber: Scrubber::new(&options, store),
             outbox: Vec::new(),
         }
     }
@@ -73,7 +77,8 @@ impl Archive {
         self.puller.forget(partition);
     }
 
-    /// A partition whose file is damaged. Answer with [`want`](Self::want) or [`forget`](Self::forget).
+    /// A partition whose file is damaged. Answer with [`want`](Self::want) or [`forget`](Self::forget), now or
+    /// later: it is lacking until then.
     pub fn next_damaged(&mut self) -> Option<PartitionId> {
         self.puller.next_unsourced()
     }
@@ -81,6 +86,16 @@ impl Archive {
     /// The files that are damaged, and then those that are wanted and not here yet.
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
         self.puller.lacking()
+    }
+
+    /// Whether the partition's file is known to be damaged.
+    pub fn is_damaged(&self, partition: PartitionId) -> bool {
+        self.puller.is_damaged(partition)
+    }
+
+    /// How many files may have been damaged while the node was down, and have yet to be read.
+    pub fn unchecked(&self) -> usize {
+        self.scrubber.suspects()
     }
 
     /// Handles a message from another node's archive.
@@ -105,6 +120,10 @@ impl Archive {
     /// The store has the partition's sealed file.
     pub fn on_sealed(&mut self, partition: PartitionId) {
         self.puller.on_sealed(partition);
+        if !self.is_damaged(partition) {
+            self.scrubber.on_written(partition);
+            self.scrubber.on_sealed(partition);
+        }
     }
 
     /// The store has found the partition's file damaged.
@@ -115,9 +134,15 @@ impl Archive {
     /// The store has done something that the archive asked for.
     pub fn on_upkeep(&mut self, now: Instant, upkeep: Upkeep) {
         match upkeep {
-            Upkeep::Advanced(repair, progress) => self.puller.on_step(now, repair, progress),
+            Upkeep::Advanced(repair, progress) => {
+                if progress == Progress::Finished {
+                    self.scrubber.on_written(repair.partition());
+                }
+                self.puller.on_step(now, repair, progress);
+            }
             Upkeep::Lent { ticket, result } => self.lender.on_read(ticket, result, &mut self.outbox),
-            Upkeep::Scrubbed { bytes, next } => self.scrubber.on_step(now, bytes, next),
+            Upkeep::Glanced(glances) => self.scrubber.on_glances(&glances),
+            Upkeep::Scrubbed(partition, step) => self.scrubber.on_step(now, partition, step),
         }
     }
 

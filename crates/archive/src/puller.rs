@@ -77,6 +77,10 @@ impl Puller {
         self.damaged.iter().copied().chain(absent.map(|(id, _)| *id))
     }
 
+    pub fn is_damaged(&self, id: PartitionId) -> bool {
+        self.damaged.contains(&id)
+    }
+
     pub fn next_unsourced(&mut self) -> Option<PartitionId> {
         self.unsourced.pop_first()
     }

@@ -1,42 +1,151 @@
-//! Reading every file now and then, so that damage is found while other replicas are still good.
+//! Reading files that nobody has asked for, so that damage is found while other replicas are still good.
+//!
+//! Three passes take turns, the most urgent first, and each keeps to its own rate:
+//!
+//! - *Suspects* are the files that something may have touched while the node was down. The node does not
+//!   count as healthy until they have been read. On a small disk that is every file. On a large one it is
+//!   the open segments, the newest sealed files, and any that has lost its stamp.
+//! - *Fresh* files have just been sealed. A seal does not read the segment, so it keeps any damage.
+//! - The *round* is every file, again and again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
-use tidelog_storage::{ScrubCursor, Store};
+use tidelog_protocol::{Instant, PartitionId};
+use tidelog_storage::{Glance, Scrubbed, Store};
 
 use crate::Options;
 use crate::pace::Pace;
 
 /// Opening a file costs about as much as reading this, and a node may have thousands of tiny ones.
 const LEAST_BYTES_A_STEP: u64 = 256 << 10;
+/// When files are sealed faster than they are read, the rest are left to the round.
+const MAX_FRESH: usize = 256;
 
-/// The first round starts at once, with a burst. A node that has been down is the likeliest to be damaged,
-/// and a small one is thereby checked through within seconds.
 pub struct Scrubber {
-    cursor: ScrubCursor,
-    pace: Pace,
+    suspects: Pass,
+    fresh: Pass,
+    round: Pass,
+    round_at: Instant,
     rest: Duration,
-    /// Never, while a step is under way.
-    next_step_at: Instant,
+    spot_check_bytes: u64,
+    /// The store is working for us, and is not given more.
+    is_waiting: bool,
+    /// Files that are as they should be, and are to be stamped so.
+    sound: Vec<PartitionId>,
+}
+
+/// Files to read from end to end, in order.
+struct Pass {
+    files: BTreeSet<PartitionId>,
+    /// The file that has been begun, and how much of it has been read.
+    place: Option<(PartitionId, u64)>,
+    pace: Pace,
 }
 
 impl Scrubber {
-    pub fn new(options: &Options) -> Self {
-        let pace = Pace::new(options.scrub_bytes_per_s, options.scrub_burst_bytes);
-        Self { cursor: ScrubCursor::default(), pace, rest: options.scrub_rest, next_step_at: Instant(0) }
+    /// Every file is a suspect until the store has glanced at them.
+    pub fn new(options: &Options, store: &mut Store) -> Self {
+        let pass = |bytes_per_s, burst_bytes| Pass {
+            files: BTreeSet::new(),
+            place: None,
+            pace: Pace::new(bytes_per_s, burst_bytes),
+        };
+        let check_bytes_per_s = options.check_bytes_per_s;
+        store.glance_at_sealed();
+        Self {
+            suspects: Pass {
+                files: store.files().collect(),
+                ..pass(check_bytes_per_s, check_bytes_per_s / 4)
+            },
+            fresh: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
+            round: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
+            round_at: Instant::NEVER,
+            rest: options.scrub_rest,
+            spot_check_bytes: options.spot_check_bytes,
+            is_waiting: true,
+            sound: Vec::new(),
+        }
+    }
+
+    pub fn suspects(&self) -> usize {
+        self.suspects.files.len()
+    }
+
+    /// Clears the files that look untouched, but for as many of the newest as a start has time for.
+    pub fn on_glances(&mut self, glances: &[Glance]) {
+        self.is_waiting = false;
+        let mut bytes = 0;
+        for untouched in glances.iter().rev().filter(|file| file.is_stamped) {
+            bytes += untouched.bytes.max(LEAST_BYTES_A_STEP);
+            if bytes > self.spot_check_bytes {
+                self.suspects.files.remove(&untouched.partition);
+            }
+        }
+    }
+
+    /// This node has just sealed, copied or mended the file, and knows of nothing wrong with it.
+    pub fn on_written(&mut self, partition: PartitionId) {
+        if !self.suspects.files.contains(&partition) {
+            self.sound.push(partition);
+        }
+    }
+
+    pub fn on_sealed(&mut self, partition: PartitionId) {
+        if self.fresh.files.len() < MAX_FRESH {
+            self.fresh.files.insert(partition);
+        }
+    }
+
+    pub fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
+        self.is_waiting = false;
+        let was_suspect = self.suspects.files.contains(&partition);
+        let passes = [&mut self.suspects, &mut self.fresh, &mut self.round];
+        // If two passes are at the very same place, the step is as good for one as for the other.
+        if let Some(pass) = passes.into_iter().find(|pass| pass.place == Some((partition, step.from))) {
+            pass.on_step(now, partition, step);
+        }
+        if was_suspect && !self.suspects.files.contains(&partition) && !step.is_damaged {
+            self.sound.push(partition);
+        }
     }
 
     pub fn turn(&mut self, now: Instant, store: &mut Store) -> Instant {
-        if now >= self.next_step_at {
-            let is_round_over = !store.scrub(std::mem::take(&mut self.cursor));
-            self.next_step_at = if is_round_over { now + self.rest } else { Instant::NEVER };
+        self.sound.drain(..).for_each(|partition| store.stamp(partition));
+        if self.is_waiting {
+            return Instant::NEVER;
         }
-        self.next_step_at
+        if now >= self.round_at {
+            (self.round.files, self.round_at) = (store.files().collect(), Instant::NEVER);
+        }
+        if self.round.files.is_empty() {
+            self.round_at = self.round_at.min(now + self.rest);
+        }
+        let mut passes = [&mut self.suspects, &mut self.fresh, &mut self.round];
+        if let Some(pass) = passes.iter_mut().find(|pass| pass.due_at() <= now) {
+            pass.step(store);
+            self.is_waiting = true;
+            return Instant::NEVER;
+        }
+        passes.iter().map(|pass| pass.due_at()).fold(self.round_at, Instant::min)
+    }
+}
+
+impl Pass {
+    fn due_at(&self) -> Instant {
+        if self.files.is_empty() { Instant::NEVER } else { self.pace.ready_at() }
     }
 
-    pub fn on_step(&mut self, now: Instant, bytes: u64, next: ScrubCursor) {
-        self.pace.spend(now, bytes.max(LEAST_BYTES_A_STEP));
-        (self.cursor, self.next_step_at) = (next, self.pace.ready_at());
+    fn step(&mut self, store: &mut Store) {
+        self.place = self.place.or(self.files.first().map(|first| (*first, 0)));
+        self.place.into_iter().for_each(|(partition, from)| store.scrub(partition, from));
+    }
+
+    fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
+        self.pace.spend(now, step.bytes.max(LEAST_BYTES_A_STEP));
+        self.place = step.next_at.map(|at| (partition, at));
+        if self.place.is_none() {
+            self.files.remove(&partition);
+        }
     }
 }

@@ -14,7 +14,7 @@ use tidelog_archive::{Archive, Message};
 use tidelog_protocol::{
     Digest, HashRange, Instant, LogId, NodeId, Partition, PartitionId, ProducerId, Random,
 };
-use tidelog_storage::{Disk, Entry, Event, FileName, MemoryDisk, Options, Store, Upkeep};
+use tidelog_storage::{Disk, Entry, Event, FileName, MemoryDisk, Options, Store};
 
 const ID: PartitionId = PartitionId(7);
 const SEALED: FileName = FileName::Sealed(ID);
@@ -39,8 +39,8 @@ struct Cluster {
 
 impl Node {
     fn start(disk: Arc<MemoryDisk>, options: tidelog_archive::Options, random: &mut Random) -> Self {
-        let store = open(&disk, Options::TINY, random);
-        let archive = Archive::new(store.node(), options, seeded(random.random()));
+        let mut store = open(&disk, Options::TINY, random);
+        let archive = Archive::new(&mut store, options, seeded(random.random()));
         Self { disk, store, archive, due_at: Instant(0), cut_off: false }
     }
 
@@ -79,6 +79,10 @@ impl Cluster {
             settle(&mut node.store);
         }
         cluster
+    }
+
+    fn restart(&mut self, node: usize, options: tidelog_archive::Options) {
+        self.nodes[node] = Node::start(self.nodes[node].disk.clone(), options, &mut self.random);
     }
 
     fn want(&mut self, node: usize) {
@@ -208,6 +212,28 @@ fn scrubbing_finds_and_mends_any_damage_to_one_file() {
 }
 
 #[test]
+fn a_large_node_that_starts_reads_a_sealed_file_only_if_it_was_touched() {
+    let large = tidelog_archive::Options { spot_check_bytes: 0, ..Default::default() };
+    let suspects_after_restart = |cluster: &mut Cluster| {
+        cluster.restart(0, large);
+        assert_eq!(cluster.nodes[0].archive.unchecked(), 1);
+        cluster.turn(0);
+        let suspects = cluster.nodes[0].archive.unchecked();
+        cluster.run(Duration::from_secs(10));
+        assert_eq!(cluster.nodes[0].archive.unchecked(), 0);
+        suspects
+    };
+    let mut cluster = Cluster::sealed_on(0, 3);
+    let expected = cluster.nodes[0].file(SEALED);
+    suspects_after_restart(&mut cluster);
+    assert_eq!(suspects_after_restart(&mut cluster), 0);
+    cluster.nodes[0].disk.flip(SEALED, &mut cluster.random);
+    assert_eq!(suspects_after_restart(&mut cluster), 1);
+    cluster.assert_whole(SEALED, &expected);
+    assert_eq!(suspects_after_restart(&mut cluster), 0);
+}
+
+#[test]
 fn replicas_that_are_all_damaged_mend_each_other() {
     for seed in SEEDS {
         for near in [8, 100, 600, usize::MAX] {
@@ -225,12 +251,11 @@ fn a_copy_can_be_made_of_two_damaged_holders() {
     for seed in SEEDS {
         let mut cluster = Cluster::sealed_on(seed, 2);
         let expected = cluster.nodes[0].file(SEALED);
+        // The holders do not look at their files again, so they cannot mend each other first.
+        let idle = tidelog_archive::Options { scrub_rest: A_WHILE * 10, ..Default::default() };
+        (0..2).for_each(|node| cluster.restart(node, idle));
+        cluster.run(A_WHILE);
         cluster.stagger_damage(SEALED, 200);
-        // The holders do not look at their files, so they cannot mend each other first.
-        for node in &mut cluster.nodes[..2] {
-            node.archive
-                .on_upkeep(cluster.now, Upkeep::Scrubbed { bytes: 1 << 40, next: Default::default() });
-        }
         cluster.want(2);
         cluster.run(A_WHILE);
         assert!(cluster.nodes[2].file(SEALED) == expected && cluster.nodes[0].file(SEALED) != expected);

@@ -34,6 +34,8 @@ pub struct Report {
     pub lacking: Vec<PartitionId>,
     /// How many such files there are, listed or not.
     pub lacking_count: usize,
+    /// Above zero while it has files that it has yet to check since it started.
+    pub unchecked: usize,
     /// Its replicas that are demoted or catching up.
     pub recovering: Vec<LogId>,
     /// Peers that answer, but much too slowly.

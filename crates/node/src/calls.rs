@@ -28,7 +28,7 @@ impl Node {
             })),
             Request::Found(founding) => self.found(founding),
             _ if self.base.links.founding.is_none() => Err(Refusal::NoCluster),
-            Request::Members => Ok(Response::Members(self.some_members())),
+            Request::Members => return self.on_members_call(call),
             Request::End(partition) => return self.ask(call, partition, Question::End),
             Request::LastKeySeq { ref stream, ref key } => {
                 let map = self.map.map();
@@ -61,7 +61,7 @@ impl Node {
         Member { id: self.base.me, address: self.config.advertise.clone() }
     }
 
-    fn some_members(&mut self) -> Vec<Member> {
+    pub(crate) fn some_members(&mut self) -> Vec<Member> {
         let links = &self.base.links;
         // A node that reaches nobody says so, and does not name those that it has merely not tried.
         let is_alone = links.connected().next().is_none();

@@ -9,6 +9,7 @@ use tidelog_protocol::{FastSet, Instant, codec};
 use tidelog_replica::{Errand, Task};
 
 use crate::Node;
+use crate::bulletin::Bulletin;
 use crate::message::PeerMessage;
 
 /// How long a new connection has to say what it is.
@@ -21,6 +22,7 @@ pub(crate) struct Clients {
     pub greeted: FastSet<ConnId>,
     /// Recent connections, and by when each must have introduced itself.
     newcomers: VecDeque<(Instant, ConnId)>,
+    pub bulletin: Bulletin,
     answers: Vec<(ConnId, NodeFrame)>,
 }
 
@@ -99,6 +101,7 @@ impl Node {
 
     pub(crate) fn forget_client(&mut self, conn: ConnId) {
         self.clients.greeted.remove(&conn);
+        self.clients.bulletin.askers.remove(&conn);
         self.feeds.on_closed(conn);
     }
 }

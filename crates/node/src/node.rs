@@ -73,7 +73,7 @@ impl Node {
         let (me, leader_hints) = (store.node(), Default::default());
         let mut node = Self {
             synced: store.durable(),
-            archive: Archive::new(me, config.archive, Random::from_rng(&mut random)),
+            archive: Archive::new(&mut store, config.archive, Random::from_rng(&mut random)),
             base: Base {
                 me,
                 now,
@@ -238,6 +238,7 @@ impl Node {
         suspicion::save_marks(&self.base.links.witnessed, &mut self.base.store);
         self.base.store.tick();
         self.drop_mute_newcomers(net);
+        self.announce_members();
     }
 }
 

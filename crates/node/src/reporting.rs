@@ -122,6 +122,7 @@ impl Node {
             led,
             lacking: self.lacking().take(MAX_LACKING).collect(),
             lacking_count: self.lacking().count(),
+            unchecked: self.unchecked_files(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
             slow_peers,
             commit_waits,

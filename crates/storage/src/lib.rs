@@ -32,7 +32,7 @@ pub use job::{Done, Job, Lane};
 pub use log::Log;
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
-pub use store::{Counters, Event, Mark, ScrubCursor, Store, Upkeep};
+pub use store::{Counters, Event, Glance, Mark, Scrubbed, Store, Upkeep};
 
 /// The version of everything that this crate writes.
 const FORMAT_VERSION: u32 = 1;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
 use tidelog_protocol::{HashRange, LogId, PartitionId};
-use tidelog_storage::{Entry, OpenError, Options, RealDisk, Store};
+use tidelog_storage::{Disk, Entry, FileName, OpenError, Options, RealDisk, Store};
 
 const OPEN: PartitionId = PartitionId(1);
 const SEALED: PartitionId = PartitionId(2);
@@ -96,4 +96,16 @@ fn a_quota_fills_the_disk_until_it_is_lifted() {
         start(folder.path(), 2).log(LogId::Partition(OPEN)).entries(1, 401, u64::MAX).unwrap(),
         entries
     );
+}
+
+#[test]
+fn a_stamp_lasts_until_the_file_is_written_to() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, name) = (RealDisk::open(folder.path()).unwrap(), FileName::Sealed(PartitionId(1)));
+    disk.write(name, 0, b"sealed").unwrap();
+    assert!(!disk.is_stamped(name));
+    disk.stamp(name);
+    assert!(disk.is_stamped(name));
+    std::fs::write(folder.path().join(name.to_string()), b"sealeD").unwrap();
+    assert!(!disk.is_stamped(name));
 }

@@ -170,6 +170,7 @@ impl Census {
     pub fn has_file(&self, now: Instant, map: &Map, id: NodeId, sealed: &Entry) -> bool {
         self.latest(now, map, id).is_some_and(|Heard { report, .. }| {
             report.map_index >= sealed.homed_at
+                && report.unchecked == 0
                 && report.lacking.len() >= report.lacking_count
                 && report.lacking.binary_search(&sealed.partition.id).is_err()
         })

@@ -197,6 +197,9 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
         Some(report) if report.lacking_count > 0 => {
             format!("{address} has {} sealed files to fetch or mend", report.lacking_count)
         }
+        Some(report) if report.unchecked > 0 => {
+            format!("{address} has just started, and has {} files to check", report.unchecked)
+        }
         Some(_) => return None,
     })
 }

@@ -366,6 +366,7 @@ impl Cluster {
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),
+            unchecked: 0,
             recovering: node.recovering.clone(),
             commit_waits: Vec::new(),
             slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),

@@ -1,10 +1,11 @@
 //! Telling the archive, from the map, which files to fetch and from whom.
 
 use tidelog_control::Standing;
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{Instant, PartitionId, marks};
 
 use crate::Node;
 use crate::message::PeerMessage;
+use crate::suspicion::registered_at;
 
 impl Node {
     /// Has the partition's file copied or mended from its other replicas.
@@ -12,6 +13,8 @@ impl Node {
         let partition = match self.map.map().standing(id) {
             Standing::Open(partition) | Standing::Sealed(partition) => Some(partition.clone()),
             Standing::Reserved(intent, _) => intent.offspring(0).find(|child| child.id == id),
+            // The damage has taken the map back too. This is called again when the map gets that far.
+            Standing::Unborn if marks::rule("damage is kept in mind until the map knows the file") => return,
             Standing::Unborn | Standing::Gone => None,
         };
         match partition {
@@ -30,6 +33,16 @@ impl Node {
             self.base.links.post(to, PeerMessage::Archive(message));
         }
         wake_at
+    }
+
+    /// How many files this node cannot yet speak for. Until its map is newer than its start, it cannot even
+    /// tell which it should have.
+    pub(crate) fn unchecked_files(&self) -> usize {
+        if !marks::rule("a node that starts is not healthy until it has checked its files") {
+            return 0;
+        }
+        let is_map_old = registered_at(self.map.map(), &self.base.store).is_none();
+        self.archive.unchecked().max(is_map_old.into())
     }
 
     /// The partitions whose records this node should hold and does not. The controller takes any other to be

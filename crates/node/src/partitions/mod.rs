@@ -28,6 +28,8 @@ pub(crate) struct Partitions {
     remains: FastMap<PartitionId, (u64, Remains)>,
     /// The memory held by errands that wait at any of them.
     pub waiting_bytes: usize,
+    /// Sealed files that the map has no place for here, kept until the map is known to be recent.
+    spared: Vec<PartitionId>,
 }
 
 struct Hosted {

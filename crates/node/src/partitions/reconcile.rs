@@ -13,6 +13,7 @@ use tidelog_replica::{Replica, Spec};
 
 use super::{Hosted, Visible};
 use crate::Node;
+use crate::suspicion::registered_at;
 
 /// How long a group goes on after its seal is published. Followers that are a moment behind get the last
 /// entries this way, and not a copy of the whole file, and most stale producers call within it.
@@ -31,6 +32,9 @@ impl Node {
                 .extend(logs.filter_map(|log| if let LogId::Partition(id) = log { Some(id) } else { None }));
             touched.partitions.extend(self.base.store.sealed().chain(self.map.map().placed_on(self.base.me)));
             touched.partitions.extend(self.archive.lacking());
+        }
+        if registered_at(self.map.map(), &self.base.store).is_some() {
+            touched.partitions.append(&mut self.partitions.spared);
         }
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
@@ -56,7 +60,14 @@ impl Node {
                     self.begin_dissolving(id);
                 }
             }
+            // A map that has gone back may not have got to where this node was given the file.
+            Standing::Sealed(_) if has_file && registered_at(map, &self.base.store).is_none() => {
+                self.partitions.spared.push(id);
+            }
             Standing::Sealed(_) | Standing::Gone => self.discard(id),
+        }
+        if self.archive.is_damaged(id) {
+            self.fetch_file(id);
         }
     }
 

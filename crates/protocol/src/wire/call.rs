@@ -36,7 +36,8 @@ pub struct Call {
 /// A question. Each is safe to ask twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Some of the nodes that are up, in random order, for a client to spread its connections over.
+    /// Some of the nodes that are up, in random order, for a client to spread its connections over. It is
+    /// answered again whenever nodes have come or gone, for as long as the connection lasts.
     Members,
     /// Where one node is.
     Locate(NodeId),

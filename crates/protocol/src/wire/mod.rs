@@ -25,7 +25,7 @@ pub use read::*;
 pub enum ClientFrame {
     /// Records for any number of partitions, from any number of producers.
     Produce(Vec<Batch>),
-    /// A question that gets at most one [`NodeFrame::Reply`]. It may be lost, so ask again.
+    /// A question, for a [`NodeFrame::Reply`]. It may be lost, so ask again.
     Call(CallId, Request),
     /// Starts a push of records.
     Subscribe(Subscription),

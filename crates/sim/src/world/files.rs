@@ -17,6 +17,11 @@ impl World {
         placed
     }
 
+    /// Some way in which the holders of a sealed file do not all have the same bytes.
+    pub fn any_file_trouble(&self) -> Option<String> {
+        self.sealed_partitions().into_iter().find_map(|id| self.file_trouble(id))
+    }
+
     /// Replicas mend each other byte for byte, so every holder must come to have the very same file.
     pub(super) fn file_trouble(&self, id: PartitionId) -> Option<String> {
         let Standing::Sealed(partition) = self.map().standing(id) else { return None };

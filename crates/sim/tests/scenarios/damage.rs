@@ -83,3 +83,52 @@ fn each_replicas_log_is_cut_in_turn() {
         }
     });
 }
+
+/// An operator takes `healthy` as leave to put the next node at risk.
+fn expect_whole_once_healthy(s: &mut Stage) {
+    s.until_healthy();
+    let trouble = s.any_file_trouble();
+    s.expect(Promise::Recovery, trouble.is_none(), format_args!("it is healthy, but {trouble:?}"));
+}
+
+#[test]
+fn healthy_waits_for_a_restarted_node_to_read_its_files() {
+    Scenario::of(3, 1)
+        .with_nodes(|node| node.archive.check_bytes_per_s = 256 << 10)
+        .needs("a node that starts is not healthy until it has checked its files")
+        .play(|s| {
+            fill(s);
+            s.rolled(P2);
+            s.dissolved(P2);
+            s.kill(0);
+            s.damage(0, Some(FileName::Sealed(P2)), Damage::Flip);
+            s.start(0);
+            expect_whole_once_healthy(s);
+        });
+}
+
+#[test]
+fn a_file_is_damaged_along_with_the_map_that_names_it() {
+    Scenario::of(3, 1).needs("damage is kept in mind until the map knows the file").play(|s| {
+        fill(s);
+        s.kill(0);
+        damage_each(s, 0, Damage::Cut, |file| matches!(file, FileName::Sealed(_)));
+        damage_each(s, 0, Damage::Lose, |file| matches!(file, FileName::Wal(_) | FileName::Snapshot(_)));
+        s.isolate(0);
+        s.start(0);
+        s.wait(secs(1));
+        s.mend_all();
+        expect_whole_once_healthy(s);
+    });
+}
+
+#[test]
+fn a_segment_rots_just_before_it_is_sealed() {
+    Scenario::of(3, 1).play(|s| {
+        (0..24).for_each(|_| s.save_everywhere());
+        damage_each(s, 0, Damage::Flip, |file| *file == FileName::Segment(P1));
+        s.rolled(P1);
+        s.dissolved(P1);
+        expect_whole_once_healthy(s);
+    });
+}

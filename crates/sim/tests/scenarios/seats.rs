@@ -105,3 +105,21 @@ fn one_voter_is_wiped_while_another_drains() {
         );
     });
 }
+
+#[test]
+fn every_node_that_a_producer_has_heard_of_is_replaced() {
+    Scenario::of(3, 1).needs("clients are told of new nodes").play(|s| {
+        s.save_everywhere();
+        let founders = s.nodes();
+        (0..3).for_each(|_| s.join());
+        s.wait(secs(1));
+        founders.clone().for_each(|founder| drain(s, founder));
+        s.until("the founders hold nothing", |world| {
+            let mut ids = founders.clone().filter_map(|founder| world.id_of(founder));
+            ids.all(|id| world.map().placed_on(id).next().is_none())
+                && founders.clone().all(|founder| world.replicas_on(founder).is_empty())
+        });
+        founders.for_each(|founder| s.kill(founder));
+        s.save_everywhere();
+    });
+}

@@ -45,6 +45,7 @@ struct Link {
 struct File {
     bytes: Vec<u8>,
     synced_len: usize,
+    is_stamped: bool,
     /// What each sector that has changed since the last sync held then, by where it starts.
     synced_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
 }
@@ -78,6 +79,7 @@ impl MemoryDisk {
         folder.copies += 1;
         folder.settle_names();
         folder.files.values_mut().for_each(File::sync);
+        folder.files.values_mut().for_each(|file| file.is_stamped = false);
         Self(Mutex::new(folder))
     }
 
@@ -117,6 +119,7 @@ impl MemoryDisk {
     pub fn tamper(&self, name: FileName, change: impl FnOnce(&mut Vec<u8>)) {
         if let Ok(file) = self.folder().file(name) {
             change(&mut file.bytes);
+            file.is_stamped = false;
             file.sync();
         }
     }
@@ -183,6 +186,16 @@ impl Disk for MemoryDisk {
     fn fingerprint(&self, name: FileName) -> io::Result<u64> {
         let folder = self.folder();
         Ok(folder.inode(name)? ^ (folder.copies << 40))
+    }
+
+    fn stamp(&self, name: FileName) {
+        if let Ok(file) = self.folder().file(name) {
+            file.is_stamped = true;
+        }
+    }
+
+    fn is_stamped(&self, name: FileName) -> bool {
+        self.folder().file(name).is_ok_and(|file| file.is_stamped)
     }
 
     fn read(&self, name: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
@@ -308,6 +321,7 @@ impl Link {
 impl File {
     /// Remembers what `range` held at the last sync, before it changes.
     fn unsync(&mut self, range: Range<usize>) {
+        self.is_stamped = false;
         for start in (range.start - range.start % SECTOR_BYTES..range.end).step_by(SECTOR_BYTES) {
             self.synced_sectors.entry(start).or_insert_with(|| {
                 let held = &self.bytes[start..self.bytes.len().min(start + SECTOR_BYTES)];

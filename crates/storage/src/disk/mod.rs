@@ -8,6 +8,7 @@ mod memory;
 mod name;
 mod quota;
 mod real;
+mod stamp;
 
 use std::io;
 use std::ops::Range;
@@ -40,6 +41,12 @@ pub trait Disk: Send + Sync {
 
     /// A number that changes if the file is replaced by a copy.
     fn fingerprint(&self, file: FileName) -> io::Result<u64>;
+
+    /// Marks a file in a way that any change to it undoes. So may a crash, and it may not work at all.
+    fn stamp(&self, file: FileName);
+
+    /// Whether a file is certainly as it was when it was stamped, as far as the file system knows.
+    fn is_stamped(&self, file: FileName) -> bool;
 
     /// Reads `bytes` bytes, or fewer if the file ends first.
     fn read(&self, file: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>>;

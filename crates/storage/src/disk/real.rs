@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::drag::Drag;
 use super::quota::Quota;
-use super::{Disk, FileName, Space};
+use super::{Disk, FileName, Space, stamp};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError};
 
@@ -132,6 +132,15 @@ impl Disk for RealDisk {
         let metadata = fs::metadata(self.path_of(name))?;
         let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         Ok(xxh3_64(&codec::encode(&(metadata.ino(), birth))))
+    }
+
+    fn stamp(&self, name: FileName) {
+        // Without its stamp a file is merely read again at the next start.
+        let _ = self.file(name, false).and_then(|file| stamp::apply(&file));
+    }
+
+    fn is_stamped(&self, name: FileName) -> bool {
+        fs::metadata(self.path_of(name)).is_ok_and(|file| stamp::is_on(&file))
     }
 
     fn read(&self, name: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>> {

@@ -22,7 +22,7 @@ use self::basics::Boot;
 use self::reads::Shelf;
 pub use self::repairs::Upkeep;
 use self::room::Room;
-pub use self::scrub::ScrubCursor;
+pub use self::scrub::{Glance, Scrubbed};
 use crate::error::WriteError;
 use crate::log::{Image, Shared};
 use crate::wal::{Op, Writer};

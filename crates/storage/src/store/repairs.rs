@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_protocol::{Ending, LogId, PartitionId};
 
-use super::{Event, ScrubCursor, Store};
+use super::{Event, Glance, Scrubbed, Store};
 use crate::segment::{Part, Progress, Repair, SegmentFile};
 use crate::{FileName, Lane, Unreadable};
 
@@ -25,13 +25,10 @@ pub enum Upkeep {
     },
     /// The answer to [`Store::advance`].
     Advanced(Box<Repair>, Progress),
-    /// The answer to [`Store::scrub`]. Any damage is reported as [`Event::Damaged`].
-    Scrubbed {
-        /// How much was read.
-        bytes: u64,
-        /// Where to go on from.
-        next: ScrubCursor,
-    },
+    /// The answer to [`Store::glance_at_sealed`], in order.
+    Glanced(Vec<Glance>),
+    /// The answer to [`Store::scrub`].
+    Scrubbed(PartitionId, Scrubbed),
 }
 
 impl Store {

@@ -5,17 +5,35 @@ use std::sync::Arc;
 use tidelog_protocol::{LogId, PartitionId};
 
 use super::{Event, Store, Upkeep};
-use crate::Lane;
 use crate::segment::{Footer, Region, SegmentFile};
+use crate::{FileName, Lane};
 
-/// A place in the round of all of a store's partition files. The default is the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ScrubCursor {
-    partition: PartitionId,
-    at: u64,
+/// What can be told of a sealed file without reading it.
+#[derive(Clone, Copy, Debug)]
+pub struct Glance {
+    /// Whose file it is.
+    pub partition: PartitionId,
+    /// Its size.
+    pub bytes: u64,
+    /// Whether nothing has written to it since [`Store::stamp`].
+    pub is_stamped: bool,
+}
+
+/// How one step of checking a file went.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scrubbed {
+    /// As given.
+    pub from: u64,
+    /// How much was read.
+    pub bytes: u64,
+    /// Where the next step starts, if the file goes on. A repair checks the rest of one that is damaged.
+    pub next_at: Option<u64>,
+    /// If so, [`Event::Damaged`] follows.
+    pub is_damaged: bool,
 }
 
 /// The regions to check in one step.
+#[derive(Default)]
 struct Window {
     regions: Vec<Region>,
     /// Where the next step starts, if the file goes on.
@@ -26,22 +44,48 @@ struct Window {
 type Checked = Result<(Window, Option<Arc<Footer>>), u64>;
 
 impl Store {
-    /// Checks a little of the first file from `cursor` on. It returns `false`, and does nothing, at the end
-    /// of the round.
-    pub fn scrub(&mut self, cursor: ScrubCursor) -> bool {
-        let Some(file) = self.first_file_from(cursor.partition) else { return false };
-        let (partition, bytes) = (file.partition, self.window_bytes());
-        let from = if partition == cursor.partition { cursor.at } else { 0 };
+    /// The partitions that have a segment here, and then those that have a sealed file.
+    pub fn files(&self) -> impl Iterator<Item = PartitionId> {
+        self.logs.values().filter_map(|log| log.state().partition()).chain(self.sealed())
+    }
+
+    /// Stamps the partition's sealed file, if it is here, as being what this node means it to be.
+    pub fn stamp(&mut self, partition: PartitionId) {
+        if self.has_sealed(partition) {
+            let disk = self.shared.disk.clone();
+            self.spawn(Lane::Read, move || disk.stamp(FileName::Sealed(partition)), |_, ()| Ok(()));
+        }
+    }
+
+    /// Looks at every sealed file, and opens none. [`Upkeep::Glanced`] answers.
+    pub fn glance_at_sealed(&mut self) {
+        let (disk, sealed) = (self.shared.disk.clone(), self.sealed.clone());
+        let glance = move |partition| {
+            let file = FileName::Sealed(partition);
+            Glance { partition, bytes: disk.size(file).unwrap_or(0), is_stamped: disk.is_stamped(file) }
+        };
+        let work = move || sealed.into_iter().map(glance).collect();
+        self.spawn(Lane::Read, work, |store, glances| {
+            store.events.push_back(Event::Upkeep(Upkeep::Glanced(glances)));
+            Ok(())
+        });
+    }
+
+    /// Checks a little of the partition's file, if there is one. [`Upkeep::Scrubbed`] answers.
+    pub fn scrub(&mut self, partition: PartitionId, from: u64) {
+        let Some(file) = self.file_of(partition) else {
+            return self.on_scrubbed(partition, from, Ok((Window::default(), None)));
+        };
+        let bytes = self.window_bytes();
         let then = move |store: &mut Self, checked| {
-            store.on_scrubbed(partition, checked);
+            store.on_scrubbed(partition, from, checked);
             Ok(())
         };
         if let Some(log) = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition))
         {
             let window =
                 Window::of(log.state().content.outline.chunks.iter().map(|chunk| chunk.region), from, bytes);
-            self.spawn(Lane::Read, move || Ok((window.check(&file)?, None)), then);
-            return true;
+            return self.spawn(Lane::Read, move || Ok((window.check(&file)?, None)), then);
         }
         // A footer in memory says nothing of the one on disk.
         if from == 0 {
@@ -53,29 +97,21 @@ impl Store {
             Ok((Window::of(footer.regions(), from, bytes).check(&file)?, Some(footer)))
         };
         self.spawn(Lane::Read, work, then);
-        true
     }
 
-    fn first_file_from(&self, first: PartitionId) -> Option<SegmentFile> {
-        let open = self.logs.range(LogId::Partition(first)..).find_map(|(_, log)| log.state().partition());
-        let sealed = self.sealed.range(first..).next().copied();
-        self.file_of(open.into_iter().chain(sealed).min()?)
-    }
-
-    /// A repair checks the whole file, so the scrub leaves one that is damaged.
-    fn on_scrubbed(&mut self, partition: PartitionId, checked: Checked) {
-        let (mut next, mut bytes) = (ScrubCursor { partition: PartitionId(partition.0 + 1), at: 0 }, 0);
+    fn on_scrubbed(&mut self, partition: PartitionId, from: u64, checked: Checked) {
+        let mut step = Scrubbed { from, is_damaged: checked.is_err(), ..Scrubbed::default() };
         match checked {
             Ok((window, footer)) => {
-                bytes = window.regions.iter().map(|region| u64::from(region.bytes)).sum();
-                if let Some(at) = window.next_at {
-                    next = ScrubCursor { partition, at };
-                    footer.into_iter().for_each(|footer| self.shelf.keep_footer(footer));
+                step.bytes = window.regions.iter().map(|region| u64::from(region.bytes)).sum();
+                step.next_at = window.next_at;
+                if let Some(footer) = footer.filter(|_| step.next_at.is_some()) {
+                    self.shelf.keep_footer(footer);
                 }
             }
             Err(at) => _ = self.on_damage(partition, at),
         }
-        self.events.push_back(Event::Upkeep(Upkeep::Scrubbed { bytes, next }));
+        self.events.push_back(Event::Upkeep(Upkeep::Scrubbed(partition, step)));
     }
 }
 

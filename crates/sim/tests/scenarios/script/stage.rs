@@ -67,6 +67,16 @@ impl Stage {
         true
     }
 
+    /// Runs until the cluster calls itself healthy.
+    #[track_caller]
+    pub fn until_healthy(&mut self) {
+        let deadline = self.now() + secs(30);
+        while let Some(problem) = check(self.world.problem()) {
+            self.expect(Promise::Recovery, self.now() < deadline, problem);
+            self.wait(Duration::from_millis(100));
+        }
+    }
+
     /// Unless `holds`, the system has broken `promise` in this way.
     #[track_caller]
     pub fn expect(&self, promise: Promise, holds: bool, otherwise: impl Display) {
@@ -95,6 +105,12 @@ impl Stage {
     #[track_caller]
     pub fn start(&mut self, node: usize) {
         check(self.world.start(node));
+    }
+
+    /// Starts a new node, which no client has been given as a seed.
+    #[track_caller]
+    pub fn join(&mut self) {
+        check(self.world.add_node(FOUNDERS));
     }
 
     /// The node that leads a group, as soon as one does.
