@@ -35,6 +35,9 @@ pub trait Peers {
     /// Whether this node and `node` have lately heard each other, both ways.
     fn is_reachable(&self, node: NodeId) -> bool;
 
+    /// Whether `node`, which may be this one, answers but is too slow to lead.
+    fn is_slow(&self, node: NodeId) -> bool;
+
     /// Sends `message` to the replica of `log` on `to`. It may be lost, doubled or overtaken.
     fn send(&mut self, to: NodeId, log: LogId, message: Message);
 }

@@ -2,6 +2,8 @@
 //!
 //! A change may be stale by the time it commits, so the map checks each one as it applies it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Founding, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
@@ -52,6 +54,8 @@ pub enum Change {
     Seat(LogId, Vec<NodeId>),
     /// Ends a forced seal.
     Salvage(Salvage),
+    /// Names the nodes that are too slow to lead, or to be a client's home.
+    Slow(BTreeSet<NodeId>),
 }
 
 /// One run of one node, as it described itself.

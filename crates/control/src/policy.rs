@@ -16,7 +16,8 @@ pub struct Policy {
     pub recopy_after: Duration,
     /// A node that has been down this long, and holds nothing, leaves the map.
     pub forget_after: Duration,
-    /// A node that its peers have found slow for this long loses its open partitions.
+    /// A node that its peers have found slow for this long loses its leaderships, its clients and its
+    /// open partitions. Large clusters wait longer.
     pub slow_after: Duration,
     /// How long a slow node then gets no new work.
     pub quarantine: Duration,
@@ -46,7 +47,7 @@ impl Default for Policy {
             gone_after: Duration::from_secs(10),
             recopy_after: Duration::from_secs(30),
             forget_after: Duration::from_secs(3600),
-            slow_after: Duration::from_secs(2),
+            slow_after: Duration::from_secs(1),
             quarantine: Duration::from_secs(60),
             demand_after: Duration::from_secs(3),
             rest: Duration::from_secs(3),

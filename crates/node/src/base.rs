@@ -53,7 +53,9 @@ impl Base {
         // A member that has never been tried is presumed reachable, and finding out costs most of a second.
         let answering = members.iter().filter(|member| self.links.is_connected(**member));
         let guesses = self.leader_hints.get(&log).into_iter().chain(answering).chain(members);
-        guesses.copied().find(|node| *node != self.me && self.links.is_reachable(*node))
+        let mut guesses = guesses.copied().filter(|node| *node != self.me && self.links.is_reachable(*node));
+        // A slow node is about to lose what it leads, and would be slow to pass anything on.
+        guesses.clone().find(|node| !self.links.is_slow(*node)).or_else(|| guesses.next())
     }
 
     /// `tried` found no leader for `log`, perhaps because it is cut off. The next member may do better.

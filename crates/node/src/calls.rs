@@ -65,7 +65,9 @@ impl Node {
         let links = &self.base.links;
         // A node that reaches nobody says so, and does not name those that it has merely not tried.
         let is_alone = links.connected().next().is_none();
-        let is_up = |node| if is_alone { node == self.base.me } else { links.is_reachable(node) };
+        let is_up = |node| {
+            if is_alone { node == self.base.me } else { links.is_reachable(node) && !links.is_slow(node) }
+        };
         let usable =
             self.map.map().nodes().filter(|it| !it.superseded && !it.draining && is_up(it.member.id));
         let mut chosen = usable.choose_multiple(&mut self.base.random, MAX_MEMBERS);

@@ -24,6 +24,8 @@ pub(crate) struct Clients {
     newcomers: VecDeque<(Instant, ConnId)>,
     pub bulletin: Bulletin,
     answers: Vec<(ConnId, NodeFrame)>,
+    /// It is time to tell them, or tell them again, if this node is slow.
+    pub should_be_warned: bool,
 }
 
 impl Node {
@@ -68,6 +70,17 @@ impl Node {
             self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
             self.clients.answers.push((caller.conn, frame));
+        }
+    }
+
+    /// Every write of a client passes through its home, so a slow home is slow whoever leads.
+    pub(crate) fn warn_clients_if_slow(&mut self) {
+        let links = &self.base.links;
+        if std::mem::take(&mut self.clients.should_be_warned)
+            && links.is_slow(self.base.me)
+            && links.connected().any(|peer| !links.is_slow(peer))
+        {
+            self.clients.answers.extend(self.clients.greeted.iter().map(|conn| (*conn, NodeFrame::Slow)));
         }
     }
 

@@ -24,7 +24,7 @@ use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
 use crate::{Config, Counters, founding};
 
-/// How often links are looked over.
+/// How often links are looked over, unless all are calm. Then only the chores wake the node.
 const TICK: Duration = Duration::from_millis(80);
 /// A tick this late means that the node itself was paused or starved.
 const OVERSLEPT: Duration = Duration::from_millis(250);
@@ -218,11 +218,11 @@ impl Node {
         if now - self.tick_at >= OVERSLEPT {
             self.base.links.forgive_all();
         }
-        self.tick_at = now + TICK;
         if now >= self.chores_at {
             self.chores_at = now + CHORES_EVERY;
             self.do_chores(net);
         }
+        self.tick_at = self.chores_at;
         self.base.links.tick(net);
         self.unpark();
     }
@@ -232,6 +232,8 @@ impl Node {
         peers.sort_unstable();
         peers.dedup();
         peers.into_iter().for_each(|peer| self.base.links.watch(peer));
+        self.base.links.check_calm();
+        self.clients.should_be_warned = true;
         if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
             self.base.links.witnessed.retain(|node, _| self.map.map().node(*node).is_some());
         }
@@ -270,7 +272,7 @@ impl Endpoint for Node {
         for message in std::mem::take(&mut self.base.links.to_self) {
             self.on_message(self.base.me, message);
         }
-        let mut wake_at = self.tick_at.min(self.turn_reporter(net)).min(self.turn_metadata());
+        let mut wake_at = self.turn_reporter(net).min(self.turn_metadata());
         self.follow_map();
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
@@ -278,15 +280,24 @@ impl Endpoint for Node {
         let place = (self.base.me, self.metadata.is_in_office());
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 
+        self.warn_clients_if_slow();
         self.flush_answers(net);
         self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());
         if self.base.suspicion.may_speak(&self.base.store) {
             self.base.links.flush(self.base.store.mark(), self.map.map(), net);
         }
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
-        let is_unfinished =
-            !self.base.links.to_self.is_empty() || self.base.store.has_events() || self.metadata.has_orders();
-        if is_unfinished { now.instant } else { wake_at.min(self.partitions.wake_at(now.instant)) }
+        if !self.base.links.is_calm() || self.router.has_parked() {
+            self.tick_at = self.tick_at.min(now.instant + TICK);
+        }
+        wake_at = wake_at.min(self.tick_at).min(self.partitions.wake_at(now.instant));
+        let links = &self.base.links;
+        let has_mail = !links.to_self.is_empty() || !links.events.is_empty();
+        if has_mail || self.base.store.has_events() || self.metadata.has_orders() {
+            now.instant
+        } else {
+            wake_at
+        }
     }
 
     fn frame_limit(&self, conn: ConnId) -> usize {

@@ -92,7 +92,7 @@ impl Node {
 
     pub(crate) fn spread_link_events(&mut self) {
         while let Some(event) = self.base.links.events.pop_front() {
-            let (LinkEvent::Reachability(peer) | LinkEvent::Restarted(peer)) = event;
+            let (LinkEvent::Health(peer) | LinkEvent::Restarted(peer)) = event;
             let shares_peer = |group: &Group| group.peers().any(|node| node == peer);
             self.for_each_group(shares_peer, |group| {
                 if let LinkEvent::Restarted(_) = event {

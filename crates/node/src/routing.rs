@@ -26,6 +26,12 @@ pub(crate) struct Router {
     counting: FastMap<u64, (Caller, Batch)>,
 }
 
+impl Router {
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+}
+
 impl Node {
     pub(crate) fn route(&mut self, errand: Errand) {
         let id = errand.partition();
@@ -174,7 +180,8 @@ impl Node {
             .iter()
             .copied()
             .filter(|node| *node != base.me && base.links.is_reachable(*node));
-        let holder = others.choose(&mut base.random);
+        let quick = others.clone().filter(|node| !base.links.is_slow(*node));
+        let holder = quick.choose(&mut base.random).or_else(|| others.choose(&mut base.random));
         self.forward(holder, errand);
     }
 
@@ -197,6 +204,7 @@ impl Node {
         if self.router.parked_bytes >= MAX_PARKED_BYTES {
             return self.answer(errand.caller, errand.unavailable());
         }
+        self.map.hurry(self.base.now.instant);
         self.router.parked_bytes += errand.bytes();
         self.router.parked.push_back((self.base.now.instant + PARKING_TIME, errand));
     }

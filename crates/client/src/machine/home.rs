@@ -1,9 +1,9 @@
 //! A connection to "any node".
 //!
 //! Every node relays every write and call, so a client needs only one, its *home*. It moves to
-//! another when the connection closes, when the node falls silent, and when the node answers but gets
-//! nothing done, as one does that is cut off from the rest. Moving is always safe: calls are asked
-//! again, and the owner sees the connection change.
+//! another when the connection closes, when the node falls silent or says that it is slow, and when
+//! the node answers but gets nothing done, as one does that is cut off from the rest. Moving is always
+//! safe: calls are asked again, and the owner sees the connection change.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +21,8 @@ use super::{Answer, Backoff, Link};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The same for a node that says that it reaches no other. It may still lead partitions of one replica.
 const PATIENCE_WITH_A_LONER: Duration = Duration::from_millis(200);
+/// A slow node may be the only one in reach, so it is not left oftener than this.
+const BETWEEN_ESCAPES: Duration = Duration::from_secs(5);
 /// How many nodes are remembered besides the seeds.
 const MAX_LEARNED: usize = 16;
 /// This many failures in a row count as every node having failed, however many there are.
@@ -43,6 +45,7 @@ pub struct Home {
     patience: Duration,
     is_loner: bool,
     redial_at: Instant,
+    may_escape_at: Instant,
     /// Counts the links lost since a node last spoke.
     backoff: Backoff,
     discovery: Discovery,
@@ -81,6 +84,7 @@ impl Home {
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
             is_loner: false,
             redial_at: Instant(0),
+            may_escape_at: Instant(0),
             backoff: Backoff::default(),
             discovery: Discovery::Spread,
             members_call: None,
@@ -166,6 +170,7 @@ impl Home {
                 self.on_reply(now, id, answer, net);
             }
             NodeFrame::Pong => self.backoff.reset(),
+            NodeFrame::Slow => self.escape(now, net),
             NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
                 self.backoff.reset();
                 return Some(frame);
@@ -258,6 +263,17 @@ impl Home {
         self.hang_up(net);
         // The time that the attempt itself took counts towards the wait.
         self.redial_at = now.max(self.dialled_at + self.backoff.next(&mut self.random));
+    }
+
+    /// Leaves a slow node for any other. All its clients do, so they must not all choose the next.
+    fn escape(&mut self, now: Instant, net: &mut dyn Network) {
+        let others = self.seeds.len() + self.learned.len() - 1;
+        if others > 0 && now >= self.may_escape_at {
+            marks::reached("client left a slow home");
+            self.may_escape_at = now + BETWEEN_ESCAPES;
+            self.hang_up(net);
+            self.cursor += self.random.random_range(0..others);
+        }
     }
 
     fn hang_up(&mut self, net: &mut dyn Network) {

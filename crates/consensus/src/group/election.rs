@@ -6,7 +6,7 @@ use rand::Rng;
 use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 
 use super::Group;
-use crate::message::Body;
+use crate::message::{Body, Raft};
 use crate::{Peers, Surroundings};
 
 /// Every follower loses its leader at the same moment, so they stand in the order of the voter list,
@@ -16,7 +16,7 @@ const STAGGER: Duration = Duration::from_millis(40);
 const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
 
 impl Group {
-    /// Gives up on a leader that is out of reach, and stands when it is this replica's turn.
+    /// Gives up on a leader that is out of reach or slow, and stands when it is this replica's turn.
     pub(super) fn mind_elections(&mut self, around: &mut Surroundings<'_>) {
         let (now, peers) = (around.now.instant, &*around.peers);
         let reachable = |node| node == self.me || peers.is_reachable(node);
@@ -33,21 +33,23 @@ impl Group {
         }
         self.leaderless_since =
             if self.leader().is_some() { Instant::NEVER } else { self.leaderless_since.min(now) };
-        if self.leader().is_some() || !has_majority || !self.may_stand(peers) {
+        let is_content = self.leader().is_some_and(|leader| !self.should_depose(leader, around));
+        if is_content || !has_majority || !self.may_stand(peers) {
             self.stand_at = Instant::NEVER;
             return;
         }
         if self.stand_at == Instant::NEVER {
             let ahead = self.members.voters.iter().take_while(|voter| **voter != self.me);
-            let ahead = ahead.filter(|voter| peers.is_reachable(**voter)).count();
+            let ahead = ahead.filter(|voter| peers.is_reachable(**voter) && !peers.is_slow(**voter)).count();
             // A replica that has just voted for another gives that one its time.
             let courtesy = if self.has_just_voted() { RETRY.start } else { Duration::ZERO };
-            let reluctance = if around.reluctant { RETRY.end } else { Duration::ZERO };
+            let reluctance =
+                if around.reluctant || peers.is_slow(self.me) { RETRY.end } else { Duration::ZERO };
             self.stand_at = now + STAGGER * ahead as u32 + courtesy + reluctance;
         }
         if now >= self.stand_at {
             self.give_election_time(around);
-            let _ = self.raw.campaign();
+            self.stand();
         }
     }
 
@@ -58,6 +60,25 @@ impl Group {
     /// Whether it has gone without a leader for longer than an election takes. The others may well have one.
     pub fn is_adrift(&self, now: Instant) -> bool {
         self.leader().is_none() && now - self.leaderless_since >= RETRY.end
+    }
+
+    /// A slow leader would be as slow to hand over as it is at everything else, so it is not asked.
+    fn should_depose(&self, leader: NodeId, around: &Surroundings<'_>) -> bool {
+        let is_quick =
+            |node| (node == self.me || around.peers.is_reachable(node)) && !around.peers.is_slow(node);
+        around.peers.is_slow(leader)
+            && !around.reluctant
+            && is_quick(self.me)
+            && self.members.has_majority(is_quick)
+            && marks::rule("followers depose a slow leader")
+    }
+
+    fn stand(&mut self) {
+        let _ = match self.leader() {
+            // A trial vote would fail, as the others still follow that leader.
+            Some(leader) => self.raw.step(Raft::TakeOver.into_library(leader, self.me, self.raw.raft.term)),
+            None => self.raw.campaign(),
+        };
     }
 
     /// It is about to stand, and must not spoil that election by starting another.

@@ -3,7 +3,7 @@
 //! Silence counts only while the controller was listening, so an election or a pause of its own process
 //! condemns nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Timestamp};
@@ -38,6 +38,8 @@ pub(super) struct Census {
     clock: Option<Now>,
     /// No sealed file has been given a new holder since this index.
     rehomed_at: Option<u64>,
+    /// The slow nodes. It is `None` before the first tick.
+    shunned_until: Option<BTreeMap<NodeId, Instant>>,
 }
 
 #[derive(Debug)]
@@ -46,13 +48,21 @@ pub(super) struct Heard {
     pub at: Instant,
     up_since: Instant,
     accused_since: Option<Instant>,
-    shunned_until: Instant,
 }
 
 impl Census {
     pub fn new(me: NodeId, now: Instant, policy: Policy) -> Self {
         let (heard, voters) = Default::default();
-        Self { me, policy, listening_since: now, heard, voters, clock: None, rehomed_at: None }
+        Self {
+            me,
+            policy,
+            listening_since: now,
+            heard,
+            voters,
+            clock: None,
+            rehomed_at: None,
+            shunned_until: None,
+        }
     }
 
     pub fn record(&mut self, now: Instant, mut report: Report) {
@@ -69,10 +79,8 @@ impl Census {
         report.lacking.sort_unstable();
         let up_since =
             same_boot.filter(|last| now - last.at < self.policy.gone_after).map_or(now, |it| it.up_since);
-        let (accused_since, shunned_until) =
-            last.map(|last| (last.accused_since, last.shunned_until)).unwrap_or_default();
-        self.heard
-            .insert(report.member.id, Heard { report, at: now, up_since, accused_since, shunned_until });
+        let accused_since = last.and_then(|last| last.accused_since);
+        self.heard.insert(report.member.id, Heard { report, at: now, up_since, accused_since });
     }
 
     pub fn on_applied(&mut self, map: &Map, change: &Change) {
@@ -93,15 +101,31 @@ impl Census {
         clocks.sort_unstable();
         let accused = accused(&up);
         self.clock = clocks.get(clocks.len().saturating_sub(1) / 2).map(|&wall| Now { wall, ..now });
+        self.shun(now.instant, map, &accused);
+    }
+
+    fn shun(&mut self, now: Instant, map: &Map, accused: &[NodeId]) {
+        // The last controller's verdicts stand. It may have been the slow node itself.
+        let inherited = || map.slow().iter().map(|id| (*id, now + self.policy.quarantine)).collect();
+        let shunned = self.shunned_until.get_or_insert_with(inherited);
+        shunned.retain(|_, until| now < *until);
+        let patience = self.policy.slow_after.max(map.report_interval() * 2);
         for (id, heard) in &mut self.heard {
-            heard.accused_since = accused.contains(id).then(|| heard.accused_since.unwrap_or(now.instant));
-            if heard.accused_since.is_some_and(|since| now.instant - since >= self.policy.slow_after) {
-                if heard.shunned_until <= now.instant {
-                    tracing::warn!(node = %heard.report.member.address, "a node is slow, and will be given no work");
-                }
-                heard.shunned_until = now.instant + self.policy.quarantine;
+            heard.accused_since = accused.contains(id).then(|| heard.accused_since.unwrap_or(now));
+            // Each node that is shunned makes the others busier, and so likelier to be accused in turn.
+            let has_room = shunned.contains_key(id) || 3 * (shunned.len() + 1) <= map.nodes().len();
+            if heard.accused_since.is_some_and(|since| now - since >= patience)
+                && has_room
+                && shunned.insert(*id, now + self.policy.quarantine).is_none()
+            {
+                tracing::warn!(node = %heard.report.member.address, "a node is slow, and will be given no work");
             }
         }
+    }
+
+    /// The nodes that their peers have lately found much too slow.
+    pub fn slow(&self) -> BTreeSet<NodeId> {
+        self.shunned_until.iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
     /// The time of day as most nodes have it.
@@ -161,7 +185,7 @@ impl Census {
             Some(heard) if heard.report.disk_full => Fitness::Full,
             Some(_) if node.draining => Fitness::Draining,
             Some(heard) if heard.report.stopping => Fitness::Down,
-            Some(heard) if now < heard.shunned_until => Fitness::Slow,
+            Some(_) if map.slow().contains(&id) => Fitness::Slow,
             Some(_) => Fitness::Fit,
         }
     }

@@ -173,6 +173,9 @@ impl Controller {
             self.placer = None;
             self.census.tick(now, map, elapsed);
             self.agenda.tick(now.instant, map, orders);
+            if self.census.slow() != *map.slow() {
+                self.agenda.propose(now.instant, Change::Slow(self.census.slow()), orders);
+            }
             if self.census.is_warm(now.instant, map) {
                 self.autoscaler.observe(now.instant, map, &mut self.loads, elapsed);
                 self.reshard(now, map, orders);

@@ -33,6 +33,7 @@ impl Map {
             Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
             Change::Seat(group, voters) => self.seat(*group, voters),
             Change::Salvage(salvage) => self.salvage(salvage, &mut applied),
+            Change::Slow(nodes) => self.slow.clone_from(nodes),
         }
         applied
     }

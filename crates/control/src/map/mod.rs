@@ -40,6 +40,7 @@ pub struct Map {
     founding: Option<Founding>,
     founded_at: u64,
     roster: Roster,
+    slow: BTreeSet<NodeId>,
     voters: Vec<NodeId>,
     ledgers: Vec<Vec<NodeId>>,
     streams: BTreeMap<StreamId, Lineage>,
@@ -120,6 +121,11 @@ impl Map {
     /// Where a node is.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         self.node(id).map(|node| &node.member)
+    }
+
+    /// The nodes that answer, but too slowly to lead or to be a client's home.
+    pub fn slow(&self) -> &BTreeSet<NodeId> {
+        &self.slow
     }
 
     /// How often each node reports. It grows with the cluster, to spare the metadata leader.

@@ -13,6 +13,10 @@ const TIMING_EVERY: Duration = Duration::from_millis(50);
 const NOTICEABLE: Duration = Duration::from_millis(20);
 /// A slow peer takes this many times as long as a typical one.
 const SLOW_FACTOR: u32 = 4;
+/// So many timings are needed to accuse anyone. A calm link has fewer.
+const ENOUGH_TIMINGS: u32 = 2;
+/// A sync that takes this long is a stall, and no leader is left to sit it out.
+const STALLED_SYNC: Duration = Duration::from_millis(500);
 /// A sync that ended longer ago than this says nothing of the disk now.
 const SYNC_MEMORY: Duration = Duration::from_millis(500);
 
@@ -33,6 +37,9 @@ pub(super) struct Delay {
     /// The peer's last `sent_at_us`, and when it arrived.
     to_echo: Option<(u64, Instant)>,
     least: Option<Duration>,
+    timings: u32,
+    peer_sync_time: Duration,
+    is_stalled: bool,
 }
 
 impl Delay {
@@ -45,16 +52,28 @@ impl Delay {
     }
 
     pub fn on_timing(&mut self, now: Instant, timing: &Timing) {
-        self.to_echo = Some((timing.sent_at_us, now));
+        (self.to_echo, self.peer_sync_time) = (Some((timing.sent_at_us, now)), timing.sync_time);
         if let Some((stamp, held)) = timing.echo {
             let delay = (now - Instant(stamp)).saturating_sub(held).saturating_add(timing.sync_time);
             self.least = Some(self.least.map_or(delay, |least| least.min(delay)));
+            self.timings = self.timings.saturating_add(1);
         }
     }
 
     /// The least delay since the last call.
     pub fn take(&mut self) -> Option<Duration> {
-        self.least.take()
+        let timings = std::mem::take(&mut self.timings);
+        self.least.take().filter(|_| timings >= ENOUGH_TIMINGS)
+    }
+
+    /// Compares the peer's disk with this node's own. Returns whether the verdict has changed.
+    pub fn judge_disk(&mut self, own_sync_time: Duration) -> bool {
+        let is_stalled = self.peer_sync_time >= STALLED_SYNC.max(own_sync_time.saturating_mul(SLOW_FACTOR));
+        std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
     }
 }
 
@@ -78,8 +97,16 @@ impl SyncTimer {
     }
 
     pub(super) fn sync_time(&self, now: Instant) -> Duration {
-        let last = if now - self.ended_at < SYNC_MEMORY { self.took } else { Duration::ZERO };
-        self.pending.map_or(last, |(_, began)| last.max(now - began))
+        if now - self.ended_at < SYNC_MEMORY { self.last_known(now) } else { self.waited(now) }
+    }
+
+    /// The same, however long ago the last sync was.
+    pub(super) fn last_known(&self, now: Instant) -> Duration {
+        self.took.max(self.waited(now))
+    }
+
+    fn waited(&self, now: Instant) -> Duration {
+        self.pending.map_or(Duration::ZERO, |(_, began)| now - began)
     }
 }
 

@@ -8,7 +8,7 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{Address, NodeId, marks};
 
-use super::{Conn, Link, LinkEvent, Links};
+use super::{Conn, Interest, Link, LinkEvent, Links};
 use crate::message::Hello;
 
 impl Links {
@@ -86,7 +86,7 @@ impl Links {
             (None, _) => false,
         };
         if is_ours && node != self.me.id {
-            self.link(node).address = Some(hello.member.address.clone());
+            self.link(node, Interest::Message).address = Some(hello.member.address.clone());
             if is_expected {
                 return self.establish(conn, hello, net);
             }
@@ -96,7 +96,7 @@ impl Links {
 
     fn establish(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let (node, now) = (hello.member.id, self.now);
-        let link = self.link(node);
+        let link = self.link(node, Interest::Message);
         link.dialling.take_if(|(dialled, _)| *dialled == conn);
         let earlier_boot = link.boot.replace(hello.boot);
         let mut stale = Vec::new();
@@ -108,9 +108,7 @@ impl Links {
         } else if link.conns.len() == 2 {
             stale.push(link.conns.remove(0));
         }
-        link.conns.push(conn);
-        link.on_heard(now, true);
-        link.owes_envelope = true;
+        link.on_established(now, conn);
         self.conns.insert(conn, Conn::Established(node));
         self.busy.push(node);
         stale.into_iter().for_each(|conn| self.close(conn, net));

@@ -1,25 +1,19 @@
-//! This node's dealings with one other: connections, what waits to be sent, and whether it is there.
+//! This node's dealings with one other: connections, and what waits to be sent.
 
 use std::time::Duration;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{Address, BootId, Instant};
+use tidelog_storage::Mark;
 
 use super::delay::Delay;
+use super::pulse::{Pulse, STALL_TIME};
 
-/// How long a peer that matters may be quiet before it is pinged.
-const PING_AFTER: Duration = Duration::from_millis(150);
-/// How long after its last frame a peer is still told that it is heard.
-const HEARING_TIME: Duration = Duration::from_millis(600);
-/// How long a peer may go without saying that it hears us before it counts as out of reach.
-const SILENCE: Duration = Duration::from_millis(700);
-/// How long a dial may take, or a connection stay silent. TCP's own retries back off much further.
-const STALL_TIME: Duration = Duration::from_millis(1500);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-/// How long a peer matters after the last message for it, or the last word that a group needs it.
-const INTEREST_TIME: Duration = Duration::from_secs(3);
-/// How long a link that matters to neither side is kept.
-const IDLE_TIME: Duration = Duration::from_secs(30);
+/// A dead metadata leader is dialled by every node, so those that share no group with it back off to this.
+const LONGEST_REDIAL_AFTER: Duration = Duration::from_secs(1);
+/// How often a peer that is sent nothing else is told of a new mark.
+const MARK_EVERY: Duration = Duration::from_millis(500);
 
 pub(super) struct Link {
     pub address: Option<Address>,
@@ -29,19 +23,16 @@ pub(super) struct Link {
     pub conns: Vec<ConnId>,
     pub dialling: Option<(ConnId, Instant)>,
     redial_at: Instant,
+    failed_dials: u32,
     /// Encoded messages for the next envelope.
     pub outbox: Vec<u8>,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
-    /// A peer is presumed reachable until it has been given the chance to answer and has not.
-    pub reachable: bool,
     pub owes_envelope: bool,
+    /// The mark in the last envelope, and when that was sent.
+    pub told: Option<(Mark, Instant)>,
+    pub pulse: Pulse,
     pub delay: Delay,
-    wanted_at: Instant,
-    heard_at: Option<Instant>,
-    /// When it last said that it hears us, or when we began to wait for that.
-    confirmed_at: Instant,
-    pinged_at: Instant,
 }
 
 impl Link {
@@ -52,84 +43,49 @@ impl Link {
             conns: Vec::new(),
             dialling: None,
             redial_at: now,
+            failed_dials: 0,
             outbox: Vec::new(),
             backlog: 0,
-            reachable: true,
             owes_envelope: false,
+            told: None,
+            pulse: Pulse::new(now),
             delay: Delay::default(),
-            wanted_at: now,
-            heard_at: None,
-            confirmed_at: now,
-            pinged_at: now,
         }
     }
 
-    pub fn want(&mut self, now: Instant) {
-        if !self.is_wanted(now) {
-            self.forgive(now);
-        }
-        self.wanted_at = now;
+    pub fn is_connected(&self) -> bool {
+        self.pulse.reachable && !self.conns.is_empty()
     }
 
-    /// A peer that is out of reach is tried for longer, since nothing is sent to it that would renew the
-    /// interest, and nothing will be until it has answered.
-    pub fn is_wanted(&self, now: Instant) -> bool {
-        now - self.wanted_at < if self.reachable { INTEREST_TIME } else { IDLE_TIME }
+    pub fn waiting_bytes(&self) -> usize {
+        self.outbox.len() + self.backlog
     }
 
-    /// Starts the wait for an answer afresh, because the silence so far was this node's own doing.
-    pub fn forgive(&mut self, now: Instant) {
-        self.confirmed_at = now;
-    }
-
-    pub fn on_heard(&mut self, now: Instant, hears_us: bool) {
-        self.heard_at = Some(now);
-        if hears_us {
-            self.confirmed_at = now;
-        }
-    }
-
-    pub fn hears_it(&self, now: Instant) -> bool {
-        self.heard_at.is_some_and(|heard_at| now - heard_at < HEARING_TIME)
-    }
-
-    pub fn is_silent(&self, now: Instant) -> bool {
-        self.is_wanted(now) && now - self.confirmed_at >= SILENCE
-    }
-
-    pub fn has_stalled(&self, now: Instant) -> bool {
-        self.is_wanted(now) && now - self.confirmed_at >= STALL_TIME
-    }
-
-    pub fn is_idle(&self, now: Instant) -> bool {
-        now - self.wanted_at.max(self.heard_at.unwrap_or_default()) >= IDLE_TIME
-    }
-
-    pub fn needs_ping(&self, now: Instant) -> bool {
-        self.is_wanted(now) && now - self.confirmed_at.max(self.pinged_at) >= PING_AFTER
-    }
-
-    /// Whether the envelope being sent now should ask for an answer.
-    pub fn take_ping(&mut self, now: Instant) -> bool {
-        let due = self.needs_ping(now);
-        if due {
-            self.pinged_at = now;
-        }
-        due
+    /// Two followers have nothing to say to each other, but each is a witness of the other's disk.
+    pub fn should_tell(&self, now: Instant, mark: Mark) -> bool {
+        self.pulse.is_shared(now)
+            && self.told.is_some_and(|(told, at)| told != mark && now - at >= MARK_EVERY)
     }
 
     pub fn should_dial(&self, now: Instant) -> bool {
-        self.conns.is_empty() && self.dialling.is_none() && self.is_wanted(now) && now >= self.redial_at
+        self.conns.is_empty() && self.dialling.is_none() && self.pulse.is_wanted(now) && now >= self.redial_at
     }
 
     pub fn take_overdue_dial(&mut self, now: Instant) -> Option<ConnId> {
         self.dialling.take_if(|(_, began)| now - *began >= STALL_TIME).map(|(conn, _)| conn)
     }
 
+    pub fn on_established(&mut self, now: Instant, conn: ConnId) {
+        self.conns.push(conn);
+        self.pulse.on_heard(now, true);
+        (self.owes_envelope, self.failed_dials) = (true, 0);
+    }
+
     pub fn on_closed(&mut self, now: Instant, conn: ConnId) {
         self.conns.retain(|open| *open != conn);
         if self.dialling.take_if(|(dialled, _)| *dialled == conn).is_some() {
-            self.redial_at = now + REDIAL_AFTER;
+            self.failed_dials = if self.pulse.is_shared(now) { 1 } else { self.failed_dials + 1 };
+            self.redial_at = now + LONGEST_REDIAL_AFTER.min(REDIAL_AFTER * self.failed_dials);
         }
     }
 }

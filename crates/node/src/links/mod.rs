@@ -7,8 +7,10 @@
 mod delay;
 mod handshake;
 mod link;
+mod pulse;
+mod upkeep;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidelog_consensus::Peers;
 use tidelog_control::Map;
@@ -20,6 +22,7 @@ use tidelog_storage::Mark;
 use self::delay::SyncTimer;
 pub(crate) use self::delay::Timing;
 use self::link::Link;
+use self::pulse::Interest;
 use crate::message::{Envelope, PeerMessage};
 
 /// Beyond this much waiting for one peer, clients' writes for it are refused.
@@ -34,8 +37,8 @@ const KEPT_OUTBOX_BYTES: usize = 1 << 20;
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LinkEvent {
-    /// It has come into reach, or gone out of it.
-    Reachability(NodeId),
+    /// It has come into reach or gone out of it, or has begun or ceased to be slow.
+    Health(NodeId),
     /// It is in a boot that has not been seen before.
     Restarted(NodeId),
 }
@@ -57,6 +60,12 @@ pub(crate) struct Links {
     conns: FastMap<ConnId, Conn>,
     /// The links that have something to do in the next flush.
     busy: Vec<NodeId>,
+    /// Whether no link needs to be looked at before the next of the node's chores.
+    is_calm: bool,
+    /// What all the links hold. It may be too high until the next tick.
+    waiting_bytes: usize,
+    /// The nodes that the map says are slow.
+    shunned: BTreeSet<NodeId>,
     seed_dial: Option<ConnId>,
     /// Messages that this node has sent itself.
     pub to_self: VecDeque<PeerMessage>,
@@ -80,6 +89,9 @@ impl Links {
             links,
             conns,
             busy,
+            is_calm: true,
+            waiting_bytes: 0,
+            shunned: BTreeSet::new(),
             seed_dial,
             to_self,
             events,
@@ -95,16 +107,21 @@ impl Links {
     }
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_none_or(|link| link.reachable)
+        self.links.get(&node).is_none_or(|link| link.pulse.reachable)
     }
 
     pub fn is_connected(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.reachable && !link.conns.is_empty())
+        self.links.get(&node).is_some_and(Link::is_connected)
+    }
+
+    /// Whether the map says that `node` is slow, or it says itself that its disk has stalled.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.shunned.contains(&node) || self.links.get(&node).is_some_and(|link| link.delay.is_stalled())
     }
 
     /// The peers that are connected and answering.
     pub fn connected(&self) -> impl Iterator<Item = NodeId> {
-        self.links.iter().filter(|(_, link)| link.reachable && !link.conns.is_empty()).map(|(node, _)| *node)
+        self.links.iter().filter(|(_, link)| link.is_connected()).map(|(node, _)| *node)
     }
 
     /// The peers that have been much slower than the others ever since the last call.
@@ -125,21 +142,17 @@ impl Links {
     /// Keeps an eye on `node` for the next few seconds.
     pub fn watch(&mut self, node: NodeId) {
         if node != self.me.id {
-            self.link(node);
+            self.link(node, Interest::Shared);
         }
     }
 
     pub fn has_room_to_relay(&self, node: NodeId) -> bool {
-        self.waiting_for(node) < RELAY_LIMIT_BYTES
-    }
-
-    fn waiting_for(&self, node: NodeId) -> usize {
-        self.links.get(&node).map_or(0, |link| link.outbox.len() + link.backlog)
+        self.links.get(&node).map_or(0, Link::waiting_bytes) < RELAY_LIMIT_BYTES
     }
 
     /// The memory held by what waits to be sent.
     pub fn waiting_bytes(&self) -> usize {
-        self.links.values().map(|link| link.outbox.len() + link.backlog).sum()
+        self.waiting_bytes
     }
 
     /// Queues `message` for the next flush. It is dropped if `to` cannot take it.
@@ -149,24 +162,27 @@ impl Links {
         }
         let carries_records = matches!(&message, PeerMessage::Raft(_, raft) if raft.carries_records());
         let limit = if carries_records { RECORDS_LIMIT_BYTES } else { HARD_LIMIT_BYTES };
-        let link = self.link(to);
-        if !link.reachable {
+        let interest = if let PeerMessage::Raft(..) = message { Interest::Raft } else { Interest::Message };
+        let link = self.link(to, interest);
+        if !link.pulse.reachable {
             return;
         }
-        if link.outbox.len() + link.backlog > limit {
+        if link.waiting_bytes() > limit {
             return marks::reached("congested link dropped a message");
         }
-        let was_empty = link.outbox.is_empty();
+        let before = link.outbox.len();
         codec::encode_into(&message, &mut link.outbox);
-        self.busy.extend(was_empty.then_some(to));
+        self.waiting_bytes += link.outbox.len() - before;
+        self.busy.extend((before == 0).then_some(to));
     }
 
-    fn link(&mut self, node: NodeId) -> &mut Link {
+    fn link(&mut self, node: NodeId, interest: Interest) -> &mut Link {
         let link = self.links.entry(node).or_insert_with(|| {
             self.busy.push(node);
             Link::new(self.now)
         });
-        link.want(self.now);
+        link.pulse.want(self.now, interest);
+        self.is_calm &= !link.pulse.is_alert(self.now);
         link
     }
 
@@ -176,7 +192,7 @@ impl Links {
         if envelope.to != self.mark.boot || Some(envelope.mark.boot) != link.boot {
             return false;
         }
-        link.on_heard(self.now, envelope.hears_you);
+        link.pulse.on_heard(self.now, envelope.hears_you);
         envelope.timing.iter().for_each(|timing| link.delay.on_timing(self.now, timing));
         if envelope.ping {
             link.owes_envelope = true;
@@ -198,7 +214,7 @@ impl Links {
         };
         let Some(link) = self.links.get_mut(&node) else { return };
         link.on_closed(self.now, conn);
-        if link.conns.is_empty() && link.is_wanted(self.now) {
+        if link.conns.is_empty() && link.pulse.is_wanted(self.now) {
             self.set_reachable(node, false);
             self.busy.push(node);
         }
@@ -210,34 +226,14 @@ impl Links {
     }
 
     fn set_reachable(&mut self, node: NodeId, reachable: bool) {
-        let Some(link) = self.links.get_mut(&node).filter(|link| link.reachable != reachable) else { return };
+        let Some(link) = self.links.get_mut(&node).filter(|link| link.pulse.reachable != reachable) else {
+            return;
+        };
         tracing::info!(peer = %node, address = ?link.address, reachable, "link changed");
-        link.reachable = reachable;
+        link.pulse.reachable = reachable;
+        self.is_calm = false;
         link.outbox.clear();
-        self.events.push_back(LinkEvent::Reachability(node));
-    }
-
-    /// This node has itself been asleep, so its peers' silence means nothing.
-    pub fn forgive_all(&mut self) {
-        self.links.values_mut().for_each(|link| link.forgive(self.now));
-    }
-
-    /// Judges silences, gives up on stalled connections, and drops links that nobody needs.
-    pub fn tick(&mut self, net: &mut dyn Network) {
-        let now = self.now;
-        let (mut silent, mut closing) = (Vec::new(), Vec::new());
-        for (node, link) in &mut self.links {
-            link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
-            silent.extend(link.is_silent(now).then_some(*node));
-            closing.extend(link.take_overdue_dial(now));
-            if link.has_stalled(now) || link.is_idle(now) {
-                closing.extend(&link.conns);
-            }
-            self.busy.extend((link.needs_ping(now) || link.should_dial(now)).then_some(*node));
-        }
-        silent.into_iter().for_each(|node| self.set_reachable(node, false));
-        closing.into_iter().for_each(|conn| self.close(conn, net));
-        self.links.retain(|_, link| !link.is_idle(now) || link.dialling.is_some());
+        self.events.push_back(LinkEvent::Health(node));
     }
 
     /// Sends each peer one frame with everything that is waiting for it.
@@ -251,14 +247,14 @@ impl Links {
                 self.dial_if_due(node, map, net);
                 continue;
             };
-            let ping = link.take_ping(self.now);
+            let ping = link.pulse.take_ping(self.now);
             if !(ping | std::mem::take(&mut link.owes_envelope)) && link.outbox.is_empty() {
                 continue;
             }
             let envelope = Envelope {
                 mark: self.mark,
                 to,
-                hears_you: link.hears_it(self.now),
+                hears_you: link.pulse.hears_it(self.now),
                 ping,
                 map_index: map.index(),
                 timing: link.delay.timing_to_send(self.now, self.syncs.sync_time(self.now)),
@@ -269,9 +265,11 @@ impl Links {
                     body.extend_from_slice(&link.outbox);
                 });
             }
+            self.waiting_bytes -= link.waiting_bytes();
             link.outbox.clear();
             link.outbox.shrink_to(KEPT_OUTBOX_BYTES);
-            link.backlog = net.backlog(conn);
+            (link.backlog, link.told) = (net.backlog(conn), Some((self.mark, self.now)));
+            self.waiting_bytes += link.backlog;
         }
     }
 
@@ -285,6 +283,10 @@ impl Links {
 impl Peers for Links {
     fn is_reachable(&self, node: NodeId) -> bool {
         Links::is_reachable(self, node)
+    }
+
+    fn is_slow(&self, node: NodeId) -> bool {
+        Links::is_slow(self, node)
     }
 
     fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {

@@ -40,6 +40,8 @@ impl Node {
         touched.partitions.dedup();
         touched.partitions.into_iter().for_each(|id| self.reconcile(id));
         self.reconcile_seats();
+        self.clients.should_be_warned |= !self.base.links.is_slow(self.base.me);
+        self.base.links.follow(self.map.map());
         self.base.suspicion.on_reconciled(self.map.map(), &mut self.base.store);
         self.unpark();
     }

@@ -53,4 +53,6 @@ pub enum NodeFrame {
     Pong,
     /// The node is closing the connection for want of good credentials, as any other would.
     Denied(String),
+    /// The cluster has found this node slow. It goes on serving, but another would do better.
+    Slow,
 }

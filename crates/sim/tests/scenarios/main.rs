@@ -18,4 +18,5 @@ mod readers;
 mod script;
 mod sealing;
 mod seats;
+mod slowness;
 mod writes;

@@ -123,3 +123,20 @@ fn every_node_that_a_producer_has_heard_of_is_replaced() {
         s.save_everywhere();
     });
 }
+
+#[test]
+fn a_newcomer_is_unseated_before_it_has_joined() {
+    Scenario::of(5, 1).play(|s| {
+        let [_, leaver, _] = s.members(METADATA);
+        let joining = s.hold(raft(METADATA).to(3).or(raft(METADATA).to(4)));
+        drain(s, leaver);
+        s.until("a newcomer has a seat", |world| has_seat(world, 3) || has_seat(world, 4));
+        let newcomer = if has_seat(s, 3) { 3 } else { 4 };
+        let id = s.id_of(newcomer).unwrap();
+        drain(s, newcomer);
+        s.until("it is unseated", |world| !world.map().voters().contains(&id));
+        s.lift(joining);
+        let has_left = s.comes_true(secs(5), |world| world.replicas_on(newcomer).is_empty());
+        s.expect(Promise::Recovery, has_left, "the drained node still has an empty replica");
+    });
+}

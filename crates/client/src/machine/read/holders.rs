@@ -12,6 +12,8 @@ use crate::machine::Link;
 
 /// How long a node that failed or was slow is the last to be asked.
 const DISTRUST_FOR: Duration = Duration::from_secs(10);
+/// The same for one that says itself that the cluster has found it slow.
+const SHUN_FOR: Duration = Duration::from_secs(60);
 /// How long a connection without subscriptions is kept for the next partition.
 const KEEP_IDLE_FOR: Duration = Duration::from_secs(3);
 
@@ -50,8 +52,20 @@ impl Holders {
     }
 
     pub fn distrust(&mut self, now: Instant, node: NodeId) {
+        self.distrust_until(now, node, now + DISTRUST_FOR);
+    }
+
+    /// The node at the end of `conn` says that it is slow.
+    pub fn on_slow(&mut self, now: Instant, conn: ConnId) {
+        if let Some((node, _)) = self.connections.iter().find(|(_, it)| it.link.conn() == conn) {
+            self.distrust_until(now, *node, now + SHUN_FOR);
+        }
+    }
+
+    fn distrust_until(&mut self, now: Instant, node: NodeId, at_least: Instant) {
         self.distrusted_until.retain(|_, until| *until > now);
-        self.distrusted_until.insert(node, now + DISTRUST_FOR);
+        let until = self.distrusted_until.entry(node).or_default();
+        *until = at_least.max(*until);
     }
 
     /// Whether `holder` has answered on the present connection. If there is none, it is dialled and pinged.
@@ -122,7 +136,7 @@ impl Holders {
     pub fn lose(&mut self, now: Instant, conn: ConnId) {
         if let Some((node, _)) = self.connections.extract_if(.., |_, it| it.link.conn() == conn).next() {
             self.subscriptions.retain(|_, (_, holder)| *holder != node);
-            self.distrusted_until.insert(node, now + DISTRUST_FOR);
+            self.distrust(now, node);
         }
     }
 

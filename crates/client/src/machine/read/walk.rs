@@ -145,6 +145,10 @@ impl Walk {
         let is_sound = match frame {
             NodeFrame::Push(id, push) => self.on_push(now, id, push).is_ok(),
             NodeFrame::Pong => true,
+            NodeFrame::Slow => {
+                self.holders.on_slow(now, conn);
+                true
+            }
             _ => false,
         };
         if !is_sound {

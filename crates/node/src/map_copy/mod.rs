@@ -1,27 +1,19 @@
 //! This node's own copy of the cluster map. It is durable, and only moves forward.
-//!
-//! Changes flow down a tree, from the metadata leader to a few nodes and from each of those to a few more.
-//! Every envelope also says how far its sender's map has got, and a node that finds itself behind asks that
-//! sender. So a dead relay delays its branch by one heartbeat, and news spreads with no metadata group at all.
+
+mod spreading;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Change, Map};
-use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, PartitionId, codec, marks};
+use tidelog_protocol::{LogId, LogPosition, PartitionId, codec, marks};
 use tidelog_storage::{Entry, Log, Snapshot, Store};
 
-use crate::links::Links;
-use crate::message::PeerMessage;
+use self::spreading::Spreading;
 
-const FAN_OUT: usize = 16;
 /// How many changes are kept for nodes that are behind. Anyone further back is sent the whole map.
 const RECENT_CHANGES: usize = 2048;
-/// How long the tree gets to deliver what a peer is known to have.
-const ASK_AFTER: Duration = Duration::from_millis(10);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
 /// The map's log is local, so its entries all have this term.
 const TERM: u64 = 1;
 
@@ -48,9 +40,7 @@ pub(crate) struct MapCopy {
     recent: VecDeque<(u64, Bytes)>,
     /// The index just before the first of `recent`.
     recent_after: u64,
-    relayed: u64,
-    /// A peer that is ahead, how far, and when to ask it.
-    ahead: Option<(NodeId, u64, Instant)>,
+    spreading: Spreading,
     touched: Option<Touched>,
 }
 
@@ -68,15 +58,14 @@ impl MapCopy {
             snapshot_after_bytes,
             bytes_until_snapshot: snapshot_after_bytes,
             recent: VecDeque::new(),
-            relayed: 0,
-            ahead: None,
+            spreading: Spreading::default(),
             touched: Some(Touched { everything: true, ..Touched::default() }),
         };
         if copy.replay(saved_at).is_none() {
             marks::reached("map's log was damaged");
             copy.replace_log();
         }
-        copy.relayed = copy.map.index();
+        copy.spreading.relayed = copy.map.index();
         copy
     }
 
@@ -131,7 +120,7 @@ impl MapCopy {
             marks::reached("map replaced whole");
             self.map = map.clone();
             self.recent.clear();
-            (self.recent_after, self.relayed) = (map.index(), map.index());
+            (self.recent_after, self.spreading.relayed) = (map.index(), map.index());
             self.touched.get_or_insert_default().everything = true;
             self.replace_log();
         }
@@ -169,37 +158,5 @@ impl MapCopy {
         }
         let first = self.recent.partition_point(|(index, _)| *index <= after);
         MapUpdate::Changes { after, changes: self.recent.range(first..).cloned().collect() }
-    }
-
-    /// A peer's envelope says that its map has got to `index`.
-    pub fn on_peer_index(&mut self, now: Instant, peer: NodeId, index: u64) {
-        self.ahead.take_if(|(_, known, _)| *known <= self.map.index());
-        if index > self.map.index() {
-            self.ahead = Some((peer, index, self.ahead.map_or(now + ASK_AFTER, |(.., at)| at)));
-        }
-    }
-
-    /// Passes new changes down the tree, asks for missing ones, and says when it next has work.
-    pub fn turn(&mut self, now: Instant, (me, is_root): (NodeId, bool), links: &mut Links) -> Instant {
-        if self.relayed < self.map.index() {
-            let update = self.update_after(self.relayed.max(self.recent_after));
-            self.branches(me, is_root).for_each(|node| links.post(node, PeerMessage::Map(update.clone())));
-            self.relayed = self.map.index();
-        }
-        self.ahead.take_if(|(_, known, _)| *known <= self.map.index());
-        let Some((peer, _, ask_at)) = &mut self.ahead else { return Instant::NEVER };
-        if now >= *ask_at {
-            links.post(*peer, PeerMessage::WantMap(self.map.index()));
-            *ask_at = now + ASK_AGAIN_AFTER;
-        }
-        *ask_at
-    }
-
-    /// The nodes that this one feeds. The tree is laid over the nodes in id order, like a heap.
-    fn branches(&self, me: NodeId, is_root: bool) -> impl Iterator<Item = NodeId> {
-        let nodes = || self.map.nodes().filter(|node| !node.superseded).map(|node| node.member.id);
-        let own = nodes().position(|node| node == me).map(|place| (place + 1) * FAN_OUT);
-        let firsts = own.into_iter().chain(is_root.then_some(0));
-        firsts.flat_map(move |first| nodes().skip(first).take(FAN_OUT)).filter(move |node| *node != me)
     }
 }

@@ -1,0 +1,55 @@
+//! Looking over all the links, as time passes and as the map changes.
+
+use tidelog_control::Map;
+use tidelog_protocol::net::Network;
+
+use super::{LinkEvent, Links};
+
+impl Links {
+    /// Whether [`tick`](Self::tick) can wait for a second or so.
+    pub fn is_calm(&self) -> bool {
+        self.is_calm
+    }
+
+    /// This node has itself been asleep, so its peers' silence means nothing.
+    pub fn forgive_all(&mut self) {
+        self.links.values_mut().for_each(|link| link.pulse.forgive(self.now));
+    }
+
+    /// Checks the calm links that are due. Doing all at once makes it one wake-up, however many they are.
+    pub fn check_calm(&mut self) {
+        self.links.values_mut().for_each(|link| link.pulse.check_if_due(self.now));
+    }
+
+    /// Judges silences, gives up on stalled connections, and drops links that nobody needs.
+    pub fn tick(&mut self, net: &mut dyn Network) {
+        let (now, own_sync_time) = (self.now, self.syncs.last_known(self.now));
+        let (mut silent, mut closing) = (Vec::new(), Vec::new());
+        (self.is_calm, self.waiting_bytes) = (true, 0);
+        for (node, link) in &mut self.links {
+            link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
+            self.waiting_bytes += link.waiting_bytes();
+            self.is_calm &= !link.pulse.is_alert(now) && link.waiting_bytes() == 0;
+            silent.extend(link.pulse.is_silent(now).then_some(*node));
+            closing.extend(link.take_overdue_dial(now));
+            if link.pulse.has_stalled(now) || link.pulse.is_idle(now) {
+                closing.extend(&link.conns);
+            }
+            if link.delay.judge_disk(own_sync_time) {
+                self.events.push_back(LinkEvent::Health(*node));
+            }
+            link.owes_envelope |= link.should_tell(now, self.mark);
+            let has_work = link.owes_envelope || link.pulse.needs_ping(now) || link.should_dial(now);
+            self.busy.extend(has_work.then_some(*node));
+        }
+        silent.into_iter().for_each(|node| self.set_reachable(node, false));
+        closing.into_iter().for_each(|conn| self.close(conn, net));
+        self.links.retain(|_, link| !link.pulse.is_idle(now) || link.dialling.is_some());
+    }
+
+    /// Takes the map's word for which nodes are slow.
+    pub fn follow(&mut self, map: &Map) {
+        self.events.extend(self.shunned.symmetric_difference(map.slow()).copied().map(LinkEvent::Health));
+        self.shunned.clone_from(map.slow());
+    }
+}

@@ -1,0 +1,50 @@
+//! One node that answers, but far too slowly.
+
+use crate::script::*;
+
+#[test]
+fn a_leaders_disk_stalls() {
+    Scenario::of(3, 1).needs("followers depose a slow leader").play(|s| {
+        let leader = s.leader(P1);
+        s.save(Van(1));
+        s.stall_disk(leader, secs(12));
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn the_controllers_disk_stalls() {
+    Scenario::of(4, 1).play(|s| {
+        let leader = s.leader(METADATA);
+        s.stall_disk(leader, secs(12));
+        let roll = s.roll(P1);
+        s.succeeds(&roll);
+    });
+}
+
+#[test]
+fn a_node_that_stays_slow_loses_its_replicas_and_its_clients() {
+    Scenario::of(5, 2).reaches("client left a slow home").play(|s| {
+        s.start_traffic();
+        let slow = s.home_of_traffic();
+        let id = s.id_of(slow).unwrap();
+        for _ in 0..40 {
+            s.stall_disk(slow, ms(400));
+            s.wait(ms(100));
+        }
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let is_spared = s.map().open_partitions(stream).all(|open| !open.replicas.contains(&id));
+        s.expect(Promise::Recovery, is_spared, "a partition is still on the slow node");
+    });
+}
+
+#[test]
+fn a_leader_is_paused_while_its_group_is_idle() {
+    Scenario::of(4, 1).play(|s| {
+        s.save(Van(1));
+        s.wait(secs(10));
+        let leader = s.leader(P1);
+        s.pause(Host::Node(leader));
+        s.save(Van(1));
+    });
+}
