@@ -132,6 +132,23 @@ fn a_short_stall_merges_nothing() {
 }
 
 #[test]
+fn a_stall_and_its_backlog_are_not_taken_for_a_fall_and_a_rise() {
+    for (falling_from, stall_s) in [(100_000.0, 2), (100_000.0, 5), (150_000.0, 2), (150_000.0, 5)] {
+        let mut day = Day::new(9, 16, 512, 1000.0, 1);
+        day.steady("before", 30, falling_from);
+        day.ramp("evening", 20, falling_from, 100_000.0);
+        let phases = [
+            day.steady("stall", stall_s, 0.0),
+            day.steady("backlog", 2, 100_000.0 + 50_000.0 * f64::from(stall_s)),
+            day.steady("after", 15, 100_000.0),
+        ];
+        let reshards: usize = phases.iter().map(Phase::reshards).sum();
+        println!("from {falling_from}, a stall of {stall_s} s: {reshards} reshards");
+        assert!(reshards < 50, "following both would take hundreds");
+    }
+}
+
+#[test]
 fn one_hot_key_is_not_split_for_ever() {
     for (share, most) in [(1.0, 1), (0.9, 5), (0.5, 13)] {
         let mut day = Day::new(3, 1, 64, 1000.0, 1);

@@ -10,6 +10,7 @@
 
 mod choice;
 mod cut;
+mod stall;
 mod trend;
 
 use std::collections::BTreeMap;
@@ -46,7 +47,8 @@ impl Autoscaler {
             let trend = self.trends.entry(lineage.stream.id).or_insert_with(|| Trend::new(now));
             trend.observe(total, records_per_s, elapsed_s);
             for id in lineage.open() {
-                if let Some(load) = loads.get_mut(id).filter(|_| total > f64::EPSILON) {
+                if let Some(load) = loads.get_mut(id).filter(|_| total > f64::EPSILON && !trend.is_stalled())
+                {
                     let records_per_s = (load.share * trend.total()).max(1.0) * trend.records_per_unit();
                     let enough_s = (SHARE_RECORDS / records_per_s)
                         .clamp(SHORTEST_SHARE_WINDOW_S, LONGEST_SHARE_WINDOW_S);
@@ -61,7 +63,7 @@ impl Autoscaler {
     /// The splits and merges that are due.
     pub fn wishes(&mut self, survey: &Survey) -> Vec<Wish> {
         let mut wishes = Vec::new();
-        for (stream, trend) in &mut self.trends {
+        for (stream, trend) in self.trends.iter_mut().filter(|(_, trend)| !trend.is_stalled()) {
             if let Some(scale) = survey.map.stream(*stream).and_then(|stream| stream.settings.autoscale) {
                 wishes.extend(Choice::new(survey, *stream, scale, trend).wishes(trend));
             }

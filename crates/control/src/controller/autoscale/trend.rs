@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use tidelog_protocol::Instant;
 
+use super::stall::StallWatch;
+
 /// The total is averaged over about this many records, or [`LONGEST_WINDOW_S`] if that is sooner.
 const TOTAL_RECORDS: f64 = 400.0;
 const LONGEST_WINDOW_S: f64 = 5.0;
@@ -33,6 +35,7 @@ pub(super) struct Trend {
     records_per_s: f64,
     window_s: f64,
     motion: Motion,
+    stalls: StallWatch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +54,8 @@ struct Motion {
 
 impl Trend {
     pub fn new(now: Instant) -> Self {
-        Self { watched_since: now, total: 0.0, records_per_s: 0.0, window_s: 0.0, motion: Motion::default() }
+        let (total, records_per_s, window_s, motion, stalls) = Default::default();
+        Self { watched_since: now, total, records_per_s, window_s, motion, stalls }
     }
 
     pub fn observe(&mut self, total: f64, records_per_s: f64, elapsed_s: f64) {
@@ -60,6 +64,12 @@ impl Trend {
         let weight = (elapsed_s / self.window_s).min(1.0);
         self.total += weight * (total - self.total);
         self.records_per_s += weight * (records_per_s - self.records_per_s);
+        self.stalls.observe(self.total, SURE * self.noise(self.total, self.window_s), elapsed_s);
+    }
+
+    /// Whether what is being saved says nothing, just now, of what is being offered.
+    pub fn is_stalled(&self) -> bool {
+        self.stalls.is_stalled()
     }
 
     pub fn total(&self) -> f64 {
