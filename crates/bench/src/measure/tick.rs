@@ -54,6 +54,8 @@ pub struct ReaderCounts {
     pub placed: u32,
     pub restarts: u64,
     pub expulsions: u64,
+    /// Of those that members resumed from, in characters.
+    pub longest_checkpoint: usize,
 }
 
 impl Tick {
@@ -93,5 +95,6 @@ impl ReaderCounts {
         self.placed += other.placed;
         self.restarts += other.restarts;
         self.expulsions += other.expulsions;
+        self.longest_checkpoint = self.longest_checkpoint.max(other.longest_checkpoint);
     }
 }

@@ -20,6 +20,9 @@ pub struct Usage {
     pub network_bytes: f64,
     pub metadata_requests: f64,
     pub redirects: f64,
+    /// What was read from files for readers, and what they got of it.
+    pub scanned_bytes: f64,
+    pub yielded_bytes: f64,
 }
 
 /// The whole cluster at one moment.
@@ -114,6 +117,8 @@ impl Accounts {
             if let Some(page) = pages.get(&process.pid) {
                 usage.metadata_requests = counter(page, "tidelog_metadata_requests_total");
                 usage.redirects = counter(page, "tidelog_redirects_total");
+                usage.scanned_bytes = counter(page, "tidelog_scanned_bytes_total");
+                usage.yielded_bytes = counter(page, "tidelog_delivered_from_files_bytes_total");
             }
             total = Statement { usage: total.usage + *usage, rss_mb: total.rss_mb.max(*rss_mb) };
         }
@@ -169,6 +174,8 @@ impl Usage {
             network_bytes: combine(self.network_bytes, other.network_bytes),
             metadata_requests: combine(self.metadata_requests, other.metadata_requests),
             redirects: combine(self.redirects, other.redirects),
+            scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),
+            yielded_bytes: combine(self.yielded_bytes, other.yielded_bytes),
         }
     }
 }

@@ -65,6 +65,8 @@ impl Report {
             records_per_server_cpu_s: usage.and_then(|usage| ratio(total.saved as f64, usage.cpu_s)),
             disk_bytes_per_saved_byte: usage.and_then(|usage| per_saved_byte(usage.disk_bytes)),
             network_bytes_per_saved_byte: usage.and_then(|usage| per_saved_byte(usage.network_bytes)),
+            scanned_bytes_per_delivered_byte: usage
+                .and_then(|usage| ratio(usage.scanned_bytes, usage.yielded_bytes)),
             lineage_depth: depth(lineage),
             redelivered,
             workers: run.workers(),
@@ -148,6 +150,7 @@ impl Gathered<'_> {
         let history = old.map(|(spec, counts)| History {
             name: spec.name.clone(),
             records: counts.backlog,
+            longest_checkpoint: counts.longest_checkpoint,
             seconds: round(seconds(
                 counts.caught_up.saturating_sub(self.stage.timetable().after(spec.start_at)),
             )),

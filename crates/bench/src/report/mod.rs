@@ -41,6 +41,7 @@ pub struct Report {
     pub(crate) records_per_server_cpu_s: Option<f64>,
     pub(crate) disk_bytes_per_saved_byte: Option<f64>,
     pub(crate) network_bytes_per_saved_byte: Option<f64>,
+    pub(crate) scanned_bytes_per_delivered_byte: Option<f64>,
     pub(crate) lineage_depth: u32,
     pub(crate) redelivered: u64,
     pub(crate) workers: Workers,
@@ -103,6 +104,7 @@ pub struct History {
     name: String,
     records: u64,
     seconds: f64,
+    longest_checkpoint: usize,
 }
 
 #[derive(Debug, Serialize)]

@@ -62,7 +62,8 @@ impl Member<'_> {
     /// It dies having stored its checkpoint with its output, so its next life may repeat nothing.
     async fn live_alone(&mut self) -> Result<()> {
         let (range, start, buffer_bytes) = (self.seat.range, self.start.clone(), self.buffer_bytes);
-        let options = ReaderOptions { range, start, buffer_bytes, ..Default::default() };
+        let options =
+            ReaderOptions { range, start, buffer_bytes, eager: self.seat.spec.eager, ..Default::default() };
         let mut reader = self.worker.client.reader(&self.worker.stream, options).await?;
         self.take_place();
         let mut death = pin!(self.death());
@@ -73,14 +74,16 @@ impl Member<'_> {
                 records = reader.next() => self.process(&records?.context("the stream has no end")?).await,
             }
         }
-        self.start = Start::Checkpoint(reader.checkpoint().to_string().parse()?);
+        let checkpoint = reader.checkpoint().to_string();
+        self.count(|counts| counts.longest_checkpoint = counts.longest_checkpoint.max(checkpoint.len()));
+        self.start = Start::Checkpoint(checkpoint.parse()?);
         Ok(())
     }
 
     /// It dies without a word, and the group has to notice.
     async fn live_in_group(&mut self) -> Result<()> {
         let (start, buffer_bytes) = (self.start.clone(), self.buffer_bytes);
-        let options = GroupOptions { start, buffer_bytes, ..Default::default() };
+        let options = GroupOptions { start, buffer_bytes, eager: self.seat.spec.eager, ..Default::default() };
         let group = format!("{}-{}", self.seat.spec.name, self.seat.audit.readers);
         let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
         let mut death = pin!(self.death());

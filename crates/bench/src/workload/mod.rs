@@ -132,6 +132,8 @@ pub struct Readers {
     pub start_at: f64,
     #[serde(default)]
     pub history: bool,
+    #[serde(default)]
+    pub eager: bool,
     pub slow: Option<SlowMembers>,
     pub restart_every: Option<f64>,
 }

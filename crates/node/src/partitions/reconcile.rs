@@ -25,6 +25,7 @@ impl Node {
     /// Acts on whatever has changed in the map.
     pub(crate) fn follow_map(&mut self) {
         let Some(mut touched) = self.map.take_touched() else { return };
+        tracing::debug!(target: "map", index = self.map.map().index(), "the map has moved on");
         if touched.everything {
             let logs = self.base.store.logs().into_iter();
             touched
