@@ -69,14 +69,14 @@ proptest! {
     #[test]
     fn a_chunk_gives_back_any_entries_exactly(entries in entries()) {
         let (file, mut encoded) = (file(), Vec::new());
-        let chunk = Chunk::encode(&file, None, &entries, &mut encoded);
+        let chunk = Chunk::encode(&file, None, &entries, 16, &mut encoded);
         prop_assert_eq!(chunk.decode(&file, &encoded), Ok(entries));
     }
 
     #[test]
     fn any_change_to_a_chunk_is_noticed(entries in entries(), at: Index, change in 1..=255u8) {
         let (file, mut encoded) = (file(), Vec::new());
-        let chunk = Chunk::encode(&file, None, &entries, &mut encoded);
+        let chunk = Chunk::encode(&file, None, &entries, 16, &mut encoded);
         prop_assert!(chunk.decode(&file, &encoded[..at.index(encoded.len())]).is_err());
         *at.get_mut(&mut encoded) ^= change;
         prop_assert!(chunk.decode(&file, &encoded).is_err());

@@ -2,7 +2,8 @@
 //!
 //! Every change goes first to one write-ahead log (`wal`), so that one sync covers all of a node's Raft
 //! groups. Committed entries of a partition then move to its segment file (`segment`), in chunks sorted
-//! by hash. Sealing adds a footer and renames the file. `docs/storage-format.md` has the bytes.
+//! by hash. Large entries go there at once, and are written only once. Sealing adds a footer and renames the
+//! file. `docs/storage-format.md` has the bytes.
 //!
 //! The [`Store`] lives on the node's loop and hands out anything slow as a [`Job`]. It knows nothing of
 //! Raft's roles, the network or the time.

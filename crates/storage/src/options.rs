@@ -1,13 +1,18 @@
 //! The sizes that shape a store.
 
+use crate::Entry;
+
 /// The defaults suit a real node. Tests shrink them so that every path runs with little data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// A chunk ends with the entry that brings it to this size. Like `chunk_entries`, it must be the same
-    /// on all nodes, or they cannot mend each other's files.
+    /// A chunk ends with the entry that brings it to this size. Like the next two, it must be the same on
+    /// all nodes, or they cannot mend each other's files.
     pub chunk_bytes: usize,
     /// The most entries in a chunk.
     pub chunk_entries: usize,
+    /// An entry of this size ends its chunk, and is worth a sync of its own to keep it out of the
+    /// write-ahead log.
+    pub large_entry_bytes: usize,
     /// Roughly the most that the write-ahead log keeps, and so the most that a restart reads. Its files
     /// start at a small fraction of this and grow with the load.
     pub wal_bytes: u64,
@@ -26,6 +31,7 @@ impl Default for Options {
         Self {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
+            large_entry_bytes: 128 << 10,
             wal_bytes: 128 << 20,
             cache_bytes: 32 << 20,
             inline_snapshot_bytes: 16 << 10,
@@ -40,10 +46,21 @@ impl Options {
     pub const TINY: Self = Self {
         chunk_bytes: 512,
         chunk_entries: 8,
+        large_entry_bytes: 160,
         wal_bytes: 64 << 10,
         cache_bytes: 2 << 10,
         inline_snapshot_bytes: 64,
         kept_entries: 4,
         reserve_bytes: 128 << 10,
     };
+
+    pub(crate) fn is_large(&self, entry: &Entry) -> bool {
+        entry.bytes() >= self.large_entry_bytes
+    }
+
+    /// What the end of a chunk is aligned to. By default a large entry's is a page, so that a run of such
+    /// chunks can bypass the page cache.
+    pub(crate) fn alignment_after(&self, last: &Entry) -> u64 {
+        if self.is_large(last) { self.large_entry_bytes.div_ceil(32) as u64 } else { 1 }
+    }
 }

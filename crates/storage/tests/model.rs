@@ -11,7 +11,7 @@ use bytes::Bytes;
 use common::{ended, entry_after, open, read_all, records_of, seeded};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidelog_protocol::{HashRange, LogId, LogPosition, NodeId, PartitionId, Random};
+use tidelog_protocol::{HashRange, LogId, LogPosition, NodeId, PartitionId, Random, marks};
 use tidelog_storage::{
     Disk, Done, Entry, Fatal, FileName, HardState, Job, Lane, Log, Mark, MemoryDisk, Options, Snapshot, Store,
 };
@@ -59,7 +59,17 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn a_crash_keeps_all_that_was_durable_and_demotes_nothing() {
-    seeds().for_each(|seed| World::run(seed, Faults::Crashes));
+    let ((), reached) = marks::watch(None, || seeds().for_each(|seed| World::run(seed, Faults::Crashes)));
+    for rare in ["large entry written once", "placed chunk given up", "hollow entry refilled"] {
+        assert!(reached.contains_key(&*format!("storage: {rare}")), "no run had a {rare}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an honest crash was taken for damage")]
+fn writing_over_a_chunk_too_soon_is_caught() {
+    let runs = || (0..2000).for_each(|seed| World::run(seed, Faults::Crashes));
+    marks::watch(Some("a chunk is written over only when nothing refers to it"), runs);
 }
 
 #[test]
@@ -134,8 +144,10 @@ impl World {
         let mut jobs = Vec::new();
         self.store.take_jobs(&mut jobs);
         jobs.into_iter().for_each(|job| self.waiting.entry(job.lane()).or_default().push_back(job));
-        let lane = [Lane::Wal, Lane::Write, Lane::Read].choose(&mut self.random).unwrap();
-        self.finished.extend(self.waiting.get_mut(lane).and_then(VecDeque::pop_front).map(Job::run));
+        let lane = *[Lane::Wal, Lane::Place, Lane::Write, Lane::Read].choose(&mut self.random).unwrap();
+        let Some(waiting) = self.waiting.get_mut(&lane).filter(|waiting| !waiting.is_empty()) else { return };
+        let next = if lane == Lane::Write { 0 } else { self.random.random_range(0..waiting.len()) };
+        self.finished.extend(waiting.remove(next).map(Job::run));
     }
 
     fn change(&mut self) {
@@ -230,7 +242,8 @@ impl World {
     }
 
     fn check_honest(&mut self, mark: Mark) {
-        assert!(!self.store.was_damaged() && self.store.has_written(mark));
+        assert!(!self.store.was_damaged(), "an honest crash was taken for damage");
+        assert!(self.store.has_written(mark));
         let store = &mut self.store;
         for (_, model) in &mut self.history {
             model.logs.retain(|id, _| !matches!(id, LogId::Partition(id) if store.has_sealed(*id)));
@@ -301,12 +314,19 @@ impl World {
                 Err(_) => assert_eq!(victim, FileName::Sealed(*partition)),
             }
         }
-        // Damage that lay in unused space may yet be noticed. Damage that has been noticed is over.
-        if self.store.was_damaged() {
-            self.store.set_note("heeded", Bytes::from_static(b"yes"));
-            common::settle(&mut self.store);
-            assert!(!open(&self.disk, Options::TINY, &mut self.random).was_damaged(), "it was judged twice");
+        // Garbage in an unused part of the write-ahead log is noticed only when the log grows up to it.
+        let may_be_noticed_late = !self.store.was_damaged() && matches!(victim, FileName::Wal(_));
+        if self.is_damaged_at_next_start() {
+            assert!(may_be_noticed_late, "it was judged twice, or for no reason");
+            assert!(!self.is_damaged_at_next_start(), "it was judged twice");
         }
+    }
+
+    fn is_damaged_at_next_start(&mut self) -> bool {
+        self.store.set_note("heeded", self.random.random::<[u8; 8]>().to_vec().into());
+        common::settle(&mut self.store);
+        self.store = open(&self.disk, Options::TINY, &mut self.random);
+        self.store.was_damaged()
     }
 }
 

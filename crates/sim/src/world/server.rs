@@ -66,7 +66,8 @@ impl Process {
         self.node.take_jobs(&mut jobs);
         for job in jobs {
             let busy_until = self.busy_until.entry(job.lane()).or_default();
-            let start = if job.lane() == Lane::Read { now } else { now.max(*busy_until) };
+            let start =
+                if matches!(job.lane(), Lane::Read | Lane::Place) { now } else { now.max(*busy_until) };
             *busy_until = start + speed.draw(random);
             self.jobs.add(*busy_until, job);
         }

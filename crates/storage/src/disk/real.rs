@@ -91,6 +91,18 @@ impl RealDisk {
         Ok(file)
     }
 
+    /// Whole pages need not pass through the page cache, which would cost more than all else in writing them.
+    /// The cached descriptor cannot be used, since it is read from at any alignment.
+    fn write_past_cache(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(self.path_of(name))?;
+        system::bypass_cache(&file);
+        let mut aligned = Vec::<u8>::with_capacity(PAGE_BYTES + bytes.len());
+        let start = aligned.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        aligned.resize(start, 0);
+        aligned.extend_from_slice(bytes);
+        file.write_all_at(&aligned[start..], at)
+    }
+
     /// Counts a change of size against the quota, if there is one.
     fn charge(&self, name: FileName, new_bytes: impl FnOnce(u64) -> u64) -> io::Result<()> {
         let mut quota = lock(&self.quota);
@@ -165,7 +177,12 @@ impl Disk for RealDisk {
 
     fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
         self.charge(name, |old_bytes| old_bytes.max(at + bytes.len() as u64))?;
-        self.file_to_change(name)?.write_all_at(bytes, at)
+        let file = self.file_to_change(name)?;
+        let is_aligned = at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
+        if is_aligned && matches!(name, FileName::Segment(_)) {
+            return self.write_past_cache(name, at, bytes);
+        }
+        file.write_all_at(bytes, at)
     }
 
     fn resize(&self, name: FileName, bytes: u64) -> io::Result<()> {

@@ -104,6 +104,22 @@ impl Content {
         self.outline.committed = self.outline.committed.max(index.min(self.tail.last_index()));
     }
 
+    /// Takes chunks that follow on from the others, of entries that the log has, and forgets those entries.
+    pub fn settle(&mut self, chunks: Vec<Chunk>) {
+        self.outline.chunks.extend(chunks);
+        self.commit_to(self.outline.settled());
+        let entries = self.tail.between(self.outline.settled(), self.tail.last_index()).cloned().collect();
+        *self = Image { outline: std::mem::take(&mut self.outline), entries }.into();
+    }
+
+    /// Drops the entries after `index`, committed or not, because they have been lost.
+    pub fn cut_short(&mut self, index: u64) {
+        self.tail.drop_after(index);
+        self.outline.terms.retain(|first| first.index <= index);
+        self.outline.committed = self.outline.committed.min(index);
+        self.outline.snapshot.take_if(|snapshot| snapshot.position.index > index);
+    }
+
     /// Takes a snapshot of an entry that the log [`has`](Self::has), and returns the one it replaces.
     pub fn adopt(&mut self, snapshot: StoredSnapshot, kept_entries: Option<u64>) -> Option<StoredSnapshot> {
         self.commit_to(snapshot.position.index);

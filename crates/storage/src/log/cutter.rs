@@ -1,4 +1,4 @@
-//! Where a partition's chunks end. It looks at nothing but the committed entries, so all replicas agree.
+//! Where a partition's chunks end. It looks at nothing but the entries, so all replicas agree.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,7 +28,7 @@ struct Filling {
 }
 
 impl Cutter {
-    /// Takes the next committed entry.
+    /// Takes the next entry.
     pub fn add(&mut self, entry: &Entry, options: &Options) {
         let Filling { entries, bytes, began_at } = &mut self.filling;
         *entries += 1;
@@ -36,7 +36,8 @@ impl Cutter {
         let age =
             Block::parse(&entry.block).map(|block| block.saved_at - *began_at.get_or_insert(block.saved_at));
         let is_old = age.is_ok_and(|age| age >= MAX_AGE) && *bytes >= options.chunk_bytes / LEAST_SHARE;
-        if is_old || *bytes >= options.chunk_bytes || *entries >= options.chunk_entries {
+        let is_full = *bytes >= options.chunk_bytes || *entries >= options.chunk_entries;
+        if is_old || is_full || options.is_large(entry) {
             self.ends.push_back(entry.index);
             self.filling = Filling::default();
         }

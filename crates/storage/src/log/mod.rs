@@ -15,8 +15,9 @@ use std::fmt;
 use std::rc::Rc;
 
 pub use content::{Content, Image};
+pub use cutter::Cutter;
 pub use snapshot::StoredSnapshot;
-pub use state::{Sealing, Shared, State};
+pub use state::{Shared, State};
 use tail::Tail;
 use tidelog_protocol::LogId;
 
@@ -96,11 +97,19 @@ impl Log {
             let Some(previous_term) = state.content.term_before(first_index) else {
                 panic!("entry {first_index} of {log:?} leaves a gap or replaces a committed entry");
             };
+            if first_index <= state.content.tail.last_index() {
+                state.on_replacing(first_index, shared);
+            }
+            let last_large = entries.iter().rfind(|entry| shared.options.is_large(entry)).map(|it| it.index);
             for (index, entry) in (first_index..).zip(&entries) {
                 assert_eq!(entry.index, index, "entries of {log:?} are not consecutive");
                 state.content.append(entry.clone());
             }
-            state.record(Op::Append { log, previous_term, committed, entries }, shared);
+            let append = Op::Append { log, previous_term, committed, entries };
+            match last_large {
+                Some(index) => state.record_large(append, index, shared),
+                None => state.record(append, shared),
+            }
         });
     }
 

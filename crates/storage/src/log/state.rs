@@ -5,15 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidelog_protocol::{LogId, PartitionId, marks};
+use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
-use super::cutter::Cutter;
 use super::damage::Damage;
-use super::{Content, StoredSnapshot};
+use super::{Content, Cutter, StoredSnapshot};
 use crate::cache::Cache;
-use crate::segment::{Closing, SegmentFile};
-use crate::wal::{Op, Queue};
-use crate::{Disk, Entry, FileName, Options, Snapshot, Unreadable};
+use crate::segment::{Chunk, Closing, SegmentFile};
+use crate::wal::{Hold, Op, Queue};
+use crate::{Disk, Entry, FileName, Lane, Options, Snapshot, Unreadable};
 
 /// A chunk of some partition. The checksum is there in case the partition is removed and made again.
 type ChunkKey = (PartitionId, u64);
@@ -67,13 +66,6 @@ impl Shared {
     }
 }
 
-/// A seal that has been asked for.
-pub struct Sealing {
-    pub closing: Closing,
-    /// The file may not be touched until this write is durable.
-    pub after_write: u64,
-}
-
 pub struct State {
     pub id: LogId,
     /// Tells this log's jobs from those of an earlier log with the same id.
@@ -82,14 +74,23 @@ pub struct State {
     pub cutter: Cutter,
     /// How many chunks are synced. The write-ahead log has the entries of the others.
     pub synced_chunks: usize,
+    /// Chunks that are synced after those, and whose entries are not all committed. Each has its last entry.
+    pub placed: VecDeque<(LogPosition, Chunk)>,
+    /// The index of its last large entry, or zero.
+    pub last_large: u64,
+    /// The writes that wait for this log's next job to place their large entries.
+    pub holds: Vec<Hold>,
+    /// The segment may not be added to until this write is durable.
+    file_after_write: u64,
     /// The snapshot of a log that cannot do without it.
     pub held_snapshot: Option<Snapshot>,
     pub unsaved_snapshot: Option<Snapshot>,
-    pub sealing: Option<Box<Sealing>>,
+    /// A seal that has been asked for.
+    pub sealing: Option<Box<Closing>>,
     /// The write-ahead log is waiting for the segment to be synced.
     pub wants_sync: bool,
     /// A log has one job at a time.
-    pub busy: bool,
+    pub job: Option<Lane>,
     pub removed: bool,
     /// Its share of the totals in [`Shared`].
     accounted: Usage,
@@ -104,11 +105,15 @@ impl State {
             synced_chunks: content.outline.chunks.len(),
             content,
             cutter: Cutter::default(),
+            placed: VecDeque::new(),
+            last_large: 0,
+            holds: Vec::new(),
+            file_after_write: 0,
             held_snapshot: None,
             unsaved_snapshot: None,
             sealing: None,
             wants_sync: false,
-            busy: false,
+            job: None,
             removed: false,
             accounted: Usage::default(),
         };
@@ -131,6 +136,25 @@ impl State {
         }
     }
 
+    /// Records entries of which the one at `index` is large. Their write waits for them to be placed, unless
+    /// that would leave it waiting for [`Lane::Write`].
+    pub fn record_large(&mut self, append: Op, index: u64, shared: &Shared) {
+        self.last_large = index;
+        if self.job == Some(Lane::Write) || !self.may_place(shared) {
+            return self.record(append, shared);
+        }
+        self.holds.push(shared.wal.borrow_mut().push_held(append));
+        self.ask_for_attention(shared);
+    }
+
+    /// The entries from `index` on are about to be replaced.
+    pub fn on_replacing(&mut self, index: u64, shared: &Shared) {
+        if self.last_large >= index {
+            self.last_large = 0;
+        }
+        self.ask_for_attention(shared);
+    }
+
     pub fn is_synced(&self) -> bool {
         self.synced_chunks == self.content.outline.chunks.len()
     }
@@ -139,6 +163,18 @@ impl State {
     pub fn restate(&self, shared: &Shared) {
         assert!(self.is_synced(), "only the write-ahead log vouches for chunks that are not synced");
         self.record(Op::Log(self.id, Box::new(self.content.image())), shared);
+    }
+
+    /// Frees the log of all that refers to bytes after its last chunk, before those are written over.
+    pub fn restate_before_writing_file(&mut self, shared: &Shared) {
+        self.restate(shared);
+        if marks::rule("a chunk is written over only when nothing refers to it") {
+            self.file_after_write = shared.wal.borrow().written();
+        }
+    }
+
+    pub fn may_write_file(&self, shared: &Shared) -> bool {
+        self.file_after_write <= shared.wal.borrow().durable()
     }
 
     pub fn has_chunk_ready(&self) -> bool {
@@ -161,7 +197,7 @@ impl State {
 
     /// A busy log is looked at anyway when its job is done.
     pub fn ask_for_attention(&self, shared: &Shared) {
-        if !self.busy {
+        if self.job.is_none() {
             shared.attention.borrow_mut().insert(self.id);
         }
     }

@@ -73,8 +73,15 @@ fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok,
 }
 
 impl Chunk {
-    /// Encodes `entries`, of which there is at least one, as the chunk after `previous`. `out` is replaced.
-    pub fn encode(file: &SegmentFile, previous: Option<&Self>, entries: &[Entry], out: &mut Vec<u8>) -> Self {
+    /// Encodes `entries`, of which there is at least one, as the chunk after `previous`. It is padded to end on
+    /// a multiple of `alignment`. `out` is replaced.
+    pub fn encode(
+        file: &SegmentFile,
+        previous: Option<&Self>,
+        entries: &[Entry],
+        alignment: u64,
+        out: &mut Vec<u8>,
+    ) -> Self {
         let (at, mut end_offset) = previous.map_or((0, 0), |chunk| (chunk.region.end(), chunk.end_offset));
         let first_block = entries.iter().find_map(|entry| Block::parse(&entry.block).ok());
         let base = first_block.map(|block| (block.first_offset, block.saved_at)).unwrap_or_default();
@@ -99,6 +106,8 @@ impl Chunk {
         }
         let start = out.len();
         codec::encode_into(&rows, out);
+        let end = at + (out.len() + piece::CHECKSUM_BYTES) as u64;
+        out.resize(out.len() + (end.next_multiple_of(alignment) - end) as usize, 0);
         piece::close(out, start, file.seed(at + start as u64));
         let last_index = entries.last().map_or(0, |entry| entry.index);
         Self { region: Region::of(at, out), index_bytes, last_index, end_offset }
@@ -118,7 +127,7 @@ impl Chunk {
         let mut records = index.records(file, buckets_at, all, buckets)?;
         records.sort_unstable_by_key(|record| record.offset);
         let rows: Vec<Row> =
-            codec::decode(piece::open(table, file.seed(buckets_at + buckets.len() as u64))?)?;
+            codec::take(&mut piece::open(table, file.seed(buckets_at + buckets.len() as u64))?)?;
 
         let before = self.last_index.checked_sub(rows.len() as u64).ok_or(Malformed)?;
         let mut records = &records[..];

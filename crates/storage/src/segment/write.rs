@@ -5,7 +5,7 @@ use tidelog_protocol::{Ending, Partition, codec};
 
 use super::{Chunk, Footer, ProducerCounts, Region, SegmentFile};
 use crate::error::WriteError;
-use crate::{Entry, FileName, piece};
+use crate::{Entry, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;
 const KEY_BYTES_A_PIECE: usize = 64 << 10;
@@ -21,6 +21,7 @@ pub struct Appending {
     pub chunks: Vec<Vec<Entry>>,
     /// How much of the file has been synced.
     pub synced_bytes: u64,
+    pub options: Options,
 }
 
 /// What sealing adds after the last chunk.
@@ -52,7 +53,8 @@ fn write_chunks(appending: &Appending, written: &mut Vec<Chunk>) -> Result<(), W
     let (file, mut previous, mut bytes) = (&appending.file, appending.previous, Vec::new());
     for entries in &appending.chunks {
         bytes.reserve((entries.iter().map(Entry::bytes).sum::<usize>() * 9 / 8).saturating_sub(bytes.len()));
-        let chunk = Chunk::encode(file, previous.as_ref(), entries, &mut bytes);
+        let alignment = entries.last().map_or(1, |last| appending.options.alignment_after(last));
+        let chunk = Chunk::encode(file, previous.as_ref(), entries, alignment, &mut bytes);
         file.disk.write(file.name, chunk.region.at, &bytes)?;
         written.push(chunk);
         previous = Some(chunk);

@@ -3,7 +3,9 @@
 mod basics;
 mod flush;
 mod open;
+mod placing;
 mod reads;
+mod refill;
 mod repairs;
 mod replay;
 mod room;
@@ -181,7 +183,8 @@ impl Store {
     pub fn log(&mut self, id: LogId) -> Log {
         let create = || {
             let log = Log::new(id, Image::default().into(), &self.shared);
-            log.state().restate(&self.shared);
+            // The segment may still be that of an earlier log, whose removal is not durable.
+            log.change(|state, shared| state.restate_before_writing_file(shared));
             log
         };
         self.logs.entry(id).or_insert_with(create).clone()
@@ -255,6 +258,7 @@ impl Store {
         log.change(|state, shared| {
             state.record(Op::Remove(id), shared);
             state.removed = true;
+            state.holds.clear();
             shared.delete_once_durable(
                 state.snapshot_file().into_iter().chain(state.partition().map(FileName::Segment)),
             );

@@ -1,14 +1,16 @@
 //! Rebuilding the logs from the write-ahead log, around whatever is missing from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use tidelog_protocol::{LogId, marks};
+use tidelog_protocol::{LogId, LogPosition, marks};
 
 use super::Basics;
+use super::refill::Reference;
 use crate::Options;
 use crate::log::{Content, Image};
+use crate::segment::Chunk;
 use crate::wal::{Op, Scan, Subject};
 
 #[derive(Default)]
@@ -22,6 +24,10 @@ pub struct Replay {
     pub last_lost: Option<u64>,
     /// Notes that outlived the basics that they belong with.
     pub stray_notes: BTreeMap<String, Bytes>,
+    /// Where each log's hollow entries are.
+    pub references: BTreeMap<LogId, Vec<Reference>>,
+    /// Logs whose list of chunks has a gap. To go on would mean reading every later chunk into memory.
+    cut_off: BTreeSet<LogId>,
 }
 
 impl Replay {
@@ -62,12 +68,19 @@ impl Replay {
             }
             Op::Log(log, image) => {
                 self.pins.insert(Subject::Log(log), (write, self.travelled_bytes));
+                self.forget(log);
                 self.logs.insert(log, (*image).into());
             }
             Op::Remove(log) => {
                 self.pins.remove(&Subject::Log(log));
-                self.logs.remove(&log);
+                self.forget(log);
             }
+            Op::Append { log, .. } | Op::Placed { log, .. } if self.cut_off.contains(&log) => {}
+            Op::Placed { log, first_hollow, chunks } => {
+                let references = chunks.into_iter().map(|chunk| Reference { chunk, first_hollow });
+                self.references.entry(log).or_default().extend(references);
+            }
+            Op::Settled { log, first, last_term, chunks } => self.settle(log, first, last_term, chunks),
             Op::Append { log, previous_term, committed, entries } => self.change(log, |content| {
                 if entries.first().and_then(|first| content.term_before(first.index)) == Some(previous_term) {
                     entries.into_iter().for_each(|entry| content.append(entry));
@@ -87,6 +100,26 @@ impl Replay {
                 }
             }),
         }
+    }
+
+    fn settle(&mut self, log: LogId, first: usize, last_term: u64, chunks: Vec<Chunk>) {
+        let (Some(content), Some(last)) = (self.logs.get_mut(&log), chunks.last()) else { return };
+        let end = LogPosition { term: last_term, index: last.last_index };
+        if content.outline.chunks.len() != first
+            || end.index <= content.outline.settled()
+            || !content.has(end)
+        {
+            self.cut_off.insert(log);
+            return;
+        }
+        content.settle(chunks);
+        self.references.entry(log).or_default().retain(|reference| reference.chunk.last_index > end.index);
+    }
+
+    fn forget(&mut self, log: LogId) {
+        self.logs.remove(&log);
+        self.references.remove(&log);
+        self.cut_off.remove(&log);
     }
 
     /// An op for an unknown log is from before its restatement, unless that was in a lost write.

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, NodeId, PartitionId, marks};
 
+use super::refill::refill;
 use super::replay::Replay;
 use crate::error::WriteError;
+use crate::segment::SegmentFile;
 use crate::wal::{Manifest, Scan};
 use crate::{Disk, FileName, OpenError, Options, Snapshot};
 
@@ -54,9 +56,10 @@ impl Salvage {
         let is_sealed = |id: &LogId| matches!(id, LogId::Partition(partition) if sealed.contains(partition));
         let superseded = replay.logs.extract_if(.., |id, _| is_sealed(id)).map(|(id, _)| id).collect();
         let (snapshots, lost_snapshot) = load_snapshots(&**disk, &mut replay);
+        let lost_entries = refill_logs(disk, &mut replay);
         demote(&mut replay, scan.is_suspect());
-        let is_broken =
-            scan.is_suspect() || replay.last_lost.is_some() || replay.basics.is_none() || lost_snapshot;
+        let lost_a_write = scan.is_suspect() || replay.last_lost.is_some();
+        let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
         Ok(Self { manifest, manifests_agree, is_new, is_broken, scan, replay, sealed, superseded, snapshots })
     }
 }
@@ -101,6 +104,21 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snap
         }
     }
     (snapshots, lost)
+}
+
+/// Makes hollow entries whole, and says whether any was lost.
+fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> bool {
+    replay.references.retain(|id, references| replay.logs.contains_key(id) && !references.is_empty());
+    let mut lost = false;
+    for (id, content) in &mut replay.logs {
+        if let (LogId::Partition(partition), Some(references)) = (id, replay.references.get(id))
+            && refill(content, references, &SegmentFile::open(disk, *partition)).is_err()
+        {
+            tracing::warn!(%partition, "its newest entries are damaged; its log must catch up");
+            (content.outline.demoted, lost) = (true, true);
+        }
+    }
+    lost
 }
 
 fn demote(replay: &mut Replay, all: bool) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidelog_protocol::{LogId, Partition, PartitionId, ProducerId, marks};
 
 use super::{Event, Store};
-use crate::log::{Content, Image, Sealing, Shared, State, StoredSnapshot};
+use crate::log::{Content, Image, Shared, State, StoredSnapshot};
 use crate::segment::{self, Appending, Chunk, Closing, Footer, SegmentFile};
 use crate::{Fatal, Lane, Log, Snapshot, Unreadable};
 
@@ -27,7 +27,7 @@ impl Store {
             if state.sealing.is_none() && state.content.has(ending.position) {
                 state.content.commit_to(ending.position.index);
                 let closing = Closing { partition: partition.clone(), ending, producers, keys };
-                state.sealing = Some(Box::new(Sealing { closing, after_write: 0 }));
+                state.sealing = Some(Box::new(closing));
                 state.ask_for_attention(shared);
             }
             state.sealing.is_some()
@@ -36,23 +36,33 @@ impl Store {
 
     pub(super) fn start_segment_jobs(&mut self) {
         for id in self.shared.attention.take() {
-            if let Some(log) = self.logs.get(&id).filter(|log| !log.state().busy).cloned() {
+            if let Some(log) = self.logs.get(&id).filter(|log| log.state().job.is_none()).cloned() {
                 log.change(|state, shared| self.start_job(state, shared));
             }
         }
     }
 
     fn start_job(&mut self, state: &mut State, shared: &Shared) {
-        let has_room = !self.room.is_exhausted();
+        let (has_room, holds) = (!self.room.is_exhausted(), std::mem::take(&mut state.holds));
         if let Some(partition) = state.partition() {
+            state.settle_placed(shared);
+            let kept_bytes = shared.options.cache_bytes / 2 / self.logs.len().max(4);
+            state.content.tail.trim(state.content.outline.settled(), kept_bytes);
+            if has_room && self.start_placing(partition, state, holds) {
+                return;
+            }
             if has_room && state.sealing.is_some() && self.start_seal(partition, state, shared) {
                 return;
             }
             let waiting_snapshot = state.unsaved_snapshot.is_some() && !state.wants_sync;
-            let writes = has_room && state.sealing.is_none() && state.has_chunk_ready();
+            let is_ready = has_room && state.sealing.is_none() && state.has_chunk_ready();
+            let writes = is_ready && state.may_write_file(shared);
             if (state.wants_sync || writes) && !(has_room && waiting_snapshot) {
                 let through = if writes { state.content.outline.committed } else { 0 };
                 return self.start_append(partition, state, through);
+            }
+            if is_ready {
+                state.ask_for_attention(shared);
             }
         }
         if let Some(snapshot) = state.unsaved_snapshot.take_if(|_| has_room) {
@@ -67,24 +77,25 @@ impl Store {
             let mut written = Vec::new();
             (segment::append(&appending, sync, &mut written), written)
         };
-        self.spawn_for(state, work, move |store, log, (result, written)| {
+        self.spawn_for(Lane::Write, state, work, move |store, log, (result, written)| {
             store.unless_full(result)?;
-            store.counters.file_bytes +=
-                written.iter().map(|chunk| u64::from(chunk.region.bytes)).sum::<u64>();
-            let kept_bytes = store.shared.options.cache_bytes / 2 / store.logs.len().max(4);
+            store.count_written(&written);
             let Some(log) = log else { return Ok(()) };
             log.change(|state, shared| {
-                let Content { outline, tail } = &mut state.content;
+                let chunks = &mut state.content.outline.chunks;
                 state.cutter.ends.drain(..written.len());
-                outline.chunks.extend(written);
-                tail.trim(outline.settled(), kept_bytes);
+                chunks.extend(written);
                 if sync {
-                    (state.synced_chunks, state.wants_sync) = (outline.chunks.len(), false);
+                    (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
                     state.restate(shared);
                 }
             });
             Ok(())
         });
+    }
+
+    pub(super) fn count_written(&mut self, chunks: &[Chunk]) {
+        self.counters.file_bytes += chunks.iter().map(|chunk| u64::from(chunk.region.bytes)).sum::<u64>();
     }
 
     fn start_snapshot(&mut self, state: &mut State, snapshot: Snapshot) {
@@ -93,7 +104,7 @@ impl Store {
         let (disk, number) = (self.shared.disk.clone(), self.next_snapshot_file);
         self.next_snapshot_file += 1;
         let work = move || (StoredSnapshot::write(&*disk, number, &snapshot, copies), snapshot);
-        self.spawn_for(state, work, move |store, log, (result, snapshot)| {
+        self.spawn_for(Lane::Write, state, work, move |store, log, (result, snapshot)| {
             store.counters.file_bytes += copies * snapshot.state.len() as u64;
             match (store.unless_full(result)?, log) {
                 (Some(stored), Some(log)) => {
@@ -114,12 +125,11 @@ impl Store {
         if take_back_chunks(state, shared).is_err() {
             return false;
         }
-        let Some(sealing) = state.sealing.as_ref().filter(|sealing| sealing.after_write <= self.durable())
-        else {
+        let Some(closing) = state.sealing.as_deref().filter(|_| state.may_write_file(shared)) else {
             state.ask_for_attention(shared);
             return false;
         };
-        let (closing, end) = (sealing.closing.clone(), sealing.closing.ending.position.index);
+        let (closing, end) = (closing.clone(), closing.ending.position.index);
         let mut appending = self.plan_chunks(partition, state, end, usize::MAX);
         let Content { outline, tail } = &state.content;
         let planned =
@@ -127,7 +137,7 @@ impl Store {
         appending.chunks.extend((planned < end).then(|| tail.between(planned, end).cloned().collect()));
         let (chunks, written_bytes) = (outline.chunks.clone(), end_of(&outline.chunks));
         let work = move || segment::seal(&appending, chunks, closing);
-        self.spawn_for(state, work, move |store, log, result| {
+        self.spawn_for(Lane::Write, state, work, move |store, log, result| {
             if let (Some(footer), Some(_)) = (store.unless_full(result)?, log) {
                 store.counters.file_bytes += footer.at() - written_bytes;
                 store.on_sealed(Arc::new(footer));
@@ -149,33 +159,40 @@ impl Store {
     /// The whole chunks that the entries up to `through` make.
     fn plan_chunks(&self, partition: PartitionId, state: &State, through: u64, most: usize) -> Appending {
         let Content { outline, tail } = &state.content;
-        let (mut after, mut chunks) = (outline.settled(), Vec::new());
+        let (mut after, mut appending) = (outline.settled(), self.appending_to(partition, state));
         for end in state.cutter.ends.iter().copied().take_while(|end| *end <= through).take(most) {
-            chunks.push(tail.between(after, end).cloned().collect());
+            appending.chunks.push(tail.between(after, end).cloned().collect());
             after = end;
         }
+        appending
+    }
+
+    /// No chunks yet, to follow all that are in the file.
+    pub(super) fn appending_to(&self, partition: PartitionId, state: &State) -> Appending {
         Appending {
             file: SegmentFile::open(&self.shared.disk, partition),
-            previous: outline.chunks.last().copied(),
-            chunks,
-            synced_bytes: end_of(&outline.chunks[..state.synced_chunks]),
+            previous: state.last_chunk().copied(),
+            chunks: Vec::new(),
+            synced_bytes: end_of(&state.content.outline.chunks[..state.synced_chunks]),
+            options: self.shared.options,
         }
     }
 
     /// Starts a log's one job. `then` is given the log unless it has been removed meanwhile.
-    fn spawn_for<T: Send + 'static>(
+    pub(super) fn spawn_for<T: Send + 'static>(
         &mut self,
+        lane: Lane,
         state: &mut State,
         work: impl FnOnce() -> T + Send + 'static,
         then: impl FnOnce(&mut Self, Option<Log>, T) -> Result<(), Fatal> + Send + 'static,
     ) {
         let (id, serial) = (state.id, state.serial);
-        state.busy = true;
-        self.spawn(Lane::Write, work, move |store, result| {
+        state.job = Some(lane);
+        self.spawn(lane, work, move |store, result| {
             let log = store.logs.get(&id).filter(|log| log.state().serial == serial).cloned();
             if let Some(log) = &log {
                 log.change(|state, shared| {
-                    state.busy = false;
+                    state.job = None;
                     state.ask_for_attention(shared);
                 });
             }
@@ -198,7 +215,7 @@ fn end_of(chunks: &[Chunk]) -> u64 {
 /// Replicas have different entries after the one that ended the partition, and a chunk may have been cut
 /// among those. Such chunks go back to memory, and to the write-ahead log before the seal overwrites them.
 fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable> {
-    let Some(end) = state.sealing.as_ref().map(|sealing| sealing.closing.ending.position.index) else {
+    let Some(end) = state.sealing.as_ref().map(|closing| closing.ending.position.index) else {
         return Ok(());
     };
     let chunks = &state.content.outline.chunks;
@@ -219,8 +236,7 @@ fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable
     state.cut_chunks(shared);
     if kept <= state.synced_chunks {
         (state.synced_chunks, state.wants_sync) = (kept, false);
-        state.restate(shared);
-        state.sealing.iter_mut().for_each(|sealing| sealing.after_write = shared.wal.borrow().written());
+        state.restate_before_writing_file(shared);
     }
     Ok(())
 }

@@ -17,6 +17,6 @@ mod writer;
 
 pub use manifest::Manifest;
 pub use op::{Batch, Op};
-pub use queue::{Queue, Subject};
+pub use queue::{Hold, Queue, Subject};
 pub use scan::Scan;
 pub use writer::Writer;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::LogId;
 
 use crate::log::{Image, StoredSnapshot};
+use crate::segment::Chunk;
 use crate::store::Basics;
 use crate::{Entry, HardState};
 
@@ -28,6 +29,20 @@ pub enum Op {
     Demoted(LogId, bool),
     Snapshot(LogId, StoredSnapshot),
     Remove(LogId),
+    /// This write's entries from `first_hollow` on may have only an index and a term. The rest is in these
+    /// chunks, which are synced.
+    Placed {
+        log: LogId,
+        first_hollow: u64,
+        chunks: Vec<Chunk>,
+    },
+    /// The segment has these chunks after its `first` ones. They are synced, and their entries committed.
+    Settled {
+        log: LogId,
+        first: usize,
+        last_term: u64,
+        chunks: Vec<Chunk>,
+    },
 }
 
 /// What one write holds.
@@ -47,6 +62,7 @@ impl Op {
             Self::Log(_, image) => image.bytes(),
             Self::Append { entries, .. } => entries.iter().map(Entry::bytes).sum(),
             Self::Snapshot(_, snapshot) => snapshot.inline_bytes(),
+            Self::Placed { chunks, .. } | Self::Settled { chunks, .. } => size_of_val(&chunks[..]),
             Self::HardState(..) | Self::Demoted(..) | Self::Remove(_) => 0,
         }
     }

@@ -1,11 +1,13 @@
 //! The loop's side of the write-ahead log: ops waiting to be written, and who still needs old writes.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use tidelog_protocol::{FastMap, LogId};
+use tidelog_protocol::{FastMap, LogId, LogPosition};
 
 use super::{Batch, Op};
-use crate::Options;
+use crate::segment::Chunk;
+use crate::{Entry, Options};
 
 /// What is restated as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,14 +23,34 @@ struct Pin {
     travelled_bytes: u64,
 }
 
+/// Keeps one write, and so all later ones, from starting for as long as it lives.
+#[derive(Clone, Default)]
+pub struct Hold(Arc<()>);
+
+/// A write that has not started.
+#[derive(Default)]
+struct Waiting {
+    batch: Batch,
+    /// Its share of the unsynced bytes.
+    bytes: usize,
+    hold: Hold,
+}
+
+impl Waiting {
+    fn is_held(&self) -> bool {
+        Arc::strong_count(&self.hold.0) > 1
+    }
+}
+
 /// Ops that are not durable yet, already divided into numbered writes.
 pub struct Queue {
     durable: u64,
     /// The number of the write that new ops join.
     next: u64,
-    open: Vec<Op>,
+    open: Waiting,
+    /// How large that write will be, if its large entries are placed.
     open_bytes: usize,
-    closed: VecDeque<(Batch, usize)>,
+    closed: VecDeque<Waiting>,
     unsynced_bytes: usize,
     max_batch_bytes: usize,
     /// How far the log has moved through its files since the oldest write replayed.
@@ -42,7 +64,7 @@ impl Queue {
         Self {
             durable,
             next: durable + 1,
-            open: Vec::new(),
+            open: Waiting::default(),
             open_bytes: 0,
             closed: VecDeque::new(),
             unsynced_bytes: 0,
@@ -58,7 +80,7 @@ impl Queue {
     }
 
     pub fn written(&self) -> u64 {
-        self.next - u64::from(self.open.is_empty())
+        self.next - u64::from(self.open.batch.ops.is_empty())
     }
 
     pub fn unsynced_bytes(&self) -> usize {
@@ -67,10 +89,40 @@ impl Queue {
 
     pub fn push(&mut self, op: Op) {
         if self.open_bytes >= self.max_batch_bytes {
-            let batch = self.close();
-            self.closed.push_back(batch);
+            let write = self.close();
+            self.closed.push_back(write);
         }
         self.add(op);
+    }
+
+    /// Adds entries that are expected to be [hollowed](Self::hollow) before the hold is dropped.
+    pub fn push_held(&mut self, append: Op) -> Hold {
+        let bytes = append.bytes();
+        self.push(append);
+        self.open_bytes -= bytes;
+        self.open.hold.clone()
+    }
+
+    /// Empties the waiting entries of `log` that are in `chunks`, and refers to those instead.
+    pub fn hollow(&mut self, log: LogId, is_placed: impl Fn(LogPosition) -> bool, chunks: &[Chunk]) {
+        for Waiting { batch, bytes, .. } in self.closed.iter_mut().chain([&mut self.open]) {
+            let entries = batch.ops.iter_mut().flat_map(|op| match op {
+                Op::Append { log: owner, entries, .. } if *owner == log => &mut entries[..],
+                _ => &mut [],
+            });
+            let mut first = None;
+            for entry in entries.filter(|it| is_placed(LogPosition { term: it.term, index: it.index })) {
+                *bytes -= entry.bytes();
+                self.unsynced_bytes -= entry.bytes();
+                *entry = Entry { index: entry.index, term: entry.term, ..Entry::default() };
+                first = Some(entry.index.min(first.unwrap_or(u64::MAX)));
+            }
+            batch.ops.extend(first.map(|first_hollow| Op::Placed {
+                log,
+                first_hollow,
+                chunks: chunks.to_vec(),
+            }));
+        }
     }
 
     fn add(&mut self, op: Op) {
@@ -84,7 +136,8 @@ impl Queue {
         let bytes = op.bytes();
         self.open_bytes += bytes;
         self.unsynced_bytes += bytes;
-        self.open.push(op);
+        self.open.bytes += bytes;
+        self.open.batch.ops.push(op);
     }
 
     /// Notes where replay found a subject restated.
@@ -98,20 +151,26 @@ impl Queue {
         self.oldest_first.iter().take_while(move |(pin, _)| is_overdue(pin)).map(|(_, subject)| *subject)
     }
 
-    /// The write after the last durable one, and its share of the unsynced bytes.
+    /// The write after the last durable one, and its share of the unsynced bytes. One that is held takes no
+    /// more ops, or it might be held for ever.
     pub fn take(&mut self) -> Option<(Batch, usize)> {
-        self.closed.pop_front().or_else(|| (!self.open.is_empty()).then(|| self.close()))
+        if self.closed.is_empty() && !self.open.batch.ops.is_empty() {
+            let write = self.close();
+            self.closed.push_back(write);
+        }
+        self.closed.pop_front_if(|write| !write.is_held()).map(|write| (write.batch, write.bytes))
     }
 
     /// Makes one write of `ops`, however large, when nothing else is waiting.
     pub fn take_all(&mut self, ops: Vec<Op>) -> (Batch, usize) {
         ops.into_iter().for_each(|op| self.add(op));
-        self.close()
+        let Waiting { batch, bytes, .. } = self.close();
+        (batch, bytes)
     }
 
     /// Takes back a write that found no room.
     pub fn put_back(&mut self, batch: Batch, bytes: usize) {
-        self.closed.push_front((batch, bytes));
+        self.closed.push_front(Waiting { batch, bytes, hold: Hold::default() });
     }
 
     pub fn on_durable(&mut self, bytes: usize, disk_bytes: u64) {
@@ -121,12 +180,13 @@ impl Queue {
     }
 
     /// The oldest write needed is fixed here, since restatements in later writes may never be durable.
-    fn close(&mut self) -> (Batch, usize) {
+    fn close(&mut self) -> Waiting {
         let oldest_needed = self.oldest_first.first().map_or(self.next, |(pin, _)| pin.write);
-        let capacity = self.open.len();
-        let ops = std::mem::replace(&mut self.open, Vec::with_capacity(capacity));
-        self.next += 1;
-        (Batch { oldest_needed, ops }, std::mem::take(&mut self.open_bytes))
+        let mut write = std::mem::take(&mut self.open);
+        write.batch.oldest_needed = oldest_needed;
+        self.open.batch.ops.reserve(write.batch.ops.len());
+        (self.next, self.open_bytes) = (self.next + 1, 0);
+        write
     }
 
     fn repin(&mut self, subject: Subject, pin: Option<Pin>) {
