@@ -37,8 +37,11 @@ Each of these made a test fail that should not have. Each change is a weaker dem
 - **Late frames outlived the storm.** Frames held back for up to 8 s kept a paused leader looking alive during the five
   seconds. The fault had not ended. They are now lost when the weather calms.
 - **An abandoned dial was still retried**, and delivered a greeting 12 s late. No kernel does that.
-- **The healed majority was miscounted** in three ways. A stream that was being made could be placed on nodes outside it.
-  A change of voters needs the earlier voters until it has been vouched for. And a client needs one of its seeds.
+- **The healed majority was miscounted** in three ways. A change of voters needs the earlier voters until it has been
+  vouched for. A client needs one of its seeds. And a group that is being made or changed at that very moment can come to
+  rest on nodes outside it, in which case a late write is now excused.
+- **An old producer's write waited behind its own backlog**, on a link of 500 kB/s. With over 256 KiB unanswered, only the
+  new producer is timed.
 - **A machine was scrapped while another fault was still on.** That is two failures of three voters. It now dies after
   the cluster is healthy, and the five seconds are demanded again, which they were not before.
 - **Thirty seconds for repair ignored the limit on copies.** With two files at a time and 139 to copy, repair was on time
@@ -54,6 +57,9 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
   can it outlive a voter whose disk goes back to before it had a seat, if the map no longer wants it there: that node
   has no log, and answers nobody. Letting it answer "I have nothing" would be unsafe, since a node that was removed says
   the same. The search keeps both cases out of its strict runs.
+- **Replacing a voter that is down passes through two voters**, for one commit. If one of those dies for good just then,
+  the group is lost, even if the first comes back. Promoting first would move the risk to the newcomer. Joint consensus
+  would close both.
 - **A client with one seed** learns of other nodes only when it connects.
 - **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
 

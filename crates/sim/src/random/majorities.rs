@@ -17,6 +17,8 @@ use crate::dice::{Dice, secs};
 use crate::{Checked, Host, Van, World, WriteId, require};
 
 const RESUME_WITHIN: Duration = secs(5);
+/// A write waits behind its producer's earlier ones, and the slowest link takes seconds to carry more than this.
+const MAX_BACKLOG_BYTES: usize = 256 << 10;
 
 /// The `spoilt` nodes have disks that lied, and count towards no majority.
 pub(super) fn demand_writes(
@@ -38,10 +40,10 @@ pub(super) fn demand_writes(
         }
     }
     let Some(late) = first_late_write(world, workload, random)? else { return Ok(()) };
-    // A stream that was being made just now may have been placed on nodes that are about to be missed.
-    let mut firsts =
-        world.checker.lineage.iter().skip(known_before).filter(|it| it.partition.parents.is_empty());
-    let is_excused = firsts.any(|known| !holds_majority(&core, &known.group, world));
+    // A group that was being made or changed just now may have come to rest on nodes outside the core.
+    let newborn = world.checker.lineage.iter().skip(known_before).filter(|known| known.fate == Fate::Opened);
+    let mut groups = newborn.map(|known| &known.group).chain(&world.checker.agreement.electorates);
+    let is_excused = groups.any(|group| !holds_majority(&core, group, world));
     require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
     Ok(())
 }
@@ -57,9 +59,12 @@ pub(super) fn demand_writes_now(world: &mut World, workload: &Workload, random: 
 fn first_late_write(world: &mut World, workload: &Workload, random: &mut Random) -> Checked<Option<WriteId>> {
     // Old producers have records in doubt and stale routes to get over. A new one has only the seeds.
     let newcomers = world.add_gateway(workload.streams, PoolOptions::default(), None);
+    let backlog_bytes: usize =
+        world.unanswered().map(|id| world.checker.history[id].reading.padding_bytes).sum();
+    let veterans = if backlog_bytes < MAX_BACKLOG_BYTES { &workload.producers } else { &newcomers };
     let mut writes = Vec::new();
     for van in (0..workload.vans).map(Van) {
-        for producers in [&newcomers, &workload.producers] {
+        for producers in [&newcomers, veterans] {
             writes.extend(world.write(*random.one_of(producers), van, None));
         }
     }
