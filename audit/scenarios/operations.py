@@ -21,7 +21,8 @@ def _lines(count, tag, padding=0):
 
 def _save(s, stream, lines):
     answers = s.cli.call("produce", stream, stdin=lines).objects
-    assert [answer["outcome"] for answer in answers] == ["saved"] * lines.count("\n")
+    all_saved = [answer["outcome"] for answer in answers] == ["saved"] * lines.count("\n")
+    s.expect("I6", all_saved, "without a deadline, good lines are saved", answers)
 
 
 def _read(s, stream, *flags):
