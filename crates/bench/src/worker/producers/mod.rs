@@ -22,6 +22,8 @@ use crate::link::{Cohort, News, Order};
 use crate::measure::{Stall, StallLog, Stalls, Tick};
 use vans::{Ticket, Vans};
 
+/// Tens of thousands of clients dialling at once would overflow the listeners' queues.
+const DIALS_AT_ONCE: usize = 16;
 const POLL: Duration = Duration::from_millis(2);
 
 /// A ticket that the client has.
@@ -67,10 +69,8 @@ impl Producers {
         let mut producers = vec![None; keys.client_of.len()];
         let mut by_pool: Vec<_> = keys.client_of.iter().map(|pool| *pool as usize).zip(0..).collect();
         by_pool.sort_unstable();
-        // One client after another: tens of thousands dialling at once would overflow the listeners' queues.
-        for siblings in by_pool.chunk_by(|a, b| a.0 == b.0) {
-            let handles: Vec<_> =
-                siblings.iter().map(|&(pool, n)| (n, pool, pools[pool].open(stream))).collect();
+        for wave in by_pool.chunk_by(|a, b| a.0 / DIALS_AT_ONCE == b.0 / DIALS_AT_ONCE) {
+            let handles: Vec<_> = wave.iter().map(|&(pool, n)| (n, pool, pools[pool].open(stream))).collect();
             for (n, pool, handle) in handles {
                 pools[pool].ready(handle).await?;
                 producers[n] = Some((pool, handle));
