@@ -57,21 +57,24 @@ impl Crew {
         // Hundreds of workers, questioned one after another, would take most of a minute.
         let (mut interviews, turns) = (Vec::new(), Arc::new(Semaphore::new(INTERVIEWS_AT_ONCE)));
         for _ in &places {
-            let (stream, _) = match &options.listener {
+            let (stream, address) = match &options.listener {
                 Some(listener) => listener.accept().await?,
                 None => tokio::time::timeout(LOCAL_PATIENCE, own.accept())
                     .await
                     .context("a worker did not start")??,
             };
             let ((mut inbox, outbox), turn) = (link::open(stream)?, turns.clone().acquire_owned().await?);
-            interviews.push(tokio::spawn(async move {
+            let interview = tokio::spawn(async move {
                 let offset = compare_clocks(&mut inbox, &outbox).await;
                 drop(turn);
                 (inbox, outbox, offset)
-            }));
+            });
+            interviews.push((address.ip(), interview));
         }
+        // The places alternate, so each machine gets its share of both kinds of work.
+        interviews.sort_by_key(|(machine, _)| *machine);
         let (mut hands, mut inboxes, mut clock_error_ns) = (Vec::new(), Vec::new(), 0);
-        for ((role, shard), interview) in places.into_iter().zip(interviews) {
+        for ((role, shard), (_, interview)) in places.into_iter().zip(interviews) {
             let (inbox, outbox, offset) = interview.await?;
             let (ahead_ns, error_ns) = offset?;
             clock_error_ns = clock_error_ns.max(2 * error_ns);
@@ -186,7 +189,11 @@ fn staffing(workload: &Workload, options: &Options) -> Result<Vec<(Role, Shard)>
     let enough = options.workers.is_none_or(|given| producers + readers <= given);
     ensure!(enough, "this workload needs --workers {} or more", producers + readers);
     let shards = |role, of| (0..of).map(move |index| (role, Shard { index, of }));
-    Ok(shards(Role::Producers, producers).chain(shards(Role::Readers, readers)).collect())
+    let mut places: Vec<_> =
+        shards(Role::Producers, producers).chain(shards(Role::Readers, readers)).collect();
+    let way_through = |Shard { index, of }| (f64::from(index) + 0.5) / f64::from(of);
+    places.sort_by(|a, b| way_through(a.1).total_cmp(&way_through(b.1)));
+    Ok(places)
 }
 
 /// The most records a second that the workers should be ready to send. History is written flat out, the
