@@ -1,0 +1,53 @@
+# Power loss on separate machines
+
+## The problem
+
+Killing a process keeps the page cache, so no test on one machine can tell a sync from a write. The simulator's disk
+drops unsynced data, but it is our own model. Something real had to check the syncs.
+
+## The test
+
+Six two-core virtual machines in three zones, and a seventh for `tidelog bench workloads/power-loss.toml --cluster ...`.
+A power loss there kills the node without closing its connections, and drops what was written without a sync.
+
+The load goes from 4,000 to 30,000 records a second and back, so that the stream splits from 8 partitions to 64 and
+merges again. In 150 s there are:
+
+- power losses: three of one machine, one of two, three of four (a majority), and five of all six. Two of the last are
+  five seconds apart, so that the second meets a cluster that has just recovered.
+- three partitions, two of them one-way. Each has a power loss inside it.
+- five jumps of every machine's clock, each by 3 s, an hour or a year, either way.
+
+Two things would have made it pass for nothing.
+
+- **Live readers are served from memory.** They get a record that all three disks then lose, and nobody is the wiser. So
+  the workload has readers that begin after the last fault, and read everything again.
+- **These machines keep `O_DIRECT` writes** through a power loss, synced or not, and that is how the write-ahead log is
+  written. So a throwaway build could switch off `O_DIRECT`, the dropping of cached pages (it starts a write-back), and
+  either kind of sync. It could also cut the log from 128 MB to 8 MB, so that it goes round every few seconds and the
+  records rest on the segments' syncs.
+
+## What happened
+
+| build | saved | reshards | result |
+|---|---|---|---|
+| as it is | 2,779,940 | 279 | no errors |
+| buffered writes, 8 MB log, all syncs; `key_seq` on | 2,779,669 | 190 | no errors |
+| buffered, the log not synced | | | after the first loss of all six, no write was taken again. A founder said that it was "not part of a cluster yet". We stopped the run. |
+| the same, with the kernel made to write back every 2 s | 692,668 | 56 | **7,341 lost**, 34 duplicated, 30,318 past a seal, 19,710 unanswered, 18,143 undelivered |
+| buffered, 8 MB log, segments and snapshots not synced | 506,904 | 56 | **506,947 undelivered**, 205,474 unanswered. Each node logged 55 to 107 damaged files. |
+
+The broken builds got only the first 36 s of the faults, and the last two a run of 48 s. So the test sees a missing sync of
+either kind, and it found no fault in the real build.
+
+After a loss of all six, writes went on within about a second of the restart. A loss of one machine held some writes for
+0.9 s, since nothing resets its connections and its silence has to be noticed. The longest wait was 11 s, where two
+machines went off, then the other four, and some majorities were gone for 10 s.
+
+The build without the log's sync passed the loss of one machine. Its peers remembered writes that its disk lacked, and it
+caught up before voting, as it would with a restored disk. A test that only ever hits one node proves nothing about syncs.
+
+## What it does not show
+
+These machines never tear a 4 KB block, and any sync there makes all earlier creates and renames durable. So a missing
+sync of the folder would pass. Only the simulator covers those.
