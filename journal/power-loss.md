@@ -44,7 +44,7 @@ After a loss of all six, writes went on within about a second of the restart. A 
 0.9 s, since nothing resets its connections and its silence has to be noticed. The longest wait was 11 s, where two
 machines went off, then the other four, and some majorities were gone for 10 s.
 
-The build without the log's sync passed the loss of one machine. Its peers remembered writes that its disk lacked, and it
+The build without the log's sync carried on through the loss of one machine. Its peers remembered writes that its disk lacked, and it
 caught up before voting, as it would with a restored disk. A test that only ever hits one node proves nothing about syncs.
 
 ## What it does not show
