@@ -40,3 +40,5 @@ Keeping them would need a way to fill holes from peers before an election, which
 The model test first failed on "the same damage is judged twice". The test was wrong. It also covered runs in
 which the first start had seen no damage. Garbage in unused space goes unseen until the log grows up to it, and a start
 at that moment cannot rule out a garbled write there. That is a needless demotion, and we accept it.
+
+Both losses were narrowed later: see [a group that went on without saved records](bugs/went-on-without-saved-records.md).

@@ -3,12 +3,16 @@
 //! A disk that has gone back in time has forgotten votes and acknowledgements. So after every start a
 //! replica asks the other members for their term and the end of their log. It then counts the highest
 //! term as one that it has voted in, and neither stands nor votes with a log behind the best answer.
+//!
+//! Damage may have cut every log short. So members also say how far theirs are known to have gone, and no
+//! log will do that lacks an entry which may have been committed. The group then has no leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+use tidelog_storage::Lost;
 
 use crate::Membership;
 
@@ -33,6 +37,7 @@ pub enum Trust {
 pub(crate) struct Standing {
     pub term: u64,
     pub last: LogPosition,
+    pub lost: Lost,
     /// It reaches too few of the others, so it cannot be elected, however long its log.
     pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
@@ -42,6 +47,7 @@ pub(crate) struct Standing {
 pub(crate) struct Inquiry {
     me: NodeId,
     doubted: bool,
+    lost: Lost,
     began: Instant,
     pub next_ask: Instant,
     /// The newest membership heard of. An old disk may not even know whom to ask.
@@ -52,8 +58,23 @@ pub(crate) struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn begin(me: NodeId, doubted: bool, members: (LogPosition, Membership), now: Instant) -> Self {
-        Self { me, doubted, began: now, next_ask: now, members, answers: BTreeMap::new(), concluded: false }
+    pub fn begin(
+        me: NodeId,
+        doubted: bool,
+        lost: Lost,
+        members: (LogPosition, Membership),
+        now: Instant,
+    ) -> Self {
+        Self {
+            me,
+            doubted,
+            lost,
+            began: now,
+            next_ask: now,
+            members,
+            answers: BTreeMap::new(),
+            concluded: false,
+        }
     }
 
     /// Whom to ask now. Everyone is asked again and again, since a member's uncommitted tail may vanish.
@@ -117,9 +138,26 @@ impl Inquiry {
             .unwrap_or_default()
     }
 
+    /// Whether a log that ends at `last` lacks an entry that damage has taken from others, and that either was
+    /// known to be committed or was on a majority.
+    pub fn shows_loss_after(&self, last: LogPosition) -> bool {
+        let lost = |node| match self.answers.get(&node) {
+            _ if node == self.me => self.lost,
+            answer => answer.map(|answer| answer.lost).unwrap_or_default(),
+        };
+        let was_committed = self.members().any(|node| lost(node).committed > last.index);
+        (was_committed || self.members.1.has_majority(|node| lost(node).last > last))
+            && marks::rule("no vote goes to a log that lacks what damage took")
+    }
+
+    /// Whether no member's log will do, given that this replica's ends at `own`.
+    pub fn is_hopeless(&self, own: LogPosition) -> bool {
+        self.doubted && self.concluded && self.shows_loss_after(own.max(self.floor(|_| true)))
+    }
+
     /// Whether a log that ends at `last` has all that this replica could have forgotten.
     pub fn is_satisfied_by(&self, last: LogPosition) -> bool {
         let is_behind = self.answers.values().any(|answer| answer.is_stranded && last < answer.last);
-        self.concluded && last >= self.floor(|_| true) && !is_behind
+        self.concluded && last >= self.floor(|_| true) && !is_behind && !self.shows_loss_after(last)
     }
 }

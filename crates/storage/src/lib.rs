@@ -30,7 +30,7 @@ pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Space};
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unreadable};
 pub use job::{Done, Job, Lane};
-pub use log::Log;
+pub use log::{Log, Lost};
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
 pub use store::{Counters, Event, Glance, Mark, Scrubbed, Store, Upkeep};

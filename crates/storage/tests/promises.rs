@@ -85,6 +85,28 @@ fn one_bad_sector_in_every_write_costs_nothing() {
 }
 
 #[test]
+fn nor_do_flipped_bytes_in_several_sectors_of_every_write() {
+    let (disk, ends) = five_writes();
+    // By sector from the end, and byte: two in one body, one in a label, and one in a checksum.
+    let flips = [(1, 510), (2, 30), (2, 400), (3, 2), (3, 200)];
+    disk.tamper(FileName::Wal(0), |file| {
+        for end in &ends {
+            flips.iter().for_each(|(sector, at)| file[end - sector * SECTOR + at] ^= 0x5a);
+        }
+    });
+    assert_eq!(verdict(&disk), (5, false));
+}
+
+#[test]
+fn a_log_remembers_how_far_it_went_before_a_write_was_lost() {
+    let (disk, ends) = five_writes();
+    disk.tamper(FileName::Wal(0), |file| file[ends[1]..ends[2]].fill(0));
+    for boot in 0..2 {
+        assert_eq!(open(&disk, Options::default(), &mut seeded(boot)).log(LOG).lost().last.index, 5);
+    }
+}
+
+#[test]
 fn damage_is_told_until_a_boot_has_acted_on_it() {
     let (disk, _) = five_writes();
     let (copy, random) = (Arc::new(disk.copy()), &mut seeded(3));
@@ -149,6 +171,30 @@ fn votes_go_on_when_there_is_no_room_at_all() {
         store.log(LOG).set_hard_state(HardState { term, vote: None });
         settle(&mut store);
         assert!(store.is_full() && store.durable() == store.written());
+    }
+}
+
+#[test]
+fn a_store_starts_again_and_again_with_no_room_at_all() {
+    for seed in 0..20 {
+        let (disk, mut store) = fresh(Options::TINY);
+        let (random, log) = (&mut seeded(seed), store.log(LOG));
+        for (count, entry) in (0..).zip(entries(200, 4, 200, random)) {
+            if count == seed * 8 {
+                disk.set_capacity(Some(disk.used_bytes()));
+            }
+            // As a node does, it takes entries only until it finds that the disk is full.
+            if !store.is_full() {
+                write(&mut store, &[entry], 1);
+            }
+        }
+        let committed = log.committed();
+        for _ in 0..100 {
+            let mut store = open(&disk, Options::TINY, random);
+            assert!(store.log(LOG).last_index() + 1 >= committed);
+            store.set_note("marks", Bytes::from(random.random::<[u8; 8]>().to_vec()));
+            settle(&mut store);
+        }
     }
 }
 

@@ -12,7 +12,8 @@ impl Group {
     pub(super) fn start_with(&mut self, trust: Trust, now: Instant) {
         let doubted = trust == Trust::Doubted || self.log.is_demoted();
         if doubted || (trust == Trust::Restarted && marks::rule("a replica inquires after every start")) {
-            self.inquiry = Some(Inquiry::begin(self.me, doubted, self.newest_members(), now));
+            self.inquiry =
+                Some(Inquiry::begin(self.me, doubted, self.log.lost(), self.newest_members(), now));
         }
     }
 
@@ -58,6 +59,7 @@ impl Group {
         let standing = Standing {
             term: self.raw.raft.term,
             last: self.last(),
+            lost: self.log.lost(),
             is_stranded,
             members: self.newest_members(),
         };
@@ -84,6 +86,10 @@ impl Group {
         let Some(mut inquiry) = self.inquiry.take() else { return };
         if let Some(term) = inquiry.conclude(around.now.instant) {
             self.count_as_voted_in(term);
+            if inquiry.is_hopeless(self.last()) {
+                marks::reached("every replica has lost committed entries");
+                tracing::error!(log = ?self.id, "damage has taken saved entries from every replica: not going on");
+            }
         }
         // Judged by the stored log, so that what it caught up with reaches the disk before the pardon.
         let stored = self.log.last_index();
@@ -134,8 +140,11 @@ impl Group {
 
     /// Whether it may help a candidate, itself included, whose log ends at `last`.
     pub(super) fn may_back(&self, last: LogPosition, peers: &dyn Peers) -> bool {
-        let allows =
-            |inquiry: &Inquiry| inquiry.concluded && last >= inquiry.floor(|node| peers.is_reachable(node));
+        let allows = |inquiry: &Inquiry| {
+            inquiry.concluded
+                && last >= inquiry.floor(|node| peers.is_reachable(node))
+                && !inquiry.shows_loss_after(last)
+        };
         self.inquiry.as_ref().is_none_or(allows)
     }
 }

@@ -1,6 +1,6 @@
 //! P6: whatever has been done to their nodes and disks, replicas never disagree about what is committed.
 
-use tidelog_protocol::{Digest, FastMap, LogId, NodeId, Offset};
+use tidelog_protocol::{Digest, FastMap, LogId, LogPosition, NodeId, Offset};
 
 use super::Checked;
 use crate::{Glimpse, require};
@@ -57,6 +57,12 @@ impl Agreement {
             }
         }
         Ok(())
+    }
+
+    /// What `log` held up to `position`, if a replica was seen just after applying that entry.
+    pub fn content_at(&self, log: LogId, position: LogPosition) -> Option<(Offset, Digest)> {
+        let (term, content) = self.applied.get(&(log, position.index))?;
+        (*term == position.term).then_some(*content)
     }
 
     /// The most that any replica of `log` has been seen to apply.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::Description;
-use tidelog_protocol::{FastMap, HashRange, NodeId, Partition, PartitionId, StreamId};
+use tidelog_protocol::{FastMap, HashRange, KeyHash, NodeId, Partition, PartitionId, StreamId};
 
 use super::Checked;
 use crate::require;
@@ -35,6 +35,8 @@ pub(crate) struct Lineage {
     pub map: Map,
     /// Of the metadata group or of a ledger, since the founding.
     pub have_voters_changed: bool,
+    /// The operator has asked for a forced seal.
+    pub is_force_allowed: bool,
     partitions: BTreeMap<PartitionId, Known>,
     /// The digest of the map at each index.
     digests: FastMap<u64, u32>,
@@ -107,8 +109,21 @@ impl Lineage {
         self.iter().any(|known| known.fate == Fate::Expired)
     }
 
-    pub fn has_forced_any(&self) -> bool {
-        self.partitions.keys().any(|id| self.map.is_condemned(*id))
+    /// The map's word is not enough, or a map that condemned at will would excuse itself.
+    pub fn was_forced(&self, id: PartitionId) -> bool {
+        self.is_force_allowed && self.map.is_condemned(id)
+    }
+
+    /// Whether a partition may open only once a log has sealed its parents.
+    pub fn awaits_seal(&self, partition: &Partition) -> bool {
+        let follows_force = partition.parents.iter().all(|parent| self.was_forced(*parent));
+        !(follows_force && self.map.was_born_open(partition))
+    }
+
+    /// Whether some partition over `hash` can no longer say which records it has.
+    pub fn has_forgotten(&self, hash: KeyHash) -> bool {
+        let mut over_hash = self.iter().filter(|known| known.partition.range.contains(hash));
+        over_hash.any(|known| known.fate == Fate::Expired || self.was_forced(known.partition.id))
     }
 
     pub fn has_deleted_any(&self) -> bool {

@@ -1,7 +1,7 @@
 //! P3 and S1: a sealed partition takes nothing new. Either the parents take writes or the children do.
 
 use tidelog_node::Phase;
-use tidelog_protocol::{Ending, FastMap, FastSet, IntentId, LogId, PartitionId};
+use tidelog_protocol::{Ending, FastMap, FastSet, IntentId, LogId, Partition, PartitionId};
 
 use super::{Checked, Checker, Fate};
 use crate::{Glimpse, broken, require};
@@ -27,8 +27,7 @@ impl Checker {
                 self.check_stays_ended(parent)?;
             }
         }
-        let is_child =
-            self.lineage.get(id).is_some_and(|known| !self.lineage.map.was_born_open(&known.partition));
+        let is_child = self.lineage.get(id).is_some_and(|known| self.lineage.awaits_seal(&known.partition));
         if is_child && replica.phase != Some(Phase::Reserved) {
             require!(
                 Sealed,
@@ -62,8 +61,10 @@ impl Checker {
             let id = known.partition.id;
             let is_in_two_minds = known.fate == Fate::Aborted && self.seals.children.contains(&id);
             require!(Sealed, !is_in_two_minds, "the map dropped p{id}, whose parents are sealed");
-            // A forced seal is made in the map, and no log commits it.
-            if let Some(published) = known.partition.ending.filter(|_| !self.lineage.map.is_condemned(id)) {
+            let Some(published) = known.partition.ending else { continue };
+            if self.lineage.was_forced(id) {
+                self.check_forced_ending(&known.partition, published)?;
+            } else {
                 let sealed = self.seals.parents.get(&id).map(|(_, ending)| *ending);
                 require!(
                     Sealed,
@@ -71,6 +72,21 @@ impl Checker {
                     "the map ends p{id} at {published:?}, its log at {sealed:?}"
                 );
             }
+        }
+        Ok(())
+    }
+
+    /// No log commits a forced seal, and it may give up records. But it ends where some log did, and the
+    /// hashes go on from beyond any offset that they have had.
+    fn check_forced_ending(&self, partition: &Partition, ending: Ending) -> Checked {
+        let (id, log) = (partition.id, LogId::Partition(partition.id));
+        let applied = self.agreement.content_at(log, ending.position).filter(|_| ending.position.index > 0);
+        let is_true = applied.is_none_or(|content| content == (ending.offset, ending.digest));
+        require!(Sealed, is_true, "the map ends p{id} at {ending:?}, where its log had {applied:?}");
+        let used = self.agreement.furthest(log).map_or(0, |furthest| furthest.content.0);
+        for child in partition.children.iter().filter_map(|child| self.lineage.get(*child)) {
+            let Partition { id: child, start, .. } = child.partition;
+            require!(Sealed, start >= used, "p{child} starts at {start}, though p{id} got to {used}");
         }
         Ok(())
     }

@@ -92,7 +92,7 @@ fn check_has_cause(id: WriteId, reason: Reason, checker: &Checker) -> Checked<Re
             checker.check_last_key_seq(&write.reading.van.key(), write.sent_at, expected.checked_sub(1))?;
             write.reading.key_seq.is_some_and(|own| own != *expected)
         }
-        Reason::Expired => checker.lineage.has_expired_any() || checker.lineage.has_forced_any(),
+        Reason::Expired => checker.lineage.has_forgotten(write.reading.van.hash()),
         Reason::StreamDeleted => checker.lineage.has_deleted_any(),
         Reason::Cluster(refusal) => {
             matches!(**refusal, Refusal::UnknownStream(_)) && checker.lineage.has_deleted_any()

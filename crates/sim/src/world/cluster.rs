@@ -64,6 +64,7 @@ impl World {
 
     /// Has the operator ask for a change, without waiting.
     pub fn change(&mut self, change: AdminChange) -> CallId {
+        self.checker.lineage.is_force_allowed |= matches!(change, AdminChange::ForceSeal(..));
         let nonce = Nonce(self.random.random());
         self.call(Request::Admin(AdminRequest::Change(nonce, change)))
     }

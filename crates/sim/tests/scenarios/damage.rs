@@ -132,3 +132,49 @@ fn a_segment_rots_just_before_it_is_sealed() {
         expect_whole_once_healthy(s);
     });
 }
+
+/// Two replicas save records that the third never gets, and then lose the write that holds the first of them.
+fn lose_the_only_copies(s: &mut Stage) -> usize {
+    let [a, b, laggard] = s.members(P1);
+    s.save(Van(1));
+    s.kill(laggard);
+    s.wait(ms(10));
+    let before = [a, b].map(|node| s.back_up(node));
+    s.save(Van(1));
+    let after = [a, b].map(|node| s.back_up(node));
+    (0..2).for_each(|_| _ = s.save(Van(1)));
+    [a, b].into_iter().for_each(|node| s.kill(node));
+    for (node, (before, after)) in [a, b].into_iter().zip(before.iter().zip(&after)) {
+        let disk = s.back_up(node);
+        for file in after.list().unwrap_or_default() {
+            let [old, new] = [before, after].map(|it| it.read(file, 0, usize::MAX).unwrap_or_default());
+            let written = (0..new.len()).filter(|at| old.get(*at) != new.get(*at));
+            if let FileName::Wal(_) = file {
+                disk.tamper(file, |bytes| written.for_each(|at| bytes[at] = !bytes[at]));
+            }
+        }
+        s.restore(node, &disk, Restoration::Blocks);
+    }
+    s.nodes().for_each(|node| s.start(node));
+    a
+}
+
+#[test]
+fn a_partition_that_has_lost_saved_records_everywhere_takes_no_writes() {
+    Scenario::of(3, 1)
+        .losing_records()
+        .reaches("every replica has lost committed entries")
+        .needs("no vote goes to a log that lacks what damage took")
+        .play(|s| {
+            let damaged = lose_the_only_copies(s);
+            let write = s.send(Van(1));
+            s.wait(secs(10));
+            s.expect(Promise::Saved, s.answer(write).is_none(), "it goes on without saved records");
+
+            s.kill(damaged);
+            s.wait(secs(14));
+            s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+            s.answer_to(write);
+            s.save(Van(1));
+        });
+}

@@ -132,11 +132,15 @@ fn a_reader_has_seen_records_that_a_forced_seal_gives_up() {
         s.wait(secs(14));
 
         s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
-        // A producer with the old route may have to call its write unknown.
-        s.write_through(c);
-        let next = s.send(Van(1));
-        s.saved(next);
-        s.delivered(consumer, next);
+        // A producer with the old route may be unable to tell what became of a write, but only of its first.
+        let first = s.send(Van(1));
+        match s.answer_to(first) {
+            Answer::Saved(..) => s.delivered(consumer, first),
+            answer => s.expect(Promise::Saved, matches!(answer, Answer::Unknown(_)), "it is refused"),
+        }
+        let second = s.send(Van(1));
+        s.saved(second);
+        s.delivered(consumer, second);
     });
 }
 

@@ -21,11 +21,16 @@ pub enum FileName {
     Incoming(PartitionId),
     /// A sealed file found in a folder that no longer says whose it is. Only an operator can tell.
     Orphan(PartitionId),
+    /// Holds room for a start on a full disk, and nothing else.
+    Spare,
 }
 
 impl FileName {
     /// The inverse of `to_string`.
     pub fn parse(text: &str) -> Option<Self> {
+        if text == "spare" {
+            return Some(Self::Spare);
+        }
         let (kind, number) = text.split_once('-')?;
         let number: u64 = number.parse().ok()?;
         let name = match kind {
@@ -52,6 +57,7 @@ impl fmt::Display for FileName {
             Self::Sealed(partition) => write!(f, "sealed-{partition}"),
             Self::Incoming(partition) => write!(f, "incoming-{partition}"),
             Self::Orphan(partition) => write!(f, "orphan-{partition}"),
+            Self::Spare => write!(f, "spare"),
         }
     }
 }

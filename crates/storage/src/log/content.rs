@@ -15,6 +15,7 @@ const CHUNK_BYTES: usize = size_of::<Chunk>();
 pub struct Outline {
     pub hard_state: HardState,
     pub demoted: bool,
+    pub lost: Lost,
     pub committed: u64,
     /// The entry before the first one kept.
     pub compacted: LogPosition,
@@ -23,6 +24,21 @@ pub struct Outline {
     /// What has been written to the segment. Only partitions have any.
     pub chunks: Vec<Chunk>,
     pub snapshot: Option<StoredSnapshot>,
+}
+
+/// How far a log is known to have gone before damage cut it short. It may have gone further.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    /// The last entry that it had.
+    pub last: LogPosition,
+    /// The last index that it knew to be committed.
+    pub committed: u64,
+}
+
+impl Lost {
+    pub(crate) fn note(&mut self, last: LogPosition, committed: u64) {
+        (self.last, self.committed) = (self.last.max(last), self.committed.max(committed));
+    }
 }
 
 /// A log as it is restated: its outline, and the entries that are in no chunk.
@@ -114,6 +130,7 @@ impl Content {
 
     /// Drops the entries after `index`, committed or not, because they have been lost.
     pub fn cut_short(&mut self, index: u64) {
+        self.note_loss();
         self.tail.drop_after(index);
         self.outline.terms.retain(|first| first.index <= index);
         self.outline.committed = self.outline.committed.min(index);
@@ -132,12 +149,20 @@ impl Content {
         self.outline.snapshot.replace(snapshot)
     }
 
+    /// Call this before dropping entries that damage has made useless.
+    pub fn note_loss(&mut self) {
+        let index = self.tail.last_index();
+        let last = LogPosition { term: self.term(index).unwrap_or(0), index };
+        self.outline.lost.note(last, self.outline.committed);
+    }
+
     /// Drops every entry, and starts again from `snapshot` or from nothing.
     pub fn reset(&mut self, snapshot: Option<StoredSnapshot>) {
         let compacted = snapshot.as_ref().map(|snapshot| snapshot.position).unwrap_or_default();
-        let Outline { hard_state, demoted, .. } = self.outline;
+        let Outline { hard_state, demoted, lost, .. } = self.outline;
         let committed = compacted.index;
-        let outline = Outline { hard_state, demoted, committed, compacted, snapshot, ..Outline::default() };
+        let outline =
+            Outline { hard_state, demoted, lost, committed, compacted, snapshot, ..Outline::default() };
         *self = Image { outline, entries: Vec::new() }.into();
     }
 }

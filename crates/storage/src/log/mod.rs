@@ -14,7 +14,7 @@ use std::cell::{Ref, RefCell};
 use std::fmt;
 use std::rc::Rc;
 
-pub use content::{Content, Image};
+pub use content::{Content, Image, Lost};
 pub use cutter::Cutter;
 pub use snapshot::StoredSnapshot;
 pub use state::{Shared, State};
@@ -181,6 +181,11 @@ impl Log {
     /// Whether the log may have lost something that was durable, and has not caught up since.
     pub fn is_demoted(&self) -> bool {
         self.state().content.outline.demoted
+    }
+
+    /// What damage is known to have taken from it, now or ever.
+    pub fn lost(&self) -> Lost {
+        self.state().content.outline.lost
     }
 
     /// Demotes the log, or says that it has caught up.

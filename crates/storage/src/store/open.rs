@@ -11,6 +11,7 @@ use tidelog_protocol::{BootId, LogId, NodeId, Random};
 
 use super::basics::Boot;
 use super::reads::Shelf;
+use super::room::with_spare_room;
 use super::salvage::Salvage;
 use super::{Basics, Store};
 use crate::error::WriteError;
@@ -22,10 +23,10 @@ impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
     /// so does one that no longer says whose it is.
     pub fn open(disk: Arc<dyn Disk>, options: Options, random: &mut Random) -> Result<Self, OpenError> {
-        let space = disk.space()?;
         let mut salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
         let (basics, boot) = begin_boot(&mut salvage, BootId::random(random));
-        let (writer, wal) = record_boot(&disk, &options, &salvage, &basics, boot.first_write)?;
+        let (writer, wal) =
+            with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
 
         let shared = Rc::new(Shared::new(disk, options, wal));
         let logs = salvage.replay.logs.into_iter().map(|(id, content)| {
@@ -51,7 +52,9 @@ impl Store {
         };
         store.sweep_folder()?;
         store.note_short_segments();
-        store.on_space(space);
+        // A quota holds only from here on, so that it cannot keep the node from starting.
+        store.on_space(store.shared.disk.space()?);
+        store.keep_spare_room();
         Ok(store)
     }
 
@@ -62,7 +65,7 @@ impl Store {
             self.logs.values().filter_map(|log| log.state().snapshot_file()).collect();
         for file in disk.list()? {
             let is_used = match file {
-                FileName::Manifest(_) | FileName::Sealed(_) | FileName::Orphan(_) => true,
+                FileName::Manifest(_) | FileName::Sealed(_) | FileName::Orphan(_) | FileName::Spare => true,
                 FileName::Wal(number) => self.writer.as_ref().is_some_and(|writer| writer.uses(number)),
                 FileName::Snapshot(_) => snapshots.contains(&file),
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),

@@ -8,10 +8,10 @@ use tidelog_protocol::{LogId, LogPosition, marks};
 
 use super::Basics;
 use super::refill::Reference;
-use crate::Options;
 use crate::log::{Content, Image};
 use crate::segment::Chunk;
 use crate::wal::{Op, Scan, Subject};
+use crate::{Entry, Options};
 
 #[derive(Default)]
 pub struct Replay {
@@ -75,18 +75,15 @@ impl Replay {
                 self.pins.remove(&Subject::Log(log));
                 self.forget(log);
             }
-            Op::Append { log, .. } | Op::Placed { log, .. } if self.cut_off.contains(&log) => {}
+            Op::Placed { log, .. } if self.cut_off.contains(&log) => {}
             Op::Placed { log, first_hollow, chunks } => {
                 let references = chunks.into_iter().map(|chunk| Reference { chunk, first_hollow });
                 self.references.entry(log).or_default().extend(references);
             }
             Op::Settled { log, first, last_term, chunks } => self.settle(log, first, last_term, chunks),
-            Op::Append { log, previous_term, committed, entries } => self.change(log, |content| {
-                if entries.first().and_then(|first| content.term_before(first.index)) == Some(previous_term) {
-                    entries.into_iter().for_each(|entry| content.append(entry));
-                    content.commit_to(committed);
-                }
-            }),
+            Op::Append { log, previous_term, committed, entries } => {
+                self.append(log, previous_term, committed, entries)
+            }
             Op::HardState(log, hard_state) => {
                 self.change(log, |content| content.outline.hard_state = hard_state)
             }
@@ -100,6 +97,20 @@ impl Replay {
                 }
             }),
         }
+    }
+
+    /// Entries that follow a gap are dropped, but the log remembers that it had them.
+    fn append(&mut self, log: LogId, previous_term: u64, committed: u64, entries: Vec<Entry>) {
+        let is_cut_off = self.cut_off.contains(&log);
+        self.change(log, |content| {
+            let term_before = entries.first().and_then(|first| content.term_before(first.index));
+            if !is_cut_off && term_before == Some(previous_term) {
+                entries.into_iter().for_each(|entry| content.append(entry));
+                content.commit_to(committed);
+            } else if let Some(last) = entries.last() {
+                content.outline.lost.note(LogPosition { term: last.term, index: last.index }, committed);
+            }
+        });
     }
 
     fn settle(&mut self, log: LogId, first: usize, last_term: u64, chunks: Vec<Chunk>) {

@@ -4,7 +4,7 @@ use tidelog_protocol::marks;
 
 use super::Store;
 use crate::error::WriteError;
-use crate::{Fatal, Lane, Space};
+use crate::{Disk, Fatal, FileName, Lane, Space};
 
 #[derive(Default)]
 pub struct Room {
@@ -26,6 +26,22 @@ impl Room {
     }
 }
 
+/// Gives up the spare file if `write` finds no other room. A node that cannot record its boot cannot start.
+pub fn with_spare_room<T>(
+    disk: &dyn Disk,
+    write: impl Fn() -> Result<T, WriteError>,
+) -> Result<T, WriteError> {
+    match write() {
+        Err(WriteError::Full) => {
+            marks::reached("storage: spare room used for a start");
+            disk.remove(FileName::Spare)?;
+            disk.sync_folder()?;
+            write()
+        }
+        result => result,
+    }
+}
+
 impl Store {
     /// Whether to refuse new records. It turns true while there is still room for votes, seals and the map.
     pub fn is_full(&self) -> bool {
@@ -44,6 +60,14 @@ impl Store {
                 state.ask_for_attention(&store.shared);
             });
         });
+    }
+
+    /// Sets room aside for a few write-ahead files. If that fails, the next start tries again.
+    pub(super) fn keep_spare_room(&self) {
+        if !self.is_full() {
+            let _ =
+                self.shared.disk.resize(FileName::Spare, (self.shared.options.wal_bytes / 64).max(48 << 10));
+        }
     }
 
     pub(super) fn watch_room(&mut self) {

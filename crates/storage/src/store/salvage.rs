@@ -97,6 +97,7 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snap
                 content.outline.snapshot = None;
                 if content.outline.compacted.index > 0 {
                     content.outline.demoted = true;
+                    content.note_loss();
                     content.reset(None);
                 }
             }

@@ -132,7 +132,11 @@ impl Scan {
 
     fn find(&self, write: u64) -> io::Result<Option<(Batch, Extent)>> {
         for extent in self.extents.get(&write).into_iter().flatten() {
-            let payload = sectors::gather(write, extent.sectors, &self.sectors(extent)?);
+            let mut read = self.sectors(extent)?;
+            let payload = sectors::gather(write, extent.sectors, &read).or_else(|| {
+                sectors::correct(write, &mut read);
+                sectors::gather(write, extent.sectors, &read)
+            });
             if let Some(batch) = payload.and_then(|payload| codec::decode(&payload).ok()) {
                 return Ok(Some((batch, *extent)));
             }

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! A crash leaves each sector old or new, and either passes its checksum. So a sector that fails has been
-//! damaged. The last sector's parity makes up for any one other.
+//! damaged. The last sector's parity makes up for any one other. It also shows which bits have flipped, so
+//! any number of sectors can be put right if each has only a bad byte or two.
 
 use bytes::{Buf, BufMut};
 
@@ -16,6 +17,8 @@ use crate::piece::{self, CHECKSUM_BYTES};
 const LABEL_BYTES: usize = 16;
 const BODY_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
 const SEED: u64 = crate::FORMAT_VERSION as u64;
+/// With more bad bytes than this, trying them in pairs would take too long.
+const MAX_BAD_BYTES: usize = 64;
 
 /// The room to leave before a payload, for its length and checksum.
 pub const PREFIX_BYTES: usize = 4 + CHECKSUM_BYTES;
@@ -26,6 +29,14 @@ pub struct Label {
     pub write: u64,
     pub place: u32,
     pub sectors: u32,
+}
+
+impl Label {
+    fn put(self, out: &mut impl BufMut) {
+        out.put_u64_le(self.write);
+        out.put_u32_le(self.place);
+        out.put_u32_le(self.sectors);
+    }
 }
 
 /// What a sector turns out to be.
@@ -53,9 +64,7 @@ pub fn spread(write: u64, prefixed: &mut [u8], out: &mut [u8]) {
     for (place, sector) in (0..).zip(out.chunks_exact_mut(SECTOR_BYTES)) {
         let (checked, checksum) = sector.split_at_mut(LABEL_BYTES + BODY_BYTES);
         let mut rest = &mut *checked;
-        rest.put_u64_le(write);
-        rest.put_u32_le(place);
-        rest.put_u32_le(sectors);
+        Label { write, place, sectors }.put(&mut rest);
         if place + 1 == sectors {
             rest.put_slice(&parity);
         } else {
@@ -106,6 +115,39 @@ pub fn gather(write: u64, sectors: u32, read: &[u8]) -> Option<Vec<u8>> {
     let (checksum, rest) = rest.split_first_chunk()?;
     let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
     (piece::checksum(payload, write) == *checksum).then(|| payload.to_vec())
+}
+
+/// Puts right those of a write's sectors that have only a bad label, or a bad byte or two besides.
+pub fn correct(write: u64, read: &mut [u8]) {
+    let sectors = read.as_chunks_mut::<SECTOR_BYTES>().0;
+    let mut flipped = [0; BODY_BYTES];
+    sectors.iter().for_each(|sector| xor(&mut flipped, &sector[LABEL_BYTES..]));
+    let errors: Vec<_> = (LABEL_BYTES..).zip(flipped).filter(|(_, bits)| *bits != 0).collect();
+    let count = sectors.len() as u32;
+    let garbled: Vec<_> = (0..).zip(sectors).filter(|(_, it)| classify(it) == Sector::Garbled).collect();
+    if errors.len().max(garbled.len()) > MAX_BAD_BYTES {
+        return;
+    }
+    for (place, sector) in garbled {
+        Label { write, place, sectors: count }.put(&mut &mut sector[..]);
+        if let Some(good) = guesses(*sector, &errors).find(|guess| classify(guess) != Sector::Garbled) {
+            tidelog_protocol::marks::reached("storage: flipped bytes put right");
+            *sector = good;
+        }
+    }
+}
+
+/// The sector with none, each one and each two of `errors` undone.
+fn guesses(sector: [u8; SECTOR_BYTES], errors: &[(usize, u8)]) -> impl Iterator<Item = [u8; SECTOR_BYTES]> {
+    let undo = |mut sector: [u8; SECTOR_BYTES], (at, bits): &(usize, u8)| {
+        sector[*at] ^= bits;
+        sector
+    };
+    let changed = errors.iter().enumerate().flat_map(move |(earlier, first)| {
+        let once = undo(sector, first);
+        std::iter::once(once).chain(errors[..earlier].iter().map(move |second| undo(once, second)))
+    });
+    std::iter::once(sector).chain(changed)
 }
 
 fn xor(parity: &mut [u8], body: &[u8]) {
