@@ -121,7 +121,6 @@ impl Archive {
     pub fn on_sealed(&mut self, partition: PartitionId) {
         self.puller.on_sealed(partition);
         if !self.is_damaged(partition) {
-            self.scrubber.on_written(partition);
             self.scrubber.on_sealed(partition);
         }
     }
@@ -136,7 +135,7 @@ impl Archive {
         match upkeep {
             Upkeep::Advanced(repair, progress) => {
                 if progress == Progress::Finished {
-                    self.scrubber.on_written(repair.partition());
+                    self.scrubber.on_repaired(repair.partition());
                 }
                 self.puller.on_step(now, repair, progress);
             }

@@ -85,13 +85,20 @@ impl Scrubber {
     }
 
     /// This node has just sealed, copied or mended the file, and knows of nothing wrong with it.
-    pub fn on_written(&mut self, partition: PartitionId) {
+    fn on_written(&mut self, partition: PartitionId) {
         if !self.suspects.files.contains(&partition) {
             self.sound.push(partition);
         }
     }
 
+    /// Copying or mending a file checks all of it.
+    pub fn on_repaired(&mut self, partition: PartitionId) {
+        self.on_written(partition);
+        self.fresh.files.remove(&partition);
+    }
+
     pub fn on_sealed(&mut self, partition: PartitionId) {
+        self.on_written(partition);
         if self.fresh.files.len() < MAX_FRESH {
             self.fresh.files.insert(partition);
         }

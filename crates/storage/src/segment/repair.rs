@@ -128,7 +128,11 @@ impl Repair {
             self.footer = Some(footer);
         }
         let mut unchecked = self.unchecked.take().unwrap_or_default();
-        let progress = self.check_window(&mut unchecked, answer);
+        let progress = match self.check_window(&mut unchecked, answer) {
+            // What follows is likely to be needed too, and finding that out is not worth a job of its own.
+            Ok(Progress::Paused) if answer.is_some() => self.check_window(&mut unchecked, None),
+            progress => progress,
+        };
         self.unchecked = Some(unchecked);
         progress
     }

@@ -1,0 +1,10 @@
+# Copying a file took two disk jobs for each step
+
+**Found by** the random search, in one seed of 2,000. A wiped node with a slow disk had 26 files still to copy when its
+30 s were up. Nothing was stuck: it copied about four files a second throughout.
+
+Each window of a file cost one job to write it, and another to find that the next window was missing too. Those jobs
+run one at a time. Now the first job does both. The limit in the test is unchanged.
+
+The change shifts that seed's timing, so its passing proves little by itself. The simulator's windows are a few hundred
+bytes and real ones 640 KiB, so a real node gains much less.
