@@ -7,10 +7,10 @@ use tidelog_protocol::{Member, PartitionId};
 use tidelog_replica::{Errand, Question, Task};
 
 use crate::Node;
+use crate::listings::{LONGEST_PAGE, page_length};
 use crate::message::Petition;
 
 const MAX_MEMBERS: usize = 16;
-const LINEAGE_PAGE: usize = 512;
 
 /// What one copy of the map makes of a question.
 pub(crate) enum Lookup {
@@ -41,16 +41,19 @@ impl Node {
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 return self.petition(0, Petition::Call(call, request));
             }
-            Request::Locate(_)
-            | Request::Resolve(_)
-            | Request::Lineage { .. }
-            | Request::Partition(..)
-            | Request::History { .. } => match look_up(self.map.map(), &request) {
-                Lookup::Found(response) => Ok(response),
-                Lookup::Missing(_) => return self.petition(0, Petition::Call(call, request)),
-            },
+            Request::Locate(_) | Request::Resolve(_) | Request::Partition(..) => {
+                return self.answer_from_own_map(call, request);
+            }
+            Request::Lineage { .. } | Request::History { .. } => return self.listings.enqueue(call, request),
         };
         self.answer(call.caller, NodeFrame::Reply(call.id, reply));
+    }
+
+    pub(crate) fn answer_from_own_map(&mut self, call: Call, request: Request) {
+        match look_up(self.map.map(), &request) {
+            Lookup::Found(response) => self.answer(call.caller, NodeFrame::Reply(call.id, Ok(response))),
+            Lookup::Missing(_) => self.petition(0, Petition::Call(call, request)),
+        }
     }
 
     fn ask(&mut self, call: Call, partition: PartitionId, question: Question) {
@@ -94,12 +97,12 @@ pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
             None => Refusal::UnknownStream(stream.clone()),
         }),
         Request::Lineage { from, after } => {
-            let page = map.lineage(from, *after, LINEAGE_PAGE).map(Response::Lineage);
+            let page = map.lineage(from, *after, page_length(from.range)).map(Response::Lineage);
             or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
         }
         Request::Partition(stream, id) => look_up_partition(map, stream, *id),
         Request::History { stream, after } => {
-            let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LINEAGE_PAGE));
+            let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LONGEST_PAGE));
             or_missing(page.map(Response::History), Refusal::UnknownStream(stream.clone()))
         }
         _ => Lookup::Missing(Refusal::Invalid("the map has no answer to that".into())),

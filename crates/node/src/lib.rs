@@ -16,6 +16,7 @@ mod config;
 mod founding;
 mod ledgers;
 mod links;
+mod listings;
 mod map_copy;
 mod message;
 mod metadata;

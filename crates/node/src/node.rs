@@ -16,6 +16,7 @@ use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
 use crate::ledgers::Ledgers;
 use crate::links::Links;
+use crate::listings::Listings;
 use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
@@ -42,6 +43,7 @@ pub struct Node {
     pub(crate) feeds: Feeds,
     pub(crate) router: Router,
     pub(crate) clients: Clients,
+    pub(crate) listings: Listings,
     pub(crate) metadata: MetadataHost,
     pub(crate) ledgers: Ledgers,
     pub(crate) reporter: Reporter,
@@ -90,6 +92,7 @@ impl Node {
             feeds: Feeds::new(config.tuning.push_interval),
             router: Router::default(),
             clients: Clients::default(),
+            listings: Listings::default(),
             metadata: MetadataHost::new(snapshot_after_bytes),
             ledgers: Ledgers::new(snapshot_after_bytes),
             reporter: Reporter::new(now.instant),
@@ -276,7 +279,7 @@ impl Endpoint for Node {
         self.follow_map();
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
-        wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive());
+        wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());
         let place = (self.base.me, self.metadata.is_in_office());
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 

@@ -73,7 +73,10 @@ impl Lineage {
             shared.is_some_and(|shared| span.end == ENDLESS || span.end > from.next.lowest(shared))
         };
         let start = self.spans.partition_point(|span| span.id <= after);
-        self.spans.range(start..).filter(is_unread).map(|span| span.id)
+        // A reader near the end has tens of thousands behind it, and this rules them out cheaply.
+        let lowest = from.next.lowest(from.range);
+        let recent = self.spans.range(start..).filter(move |span| span.end == ENDLESS || span.end > lowest);
+        recent.filter(is_unread).map(|span| span.id)
     }
 
     /// The floor inside `range`, and zero outside it, which keeps a narrow reader's pages small.
