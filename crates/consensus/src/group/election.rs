@@ -33,7 +33,10 @@ impl Group {
         }
         self.leaderless_since =
             if self.leader().is_some() { Instant::NEVER } else { self.leaderless_since.min(now) };
-        let is_content = self.leader().is_some_and(|leader| !self.should_depose(leader, around));
+        let is_invited =
+            self.invitation.is_some_and(|(term, until)| term == self.raw.raft.term && now < until);
+        let is_content =
+            !is_invited && self.leader().is_some_and(|leader| !self.should_depose(leader, around));
         if is_content || !has_majority || !self.may_stand(peers) {
             self.stand_at = Instant::NEVER;
             return;
@@ -47,7 +50,8 @@ impl Group {
                 if around.reluctant || peers.is_slow(self.me) { RETRY.end } else { Duration::ZERO };
             self.stand_at = now + STAGGER * ahead as u32 + courtesy + reluctance;
         }
-        if now >= self.stand_at {
+        if now >= self.stand_at || is_invited {
+            self.invitation = None;
             self.give_election_time(around);
             self.stand();
         }
@@ -71,6 +75,12 @@ impl Group {
             && is_quick(self.me)
             && self.members.has_majority(is_quick)
             && marks::rule("followers depose a slow leader")
+    }
+
+    /// Under load, the word to take over often comes with a commit that has yet to be applied.
+    pub(super) fn take_over_soon(&mut self, term: u64, now: Instant) {
+        marks::reached("successor was not ready to take over");
+        self.invitation = Some((term, now + RETRY.start));
     }
 
     fn stand(&mut self) {

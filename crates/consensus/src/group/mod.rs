@@ -57,6 +57,8 @@ pub struct Group {
     leaderless_since: Instant,
     /// When to stand for election, if there is still no leader.
     stand_at: Instant,
+    /// The term whose leader has asked it to take over, and until when that leader will wait.
+    invitation: Option<(u64, Instant)>,
     /// When to go on replaying the log, after a start.
     replay_at: Instant,
     bytes_since_snapshot: u64,
@@ -104,6 +106,7 @@ impl Group {
             tenure: None,
             leaderless_since: around.now.instant,
             stand_at: Instant::NEVER,
+            invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
             bytes_since_snapshot: 0,
             dismissed: false,
@@ -134,7 +137,10 @@ impl Group {
         }
         match &mut message {
             Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around.peers) => return,
-            Raft::TakeOver if around.reluctant || !self.may_stand(around.peers) => return,
+            Raft::TakeOver if around.reluctant => return,
+            Raft::TakeOver if !self.may_stand(around.peers) => {
+                return self.take_over_soon(term, around.now.instant);
+            }
             Raft::TakeOver => self.give_election_time(around),
             // The leader remembers more of our log than we do. It will hear of our new boot, but the
             // library would panic now, and entries that we do have may not be the ones it means.
