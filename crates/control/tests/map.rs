@@ -127,6 +127,21 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset) {
     known.partitions.iter().chain(&news.partitions).for_each(|(range, id)| routes.raise(*range, *id));
     assert!(routes.iter().eq(map.open_partitions(stream).map(|it| (it.range, &it.id))));
 
+    // So is a dashboard that knew the history, a page at a time.
+    let history = |map: &Map, after, limit| {
+        let sealed = map.history(stream, after, limit).into_iter().flat_map(|page| page.sealed);
+        sealed.map(|(partition, _)| partition.id).collect::<Vec<_>>()
+    };
+    let mut seen = history(before, None, usize::MAX);
+    while let [next] = history(map, seen.last().copied(), 1)[..] {
+        seen.push(next);
+    }
+    let is_kept = |id: &PartitionId| matches!(map.standing(*id), Standing::Sealed(it) if it.stream == stream);
+    seen.retain(is_kept);
+    assert_eq!(map.history(stream, None, 0).unwrap().oldest, seen.first().copied());
+    seen.sort();
+    assert!(seen.into_iter().eq(ids(map).filter(is_kept)));
+
     let range = HashRange::ALL.slices(5).nth(1).unwrap();
     let from = Checkpoint { stream, range, next: RangeMap::filled(offset) };
     let unread = ids(map).filter(|id| match map.standing(*id) {

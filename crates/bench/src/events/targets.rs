@@ -16,6 +16,7 @@ impl Director {
         let free = self.free_nodes();
         let mut victims = match event.target {
             Target::All => (0..stage.nodes.addresses().len()).collect(),
+            Target::Last => Vec::from_iter(free.last().copied()),
             Target::Zone => self.zone(random).await?,
             Target::Leader | Target::Majority | Target::SealedHolder => {
                 let lineage = event.target == Target::SealedHolder;

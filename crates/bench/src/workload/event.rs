@@ -95,6 +95,7 @@ pub enum Target {
     MetadataLeader,
     MetadataMajority,
     Zone,
+    Last,
     All,
 }
 

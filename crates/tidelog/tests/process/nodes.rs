@@ -66,6 +66,7 @@ fn nodes_wait_to_be_founded_and_say_when_they_are_ready() {
     assert_eq!(cluster.tidelog("init --json").json(), founded, "a second init changes nothing");
     eventually("the node is ready", || http_get(&http, "/readyz").contains(" 200 ").then_some(()));
     let metrics = http_get(&http, "/metrics");
+    assert!(metrics.contains("\ntidelog_commit_wait_seconds_bucket{le=\"+Inf\"} "));
     assert!(
         metrics.contains("\ntidelog_metadata_requests_total ")
             && metrics.contains("\ntidelog_redirects_total 0\n")

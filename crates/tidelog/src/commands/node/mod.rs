@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
+use tidelog_client::Client;
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
 use tidelog_server::{NodeConfig, Options, Routes, Security};
@@ -25,7 +26,7 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_LISTEN", value_name = "HOST:PORT", value_parser = units::address)]
     #[arg(default_value = "127.0.0.1:7450")]
     listen: Address,
-    /// Where to serve metrics and health checks [default: nowhere]
+    /// Where to serve the dashboard, the Kinesis API, metrics and health checks [default: nowhere]
     #[arg(long, env = "TIDELOG_HTTP", value_name = "HOST:PORT", value_parser = units::address)]
     http: Option<Address>,
     /// Nodes to join the cluster through. Every node may be given the same list
@@ -84,7 +85,18 @@ pub fn run(mut args: Args) -> Result<()> {
         listen: args.listen,
         http: args.http,
     };
-    tidelog_server::run(options, Routes::default())
+    let routes = routes(&options)?;
+    tidelog_server::run(options, routes)
+}
+
+/// The services on the HTTP port are clients of the cluster like any other, which find it through this node.
+fn routes(options: &Options) -> Result<Routes> {
+    let client = Client::new(options.listen.as_str())?;
+    let identity = if let Security::Tls(identity) = &options.security { Some(identity) } else { None };
+    Ok(Routes {
+        guarded: tidelog_dashboard::routes(&client, identity),
+        self_guarding: tidelog_kinesis::routes(&client, identity),
+    })
 }
 
 impl Args {

@@ -1,0 +1,123 @@
+// Asks the node for figures, for as long as the page is in sight, and hands them to the chart and the panels.
+
+import { Chart } from "./chart.js";
+import { byId, element } from "./format.js";
+import { Lineage } from "./lineage.js";
+import { forgetStream, showCluster, showGroups, showHealth, showNoGroups, showThroughput } from "./panels.js";
+
+const RETRY_MS = 1000;
+const TIMEOUT_MS = 15_000;
+
+const chart = new Chart();
+const troubles = new Map();
+// The stream that is shown, and the means to stop asking about it.
+let watched = { stream: null, stop: new AbortController() };
+
+async function ask(what, question, signal) {
+  // Not relative to the page's own address, which may have a password in it.
+  const url = new URL(
+    `dashboard/${what}?${new URLSearchParams(question)}`,
+    location.origin + location.pathname,
+  );
+  const signals = AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)].filter(Boolean));
+  const response = await fetch(url, { signal: signals, cache: "no-store" }).catch(() => {
+    throw new Error("This node does not answer. Any other node has the same dashboard.");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// Runs `step` again and again. Each time it says how long to wait.
+async function repeat(step, onTrouble, signal) {
+  while (!signal?.aborted) {
+    const pause = await step().catch((error) => void (signal?.aborted || onTrouble(error.message)));
+    await new Promise((resolve) => setTimeout(resolve, pause ?? RETRY_MS));
+    // A hidden page gets no frames, so it asks nothing.
+    await new Promise(requestAnimationFrame);
+  }
+}
+
+function setTrouble(source, words) {
+  troubles.set(source, words);
+  byId("trouble").textContent = [...troubles.values()].find(Boolean) ?? "";
+}
+
+async function updateCluster() {
+  const cluster = await ask("cluster");
+  setTrouble("cluster", null);
+  chart.setClock(cluster.now);
+  showCluster(cluster);
+  offerStreams(cluster.streams);
+  return cluster.again_in;
+}
+
+function offerStreams(names) {
+  const menu = byId("stream");
+  if (`${[...menu.options].map((option) => option.value)}` !== `${names}`) {
+    menu.replaceChildren(...names.map((value) => element("option", { value }, value)));
+  }
+  const wanted = location.hash.slice(1);
+  const stream = [wanted, watched.stream].find((name) => names.includes(name)) ?? names[0] ?? null;
+  [menu.value, menu.hidden, byId("empty").hidden] = [stream, stream === null, stream !== null];
+  if (stream !== watched.stream) watch(stream);
+}
+
+function watch(stream) {
+  watched.stop.abort();
+  watched = { stream, stop: new AbortController() };
+  const { signal } = watched.stop;
+  let lineage = new Lineage(null);
+  chart.show(lineage);
+  chart.follow(null);
+  forgetStream();
+  setTrouble("stream", null);
+  if (stream === null) return;
+
+  async function updateLineage() {
+    const open = await ask("open", { stream }, signal);
+    // A name may pass to a new stream, which has a new history and perhaps hashes keys another way.
+    if (open.stream !== lineage.stream) {
+      lineage = new Lineage(open.stream);
+      followKey();
+    }
+    for (let more = true; more;) {
+      const page = await ask(
+        "history",
+        { stream, ...(lineage.lastSealed && { after: lineage.lastSealed }) },
+        signal,
+      );
+      if (page.stream === lineage.stream) lineage.takeHistory(page);
+      more = page.more && page.stream === lineage.stream;
+    }
+    lineage.takeOpen(open);
+    chart.show(lineage);
+    showThroughput(open);
+    setTrouble("stream", null);
+    return open.again_in;
+  }
+
+  async function updateGroups() {
+    const groups = await ask("groups", { stream }, signal);
+    showGroups(groups);
+    return groups.again_in;
+  }
+
+  repeat(updateLineage, (words) => setTrouble("stream", words), signal);
+  repeat(updateGroups, showNoGroups, signal);
+}
+
+async function followKey() {
+  const [{ stream, stop }, key] = [watched, byId("key").value];
+  const answer = key && stream ? await ask("hash", { stream, key }, stop.signal).catch(() => null) : null;
+  if (key === byId("key").value && stream === watched.stream) chart.follow(answer?.hash ?? null);
+}
+
+byId("key").oninput = followKey;
+byId("stream").onchange = ({ target }) => {
+  location.hash = target.value;
+  watch(target.value);
+};
+repeat(updateCluster, (words) => {
+  setTrouble("cluster", words);
+  showHealth("Unknown", "bad");
+});

@@ -1,0 +1,115 @@
+// The figures beside the lineage.
+
+import { byId, bytes, count, duration, element, plural, rough } from "./format.js";
+
+const TREND_MS = 120_000;
+
+// The last two minutes of some figures, as lines. `styles` has a class for each line.
+class Trend {
+  #samples = [];
+
+  constructor(id, ...styles) {
+    Object.assign(this, { id, styles });
+  }
+
+  clear() {
+    this.#samples = [];
+    byId(this.id).replaceChildren();
+  }
+
+  add(time, ...values) {
+    this.#samples = [
+      ...this.#samples.filter((it) => it.time > time - TREND_MS && it.time < time),
+      { time, values },
+    ];
+    const since = this.#samples[0].time;
+    const highest = Math.max(1e-9, ...this.#samples.flatMap((it) => it.values));
+    const paths = this.styles.flatMap((style, line) => {
+      const point = (it) => [(it.time - since) / (time - since || 1), 1 - it.values[line] / highest];
+      const points = this.#samples.map(point).join(" ");
+      return [path(`area ${style}`, `M 0,1 ${points} V 1`), path(`line ${style}`, `M ${points}`)];
+    });
+    byId(this.id).replaceChildren(...paths);
+  }
+}
+
+function path(style, outline) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", "path");
+  made.setAttribute("class", style);
+  made.setAttribute("d", outline);
+  return made;
+}
+
+const throughput = new Trend("throughput", "good");
+const commitWaits = new Trend("waits", "warn", "good");
+
+const row = (properties, ...cells) =>
+  element("tr", properties, ...cells.map((cell) => element("td", {}, cell)));
+const wait = (ms) => (ms === undefined ? "–" : duration(ms));
+
+export function forgetStream() {
+  throughput.clear();
+  byId("records").textContent = "–";
+  for (const id of ["bytes", "groups", "groups-note"]) byId(id).replaceChildren();
+}
+
+export function showThroughput({ open, taken_at }) {
+  const total = (figure) => open.reduce((sum, partition) => sum + partition[figure], 0);
+  byId("records").textContent = rough(total("records_per_s"));
+  byId("bytes").textContent = `${bytes(total("bytes_per_s"))}/s`;
+  throughput.add(taken_at, total("records_per_s"));
+}
+
+export function showGroups({ groups, not_shown }) {
+  const rows = groups.map(({ name, members, lag }) =>
+    row({}, name, count(members), lag === null ? "?" : rough(lag)),
+  );
+  byId("groups").replaceChildren(...rows);
+  const more = not_shown ? `and ${count(not_shown)} more` : "";
+  byId("groups-note").textContent = groups.length ? more : "No group reads this stream.";
+}
+
+export function showNoGroups(why) {
+  byId("groups").replaceChildren();
+  byId("groups-note").textContent = why;
+}
+
+export function showHealth(words, style) {
+  Object.assign(byId("health"), { textContent: words, className: `pill ${style}` });
+}
+
+export function showCluster({ nodes, problems, waits, taken_at }) {
+  const down = nodes.filter((node) => !node.up).length;
+  if (!problems.length) showHealth("Healthy", "good");
+  else if (down === nodes.length) showHealth("No controller", "bad");
+  else showHealth(down ? `${plural(down, "node")} down` : "Degraded", down ? "bad" : "warn");
+
+  byId("p50").textContent = wait(waits?.p50);
+  byId("p99").textContent = wait(waits?.p99);
+  commitWaits.add(taken_at, waits?.p99 ?? 0, waits?.p50 ?? 0);
+
+  // Among a thousand nodes, those that need a look come first.
+  const urgency = (node) => (!node.up ? 2 : node.repairing || node.draining ? 1 : 0);
+  byId("nodes").replaceChildren(...nodes.toSorted((a, b) => urgency(b) - urgency(a)).map(nodeRow));
+
+  const repairing = nodes.reduce((sum, node) => sum + node.repairing, 0);
+  const busy = repairing ? `${plural(repairing, "replica")} catching up or being copied.` : "";
+  byId("repair").textContent = problems.length ? busy : "All data has its full count of replicas.";
+  byId("problems").replaceChildren(...problems.map((problem) => element("li", {}, problem)));
+}
+
+function nodeRow({ address, zone, up, draining, controller, leads, open, sealed, repairing, waits }) {
+  const state = !up ? "down" : draining ? "draining" : repairing ? "repairing" : null;
+  const className = `${!up ? "bad" : state ? "warn" : "good"} ${controller ? "controller" : ""}`;
+  const title = [address, `zone ${zone}`, controller && "leads the metadata group", state]
+    .filter(Boolean)
+    .join(", ");
+  return row(
+    { className, title },
+    address,
+    count(leads),
+    count(open),
+    count(sealed),
+    state ?? wait(waits?.p99),
+  );
+}

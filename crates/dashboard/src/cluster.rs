@@ -1,0 +1,70 @@
+//! The cluster's nodes, health and waits, and the names of its streams.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidelog_client::Error;
+use tidelog_protocol::wire::{NodeStatus, Refusal};
+
+use crate::{Answer, Viewer};
+
+/// How much an open dashboard may have the metadata group look over in a second.
+const NODES_AND_STREAMS_PER_S: f64 = 250.0;
+
+pub(crate) async fn serve(viewer: Viewer) -> Answer {
+    let figures = viewer.session.cluster.get((), survey(&viewer)).await?;
+    Ok(figures.stamp(figures.value.clone()))
+}
+
+async fn survey(viewer: &Viewer) -> Result<(Value, f64), Error> {
+    let (status, streams) = (viewer.session.admin.status().await?, stream_names(viewer).await?);
+    let node = |node: &NodeStatus| {
+        json!({
+            "address": node.member.address,
+            "zone": node.zone,
+            "up": node.up,
+            "draining": node.draining,
+            "controller": status.leader.as_ref() == Some(&node.member.address),
+            "leads": node.leads,
+            "open": node.open_replicas,
+            "sealed": node.sealed_replicas,
+            "repairing": node.repairing,
+            "waits": waits(&node.commit_waits),
+        })
+    };
+    let all_waits: Vec<_> = status.nodes.iter().flat_map(|node| node.commit_waits.iter().copied()).collect();
+    let figures = json!({
+        "problems": status.problems,
+        "nodes": status.nodes.iter().map(node).collect::<Value>(),
+        "waits": waits(&all_waits),
+        "streams": streams,
+    });
+    Ok((figures, (status.nodes.len() + streams.len()) as f64 / NODES_AND_STREAMS_PER_S))
+}
+
+/// A viewer who may not list streams sees those that its credential names.
+async fn stream_names(viewer: &Viewer) -> Result<BTreeSet<String>, Error> {
+    match (viewer.session.admin.streams().await, &viewer.credential) {
+        (Err(Error::Refused(Refusal::Denied(_))), Some(credential)) => {
+            Ok(credential.grants.iter().filter_map(|grant| grant.stream.clone()).collect())
+        }
+        (streams, _) => Ok(streams?.into_iter().map(|stream| stream.name).collect()),
+    }
+}
+
+/// The median and the 99th percentile in milliseconds, if anything has waited.
+fn waits(counts: &[(Duration, u64)]) -> Option<Value> {
+    let mut counts = counts.to_vec();
+    counts.sort_unstable();
+    let total: u64 = counts.iter().map(|(_, count)| count).sum();
+    let percentile = |percent: u64| {
+        let mut seen = 0;
+        let (wait, _) = counts.iter().find(|(_, count)| {
+            seen += count;
+            seen * 100 >= total * percent
+        })?;
+        Some(wait.as_secs_f64() * 1000.0)
+    };
+    Some(json!({ "p50": percentile(50)?, "p99": percentile(99)? }))
+}

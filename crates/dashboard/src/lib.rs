@@ -1,0 +1,104 @@
+//! The dashboard: one page, built into the program, and the few questions that it asks.
+//!
+//! The page in `page/` is plain HTML, CSS and JavaScript modules, served as they are written. It keeps the
+//! lineage itself, and asks only for what was sealed since it last asked, which any node can tell from its
+//! own map. What only the metadata group knows is asked once for all viewers, and less often as it grows.
+//!
+//! Each viewer is served with its own rights. Nothing runs while nobody is looking.
+
+#![allow(clippy::disallowed_methods, reason = "this is a shell, and figures are dated by the real clock")]
+
+mod cluster;
+mod files;
+mod recent;
+mod stream;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use serde_json::Value;
+use tidelog_client::{Admin, Client, ClientOptions, Deputy, Error};
+use tidelog_protocol::Credential;
+use tidelog_protocol::wire::{Description, Refusal};
+use tidelog_security::NodeIdentity;
+
+use recent::Recent;
+
+/// Old figures are of little use, so it is better to say that there are none.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Serves `GET /` through `client`. Given a node's identity, each request must carry a [`Credential`] that
+/// the server has checked.
+pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
+    let client = client.with(ClientOptions { call_timeout: PATIENCE, ..ClientOptions::default() });
+    files::routes()
+        .route("/dashboard/cluster", get(cluster::serve))
+        .route("/dashboard/open", get(stream::open))
+        .route("/dashboard/history", get(stream::history))
+        .route("/dashboard/groups", get(stream::groups))
+        .route("/dashboard/hash", get(stream::hash))
+        .with_state(Arc::new(Deputy::new(client, identity.cloned())))
+}
+
+type Sessions = Arc<Deputy<Session>>;
+
+/// What all viewers with one credential share.
+struct Session {
+    admin: Admin,
+    cluster: Recent<(), Value>,
+    /// By the stream's name, as are `groups`.
+    open: Recent<String, Description>,
+    groups: Recent<String, Value>,
+}
+
+impl From<Client> for Session {
+    fn from(client: Client) -> Self {
+        Self { admin: client.admin(), cluster: Recent::new(), open: Recent::new(), groups: Recent::new() }
+    }
+}
+
+struct Viewer {
+    session: Arc<Session>,
+    credential: Option<Credential>,
+}
+
+impl FromRequestParts<Sessions> for Viewer {
+    type Rejection = std::convert::Infallible;
+
+    async fn from_request_parts(request: &mut Parts, sessions: &Sessions) -> Result<Self, Self::Rejection> {
+        let credential = request.extensions.remove::<Credential>();
+        Ok(Self { session: sessions.session(credential.as_ref().map(|it| it.id)), credential })
+    }
+}
+
+/// Why a question has no answer. The page shows the words.
+struct Trouble(Error);
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Trouble {
+    fn into_response(self) -> Response {
+        let status = match self.0 {
+            Error::Refused(Refusal::Denied(_)) => StatusCode::FORBIDDEN,
+            Error::Refused(Refusal::UnknownStream(_)) => StatusCode::NOT_FOUND,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, self.0.to_string()).into_response()
+    }
+}
+
+type Answer = Result<axum::Json<Value>, Trouble>;
+
+fn now_millis() -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

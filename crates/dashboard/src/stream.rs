@@ -1,0 +1,106 @@
+//! One stream: its open partitions, its history, its groups, and where a key falls.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::Query;
+use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tidelog_client::Error;
+use tidelog_protocol::wire::{Description, PartitionStatus};
+use tidelog_protocol::{FastMap, Partition, PartitionId, Timestamp};
+
+use crate::recent::Dated;
+use crate::{Answer, Session, Viewer};
+
+/// How many an open dashboard may have the metadata group list in a second.
+const PARTITIONS_PER_S: f64 = 1024.0;
+const MAX_GROUPS: usize = 32;
+/// A group that is far behind has much history to add up, so lag is given this share of the time at most.
+const SHARE_OF_TIME_FOR_LAG: f64 = 0.05;
+
+#[derive(Deserialize)]
+pub(crate) struct Question {
+    stream: String,
+    after: Option<PartitionId>,
+    #[serde(default)]
+    key: String,
+}
+
+impl Session {
+    async fn describe(&self, stream: &str) -> Result<Arc<Dated<Description>>, Error> {
+        let ask = async {
+            let description = self.admin.describe(stream, false).await?;
+            let seconds = description.partitions.len() as f64 / PARTITIONS_PER_S;
+            Ok((description, seconds))
+        };
+        self.open.get(stream.into(), ask).await
+    }
+
+    async fn lags(&self, stream: &str) -> Result<(Value, f64), Error> {
+        let (mut groups, open) = (self.admin.groups().await?, self.describe(stream).await?);
+        groups.retain(|group| group.stream == stream);
+        let (began, shown) = (Instant::now(), &groups[..groups.len().min(MAX_GROUPS)]);
+        let lags = join_all(shown.iter().map(|group| self.admin.group_lag(&open.value, &group.name))).await;
+        let rows = shown.iter().zip(lags);
+        let rows =
+            rows.map(|(group, lag)| json!({ "name": group.name, "members": group.members, "lag": lag.ok() }));
+        let figures = json!({ "groups": rows.collect::<Value>(), "not_shown": groups.len() - shown.len() });
+        Ok((figures, began.elapsed().as_secs_f64() / SHARE_OF_TIME_FOR_LAG))
+    }
+}
+
+pub(crate) async fn open(viewer: Viewer, Query(question): Query<Question>) -> Answer {
+    let dated = viewer.session.describe(&question.stream).await?;
+    let Description { stream, partitions, members, .. } = &dated.value;
+    let addresses: FastMap<_, _> = members.iter().map(|member| (member.id, &member.address)).collect();
+    let figures = |status: &PartitionStatus| {
+        let mut block = block(&status.partition, status.opened_at, status.next_offset);
+        block["records_per_s"] = json!(status.records_per_s as f32);
+        block["bytes_per_s"] = json!(status.bytes_per_s as u64);
+        block["leader"] = json!(status.leader.and_then(|leader| addresses.get(&leader)));
+        block["resharding"] = json!(status.resharding);
+        block
+    };
+    Ok(dated.stamp(json!({
+        "stream": stream.id,
+        "target_records_per_s": stream.settings.autoscale.and_then(|autoscale| autoscale.records_per_s),
+        "open": partitions.iter().map(figures).collect::<Value>(),
+    })))
+}
+
+pub(crate) async fn history(viewer: Viewer, Query(question): Query<Question>) -> Answer {
+    let page = viewer.session.admin.history(&question.stream, question.after).await?;
+    let sealed = page.sealed.iter().filter_map(|(partition, life)| {
+        let mut block = block(partition, life.start, partition.ending?.offset);
+        block["sealed_at"] = json!(life.end);
+        block["children"] = json!(partition.children);
+        Some(block)
+    });
+    let sealed: Value = sealed.collect();
+    Ok(Json(json!({ "stream": page.stream, "sealed": sealed, "more": page.more, "oldest": page.oldest })))
+}
+
+pub(crate) async fn groups(viewer: Viewer, Query(Question { stream, .. }): Query<Question>) -> Answer {
+    let figures = viewer.session.groups.get(stream.clone(), viewer.session.lags(&stream)).await?;
+    Ok(figures.stamp(figures.value.clone()))
+}
+
+pub(crate) async fn hash(viewer: Viewer, Query(question): Query<Question>) -> Answer {
+    let function = viewer.session.describe(&question.stream).await?.value.stream.hash;
+    Ok(Json(json!({ "hash": function.hash(question.key.as_bytes()).to_string() })))
+}
+
+/// What is drawn of any partition. Hashes go as text, since JavaScript's numbers have only 53 bits.
+fn block(partition: &Partition, opened_at: Timestamp, end: u64) -> Value {
+    json!({
+        "id": partition.id,
+        "first": partition.range.first().to_string(),
+        "last": partition.range.last().to_string(),
+        "parents": partition.parents,
+        "opened_at": opened_at,
+        "records": end.saturating_sub(partition.start),
+    })
+}

@@ -1,0 +1,91 @@
+//! Errors, under the names by which the SDKs decide whether to try again.
+
+use axum::http::StatusCode;
+use serde::Serialize;
+use tidelog_client::Error as ClientError;
+use tidelog_protocol::wire::Refusal;
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Error {
+    #[serde(rename = "__type")]
+    pub kind: Kind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    AccessDenied,
+    ExpiredIterator,
+    IncompleteSignature,
+    /// A write may or may not have been stored. The SDKs try again.
+    InternalFailure,
+    InvalidArgument,
+    InvalidSignature,
+    LimitExceeded,
+    MissingAuthenticationToken,
+    /// A write was not stored. The SDKs try again.
+    ProvisionedThroughputExceeded,
+    RequestTimeout,
+    ResourceInUse,
+    ResourceNotFound,
+    Serialization,
+    /// The SDKs try again.
+    ServiceUnavailable,
+    UnknownOperation,
+    Validation,
+}
+
+impl Kind {
+    pub fn because(self, message: impl ToString) -> Error {
+        Error { kind: self, message: message.to_string() }
+    }
+
+    /// Is this error unless `holds`.
+    pub fn unless(self, holds: bool, message: &str) -> Result<()> {
+        if holds { Ok(()) } else { Err(self.because(message)) }
+    }
+}
+
+impl Serialize for Kind {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        let suffix =
+            if matches!(self, Self::InternalFailure | Self::ServiceUnavailable) { "" } else { "Exception" };
+        serializer.serialize_str(&format!("{self:?}{suffix}"))
+    }
+}
+
+impl Error {
+    pub fn status(&self) -> StatusCode {
+        match self.kind {
+            Kind::InternalFailure => StatusCode::INTERNAL_SERVER_ERROR,
+            Kind::ServiceUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Kind::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            _ => StatusCode::BAD_REQUEST,
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let kind = match refusal {
+            Refusal::Unavailable(_) | Refusal::NoCluster => Kind::ServiceUnavailable,
+            Refusal::UnknownStream(_) | Refusal::NotFound(_) => Kind::ResourceNotFound,
+            Refusal::StreamExists(_) => Kind::ResourceInUse,
+            Refusal::Invalid(_) => Kind::InvalidArgument,
+            Refusal::Denied(_) => Kind::AccessDenied,
+        };
+        kind.because(refusal)
+    }
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        match error {
+            ClientError::Refused(refusal) => refusal.into(),
+            ClientError::TimedOut { .. } => Kind::ServiceUnavailable.because(error),
+            _ => Kind::InternalFailure.because(error),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The Kinesis Data Streams API, so that programs written for it work by changing their endpoint.
+//!
+//! It is a translation and no more: a shard is a partition, and each request becomes calls of the public
+//! client, made with the caller's own rights. It keeps nothing between requests but connections, so any
+//! node can take any request, and it has none of those until it is first used.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `signature` | who is asking |
+//! | `encoding`, `names`, `error` | how Kinesis spells things |
+//! | `operations` | what each request means |
+//! | `session`, `pages` | one caller's connections |
+
+#![allow(clippy::disallowed_methods, reason = "this is a shell, and requests are dated by the real clock")]
+
+mod encoding;
+mod error;
+#[cfg(test)]
+mod fuzz;
+mod names;
+mod operations;
+mod pages;
+mod session;
+mod signature;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
+use tidelog_security::{ClusterKey, NodeIdentity};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use encoding::Encoding;
+use error::{Kind, Result};
+use operations::{Context, Operation, Subject};
+use session::Session;
+use signature::Signature;
+
+/// How long a request waits for the cluster. It outlasts a failover, and is within the SDKs' own timeouts.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// The most records that one request may carry take this much as base64.
+const MAX_BODY_BYTES: usize = 8 << 20;
+/// Requests wait their turn while those in hand have this much between them.
+const ALL_BODIES_BYTES: usize = 2 * MAX_BODY_BYTES;
+const BODY_TIME: Duration = Duration::from_secs(10);
+/// A region means nothing here. It is only echoed in ARNs.
+const DEFAULT_REGION: &str = "us-east-1";
+
+struct Service {
+    deputy: Deputy<Session>,
+    /// With it, requests must be signed.
+    key: Option<ClusterKey>,
+    room: Semaphore,
+}
+
+/// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature.
+pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
+    let pool = PoolOptions { buffer_bytes: MAX_BODY_BYTES, ..PoolOptions::default() };
+    let client = client.with(ClientOptions { call_timeout: PATIENCE, pool, credentials: None });
+    let service = Service {
+        deputy: Deputy::new(client, identity.cloned()),
+        key: identity.map(|identity| identity.cluster_key().clone()),
+        room: Semaphore::new(ALL_BODIES_BYTES),
+    };
+    Router::new().route("/", post(serve)).with_state(Arc::new(service))
+}
+
+async fn serve(State(service): State<Arc<Service>>, request: Request) -> Response {
+    let encoding = text(request.headers(), header::CONTENT_TYPE.as_str()).and_then(Encoding::named);
+    let answer = match encoding {
+        Some(encoding) => service.answer(encoding, request).await,
+        None => Err(Kind::UnknownOperation.because(
+            "this is the Kinesis API, which takes application/x-amz-json-1.1 or application/x-amz-cbor-1.1",
+        )),
+    };
+    let encoding = encoding.unwrap_or(Encoding::Json);
+    let (status, body) = match answer {
+        Ok(body) => (StatusCode::OK, body),
+        Err(error) => (error.status(), encoding.encode(&error)),
+    };
+    let request_id = format!("{:032x}", rand::random::<u128>());
+    (status, [("content-type", encoding.content_type()), ("x-amzn-requestid", &request_id)], body)
+        .into_response()
+}
+
+impl Service {
+    async fn answer(&self, encoding: Encoding, request: Request) -> Result<Vec<u8>> {
+        let (head, body) = request.into_parts();
+        let (body, _room) = self.receive(body).await?;
+        let signature = Signature::parse(&head.headers);
+        let caller = match &self.key {
+            Some(key) => Some(signature.clone()?.verify(&head, &body, key, SystemTime::now())?),
+            None => None,
+        };
+        let target = text(&head.headers, "x-amz-target").unwrap_or_default();
+        let operation = Operation::decode(target, encoding, &body)?;
+        let subject: Subject = encoding.decode(&body)?;
+        drop(body);
+        let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
+        operation.run(&Context { session: &self.deputy.session(caller), subject, region }, encoding).await
+    }
+
+    async fn receive(&self, body: Body) -> Result<(Bytes, SemaphorePermit<'_>)> {
+        let expected_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
+        let room = self.room.acquire_many(expected_bytes as u32).await.expect("it is never closed");
+        match tokio::time::timeout(BODY_TIME, axum::body::to_bytes(body, MAX_BODY_BYTES)).await {
+            Ok(Ok(body)) => Ok((body, room)),
+            Ok(Err(_)) => Err(Kind::Validation.because("the request is cut short, or is over 8 MiB")),
+            Err(_) => Err(Kind::RequestTimeout.because("the request took too long to arrive")),
+        }
+    }
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}

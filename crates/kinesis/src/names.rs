@@ -1,0 +1,160 @@
+//! How Kinesis spells streams, partitions, hashes and offsets.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{HashRange, KeyHash, Offset, PartitionId, codec};
+
+/// Gives a type the serde of its `Display` and `FromStr`.
+macro_rules! serde_as_text {
+    ($($name:ty),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.serialize_str(&self.to_string())
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    )*};
+}
+
+serde_as_text!(ShardId, HashKey, SequenceNumber);
+
+/// There are no accounts here, so every stream is in this one.
+const ACCOUNT: &str = "000000000000";
+
+pub(crate) fn arn(region: &str, stream: &str) -> String {
+    format!("arn:aws:kinesis:{region}:{ACCOUNT}:stream/{stream}")
+}
+
+/// The stream that an ARN names, whatever its region and account.
+pub(crate) fn stream_in(arn: &str) -> Option<&str> {
+    match arn.splitn(6, ':').collect::<Vec<_>>()[..] {
+        ["arn", _partition, "kinesis", _region, _account, resource] => resource.strip_prefix("stream/"),
+        _ => None,
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ShardId(pub PartitionId);
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "shardId-{:012}", self.0.0)
+    }
+}
+
+impl FromStr for ShardId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = text.strip_prefix("shardId-").and_then(|digits| digits.parse().ok());
+        number.map(|id| Self(PartitionId(id))).ok_or("a shard's id looks like shardId-000000000001")
+    }
+}
+
+/// A point in Kinesis's 128-bit hash space, of which ours is the top half of the bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct HashKey(u128);
+
+impl HashKey {
+    pub fn hash(self) -> KeyHash {
+        KeyHash((self.0 >> 64) as u64)
+    }
+}
+
+impl fmt::Display for HashKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for HashKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self).map_err(|_| "a hash key is a decimal number below 2^128")
+    }
+}
+
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct HashKeyRange {
+    starting_hash_key: HashKey,
+    ending_hash_key: HashKey,
+}
+
+impl From<HashRange> for HashKeyRange {
+    fn from(range: HashRange) -> Self {
+        Self {
+            starting_hash_key: HashKey(u128::from(range.first().0) << 64),
+            ending_hash_key: HashKey(u128::from(range.last().0) << 64 | u128::from(u64::MAX)),
+        }
+    }
+}
+
+/// A record, or the gap before it. It prints as `1`, the offset, `0` for the gap or `1` for the record, and
+/// the partition, at fixed widths.
+///
+/// A child starts at its parents' highest end, so a key's numbers rise through splits and merges, whether
+/// they are compared as numbers or as text. A shard's first and last numbers are gaps, because clients
+/// expect to miss nothing by reading *after* its first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SequenceNumber {
+    pub offset: Offset,
+    pub is_record: bool,
+    pub partition: PartitionId,
+}
+
+impl SequenceNumber {
+    pub fn of(partition: PartitionId, offset: Offset) -> Self {
+        Self { offset, is_record: true, partition }
+    }
+
+    pub fn before(partition: PartitionId, offset: Offset) -> Self {
+        Self { offset, is_record: false, partition }
+    }
+}
+
+impl fmt::Display for SequenceNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "1{:020}{}{:020}", self.offset, u8::from(self.is_record), self.partition.0)
+    }
+}
+
+impl FromStr for SequenceNumber {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (offset, rest) = text.strip_prefix('1')?.split_at_checked(20)?;
+            let (mark, partition) = rest.split_at_checked(1)?;
+            let partition = PartitionId(partition.parse().ok()?);
+            Some(Self { offset: offset.parse().ok()?, is_record: mark == "1", partition })
+        };
+        parse()
+            .filter(|number| number.to_string() == text)
+            .ok_or("that is not a sequence number of this service")
+    }
+}
+
+/// An iterator or a page token. It holds all of its state and grants nothing, so it needs no signature.
+pub(crate) fn token(state: &impl Serialize) -> String {
+    let mut bytes = codec::encode(state);
+    bytes.extend(codec::checksum(&bytes).to_le_bytes());
+    URL_SAFE_NO_PAD.encode(bytes)
+}
+
+pub(crate) fn state_in<T: DeserializeOwned>(token: &str) -> Option<T> {
+    let bytes = URL_SAFE_NO_PAD.decode(token).ok()?;
+    let (state, sum) = bytes.split_last_chunk()?;
+    codec::decode(state).ok().filter(|_| codec::checksum(state) == u32::from_le_bytes(*sum))
+}

@@ -1,0 +1,149 @@
+//! Writing. The producer rides out reshards and failures, so a request's records are each stored once. What
+//! it cannot know is that a request is the repeat of one whose answer was lost.
+
+use serde::{Deserialize, Serialize};
+use tidelog_client::{Outcome, Producer, Reason, Write};
+use tidelog_protocol::wire::End;
+use tidelog_protocol::{MAX_VALUE_BYTES, PartitionId};
+
+use super::Context;
+use crate::PATIENCE;
+use crate::encoding::Blob;
+use crate::error::{Error, Kind, Result};
+use crate::names::{HashKey, SequenceNumber, ShardId};
+
+const MAX_RECORDS: usize = 500;
+const MAX_TOTAL_BYTES: usize = 5 << 20;
+
+/// `SequenceNumberForOrdering` is not needed: a record always comes after those acknowledged before it.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct PutRecord {
+    partition_key: String,
+    explicit_hash_key: Option<HashKey>,
+    data: Blob,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Placed {
+    shard_id: ShardId,
+    sequence_number: SequenceNumber,
+}
+
+impl PutRecord {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Placed> {
+        put(&[self], context).await?.pop().expect("each record has its result")
+    }
+
+    fn check(&self) -> Result<()> {
+        let is_key = (1..=256).contains(&self.partition_key.chars().count());
+        Kind::Validation.unless(is_key, "PartitionKey is 1 to 256 characters")?;
+        Kind::Validation.unless(self.data.0.len() <= MAX_VALUE_BYTES, "Data is at most 1 MiB")
+    }
+
+    fn write(&self) -> Write<'_> {
+        let hash = self.explicit_hash_key.map(HashKey::hash);
+        Write { hash, ..Write::new(&self.partition_key, &self.data.0).deadline(PATIENCE) }
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct PutRecords {
+    records: Vec<PutRecord>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Results {
+    failed_record_count: usize,
+    records: Vec<Entry>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged, rename_all_fields = "PascalCase")]
+enum Entry {
+    Saved(Placed),
+    Failed { error_code: Kind, error_message: String },
+}
+
+impl PutRecords {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Results> {
+        Kind::Validation.unless((1..=MAX_RECORDS).contains(&self.records.len()), "give 1 to 500 records")?;
+        let bytes: usize = self.records.iter().map(|it| it.partition_key.len() + it.data.0.len()).sum();
+        Kind::InvalidArgument.unless(bytes <= MAX_TOTAL_BYTES, "a request's records are at most 5 MiB")?;
+
+        let results = put(&self.records, context).await?;
+        // Clients retry any failed entry, so an error that a retry cannot cure must fail the whole request.
+        let is_final = |error: &Error| matches!(error.kind, Kind::AccessDenied | Kind::ResourceNotFound);
+        if let Some(Err(error)) =
+            results.first().filter(|_| results.iter().all(|it| it.as_ref().is_err_and(is_final)))
+        {
+            return Err(error.clone());
+        }
+        let failed = |error: Error| Entry::Failed { error_code: error.kind, error_message: error.message };
+        Ok(Results {
+            failed_record_count: results.iter().filter(|result| result.is_err()).count(),
+            records: results.into_iter().map(|result| result.map_or_else(failed, Entry::Saved)).collect(),
+        })
+    }
+}
+
+async fn put(records: &[PutRecord], context: &Context<'_>) -> Result<Vec<Result<Placed>>> {
+    records.iter().try_for_each(PutRecord::check)?;
+    let producer = context.session.producer(context.stream()?).await?;
+    let mut outcomes = send(records, &producer).await;
+    // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
+    let was_deleted = |it: &Outcome| matches!(it, Outcome::Refused(why) | Outcome::Unknown(why) if *why == Reason::StreamDeleted);
+    if outcomes.iter().all(was_deleted) {
+        outcomes = send(records, &producer).await;
+    }
+    let (mut results, mut bounds) = (Vec::new(), Vec::new());
+    for outcome in outcomes {
+        let sequence_number = match outcome {
+            Outcome::Saved { partition, offset: Some(offset) } => Ok(SequenceNumber::of(partition, offset)),
+            Outcome::Saved { partition, offset: None } => {
+                Ok(upper_bound(partition, &mut bounds, context).await)
+            }
+            Outcome::Refused(Reason::Cluster(refusal)) | Outcome::Unknown(Reason::Cluster(refusal)) => {
+                Err((*refusal).into())
+            }
+            Outcome::Refused(why) => {
+                Err(Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}")))
+            }
+            Outcome::Unknown(why) => Err(Kind::InternalFailure.because(format!("perhaps stored: {why}"))),
+        };
+        results
+            .push(sequence_number.map(|it| Placed { shard_id: ShardId(it.partition), sequence_number: it }));
+    }
+    Ok(results)
+}
+
+async fn send(records: &[PutRecord], producer: &Producer) -> Vec<Outcome> {
+    let mut deliveries = Vec::new();
+    for record in records {
+        deliveries.push(producer.send(record.write()).await);
+    }
+    futures_util::future::join_all(deliveries).await
+}
+
+/// For a record whose receipt was lost, which is known to be saved but not where. The shard's present end is
+/// above it and below all later records, so a writer still sees its numbers rise.
+async fn upper_bound(
+    id: PartitionId,
+    known: &mut Vec<SequenceNumber>,
+    context: &Context<'_>,
+) -> SequenceNumber {
+    if let Some(bound) = known.iter().find(|bound| bound.partition == id) {
+        return *bound;
+    }
+    let end = match context.session.admin.end_of(id).await {
+        Ok(End::Open(end)) => end,
+        Ok(End::Sealed(succession)) => succession.end,
+        // To fail now would have the client store the record twice.
+        Err(_) => 0,
+    };
+    known.push(SequenceNumber::before(id, end));
+    SequenceNumber::before(id, end)
+}

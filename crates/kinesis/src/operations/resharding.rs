@@ -1,0 +1,194 @@
+//! Splitting and merging. Each request is answered once its work is done.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidelog_client::{Admin, Error as ClientError};
+use tidelog_protocol::wire::{Description, Refusal, Reshard, ReshardOutcome};
+use tidelog_protocol::{HashRange, KeyHash, PartitionId};
+
+use super::streams::check_shard_count;
+use super::{Context, Done};
+use crate::error::{Kind, Result};
+use crate::names::{HashKey, ShardId};
+
+const RESHARDS_AT_ONCE: usize = 32;
+/// Halving gets anywhere in 28 rounds. The rest are for reshards that roll back or find a shard busy.
+const MAX_ROUNDS: usize = 100;
+const AFTER_A_SETBACK: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct SplitShard {
+    shard_to_split: ShardId,
+    new_starting_hash_key: HashKey,
+}
+
+impl SplitShard {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+        let (parent, at) = (self.shard_to_split.0, self.new_starting_hash_key.hash());
+        reshard(context, &[parent], Reshard::Split(parent, Some(at))).await
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct MergeShards {
+    shard_to_merge: ShardId,
+    adjacent_shard_to_merge: ShardId,
+}
+
+impl MergeShards {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+        let (one, other) = (self.shard_to_merge.0, self.adjacent_shard_to_merge.0);
+        reshard(context, &[one, other], Reshard::Merge(one, other)).await
+    }
+}
+
+async fn reshard(context: &Context<'_>, parents: &[PartitionId], reshard: Reshard) -> Result<Done> {
+    let (admin, stream) = (&context.session.admin, context.stream()?);
+    match admin.reshard(stream, reshard).await {
+        Ok(ReshardOutcome::Done(_)) => Ok(Done {}),
+        Ok(ReshardOutcome::RolledBack) => {
+            Err(Kind::ServiceUnavailable.because("it was rolled back: try again"))
+        }
+        Err(ClientError::Refused(Refusal::Invalid(why))) => {
+            let open = admin.describe(stream, false).await?.partitions;
+            let is_free = |id| open.iter().any(|it| it.partition.id == id && !it.resharding);
+            let kind = if parents.iter().copied().all(is_free) {
+                Kind::InvalidArgument
+            } else {
+                Kind::ResourceInUse
+            };
+            Err(kind.because(why))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct UpdateShardCount {
+    target_shard_count: u32,
+    scaling_type: ScalingType,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum ScalingType {
+    UniformScaling,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Rescaled {
+    stream_name: String,
+    #[serde(rename = "StreamARN")]
+    stream_arn: String,
+    current_shard_count: usize,
+    target_shard_count: u32,
+}
+
+impl UpdateShardCount {
+    pub(super) async fn run(self, context: &Context<'_>) -> Result<Rescaled> {
+        let Self { target_shard_count, scaling_type: ScalingType::UniformScaling } = self;
+        check_shard_count(target_shard_count)?;
+        let (admin, stream) = (&context.session.admin, context.stream()?);
+        let before = admin.describe(stream, false).await?;
+        let is_manual = before.stream.settings.autoscale.is_none();
+        Kind::Validation.unless(is_manual, "an ON_DEMAND stream chooses its own number of shards")?;
+        let current_shard_count = before.partitions.len();
+        rescale(admin, before, target_shard_count).await?;
+        Ok(Rescaled {
+            stream_name: stream.into(),
+            stream_arn: context.arn(stream),
+            current_shard_count,
+            target_shard_count,
+        })
+    }
+}
+
+/// Each round is planned from the stream as it then is, so a request that was cut short can simply be repeated.
+async fn rescale(admin: &Admin, mut description: Description, shards: u32) -> Result<()> {
+    let edges = HashRange::ALL.slices(shards).map(HashRange::first).collect();
+    let name = &description.stream.name.clone();
+    for _ in 0..MAX_ROUNDS {
+        let mut open: Vec<_> =
+            description.partitions.iter().map(|it| (it.partition.range, it.partition.id)).collect();
+        open.sort_unstable();
+        let round = next_round(&open, &edges);
+        if round.is_empty() {
+            return Ok(());
+        }
+        let mut outcomes =
+            stream::iter(round).map(|step| admin.reshard(name, step)).buffer_unordered(RESHARDS_AT_ONCE);
+        let mut had_setback = false;
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(ReshardOutcome::Done(_)) => {}
+                Ok(ReshardOutcome::RolledBack) | Err(ClientError::Refused(Refusal::Invalid(_))) => {
+                    had_setback = true
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if had_setback {
+            tokio::time::sleep(AFTER_A_SETBACK).await;
+        }
+        description = admin.describe(name, false).await?;
+    }
+    Err(Kind::ResourceInUse
+        .because("something else keeps resharding the stream, or its reshards keep failing"))
+}
+
+/// Reshards that can run together, and bring `open` (in hash order) closer to beginning at just `edges`.
+fn next_round(open: &[(HashRange, PartitionId)], edges: &BTreeSet<KeyHash>) -> Vec<Reshard> {
+    let inner_edges = |range: HashRange| -> Vec<_> {
+        edges.range(range.first()..=range.last()).filter(|edge| **edge != range.first()).collect()
+    };
+    let (mut round, mut open) = (Vec::new(), open.iter().peekable());
+    while let Some(&(range, id)) = open.next() {
+        let inside = inner_edges(range);
+        if let Some(middle) = inside.get(inside.len() / 2) {
+            round.push(Reshard::Split(id, Some(**middle)));
+        } else if let Some((_, right)) =
+            open.next_if(|(right, _)| !edges.contains(&right.first()) && inner_edges(*right).is_empty())
+        {
+            round.push(Reshard::Merge(id, *right));
+        }
+    }
+    round
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn rounds_reach_equal_shards_from_any_layout(cuts: BTreeSet<u64>, shards in 1..300u32) {
+            let edges: BTreeSet<_> = HashRange::ALL.slices(shards).map(HashRange::first).collect();
+            // A partition's id here is its first hash.
+            let mut firsts: BTreeSet<u64> = cuts.into_iter().chain([0]).collect();
+            for _ in 0..20 {
+                let lasts = firsts.iter().skip(1).map(|next| next - 1).chain([u64::MAX]);
+                let range = |first, last| HashRange::new(KeyHash(first), KeyHash(last)).unwrap();
+                let open: Vec<_> = firsts.iter().zip(lasts).map(|(&a, b)| (range(a, b), PartitionId(a))).collect();
+                for step in next_round(&open, &edges) {
+                    match step {
+                        Reshard::Split(_, Some(at)) => prop_assert!(firsts.insert(at.0)),
+                        Reshard::Merge(_, right) => prop_assert!(firsts.remove(&right.0)),
+                        _ => unreachable!(),
+                    }
+                }
+            }
+            prop_assert!(firsts.into_iter().map(KeyHash).eq(edges));
+        }
+    }
+}

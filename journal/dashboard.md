@@ -1,0 +1,42 @@
+# The dashboard keeps the lineage in the browser
+
+## The problem
+
+The picture needs every partition there has been, and must move as they split and merge. The one way to get that was
+`describe --lineage`, which has the metadata group's leader list them all. After a month that is over 20,000 partitions,
+and one forgotten browser tab would ask for them every second.
+
+## Options
+
+- **The readers' lineage call**, which any node answers from its own map. It has no dates, leaves out empty partitions,
+  and pages by id. Ids are given when a reshard is planned, so "all above the last id that I saw" misses a slow one.
+- **Keep the lineage in the node's dashboard, and push changes.** A second copy of the map in every node that has been
+  looked at, and a connection held for each tab.
+- **Page by the order of seals, and let the browser keep the result.** Chosen, and the only one built. That order only
+  grows at one end and expires at the other, so the last seal seen is a complete cursor.
+
+Load is known only to the controller, so open partitions are still listed there. Viewers share that answer, and it is
+kept for a second for each 1,024 partitions. A group's lag used to take the whole lineage too. It now takes only what the
+group has yet to read, from the node's map.
+
+## Waits
+
+Percentiles from several nodes cannot be combined, so each report carries the counts of its node's histogram since the
+last one. One wait is taken for each log entry, not for each record, which keeps it off the cost of a record. It is the
+wait of the entry's oldest batch, so it errs high.
+
+## What was seen
+
+A real cluster of three nodes, with 4,096 open partitions of one replica, 4,827 sealed and 501 deep. It was a debug build
+on a busy machine, so the times are rough.
+
+| | |
+|---|---|
+| requests a second at the metadata group: no page, one page, five pages | 6.0, 9.0, 8.9 |
+| from opening the page to the whole picture | 1.1 to 1.8 s |
+| a redraw, in headless Chromium | 27 ms |
+
+At that size seven partitions share a pixel. They are drawn coolest first, so that one hot partition still shows.
+
+The first screenshots showed two mistakes. The demo's noon kill struck the node that served the dashboard, just when there
+was most to see, so it now strikes the last node. And idle partitions were nearly the colour of the page.

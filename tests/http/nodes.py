@@ -1,0 +1,89 @@
+"""Real clusters, and ways to their HTTP ports."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import boto3
+import tomllib
+from botocore.config import Config
+
+from cluster import PROGRAM
+
+
+class Nodes:
+    """Three nodes on loopback, with no security."""
+
+    scheme, authority = "http", None
+
+    def __init__(self, folder):
+        self.folder, self.node_flags, self.environment = folder, [], dict(os.environ)
+
+    def __enter__(self):
+        self.up()
+        return self
+
+    def __exit__(self, *_):
+        self.tidelog("cluster", "down", "--dir", self.folder / "data")
+        shutil.rmtree(self.folder)
+
+    def tidelog(self, *args, input=None):
+        command = [PROGRAM, *map(str, args)]
+        options = dict(env=self.environment, input=input, text=True, timeout=120, check=True)
+        return subprocess.run(command, stdout=subprocess.PIPE, **options).stdout
+
+    def json(self, *args, input=None):
+        return [json.loads(line) for line in self.tidelog(*args, "--json", input=input).splitlines()]
+
+    def up(self):
+        """Start the nodes that are not running."""
+        flags = ["--nodes", 3, "--dir", self.folder / "data", "--json", "--", *self.node_flags]
+        started = json.loads(self.tidelog("cluster", "up", *flags))
+        self.nodes, self.environment["TIDELOG_CLUSTER"] = started["nodes"], started["cluster"]
+
+    def kill(self, node):
+        os.kill(self.nodes[node]["pid"], signal.SIGKILL)
+
+    def url(self, node=0):
+        return f"{self.scheme}://{self.nodes[node]['http']}"
+
+    def produce(self, stream, records):
+        lines = "".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in records)
+        assert all(answer["outcome"] == "saved" for answer in self.json("produce", stream, input=lines))
+
+    def kinesis(self, node=0, credential=("any", "any"), **config):
+        """A boto3 client. It does not retry, so a test sees every error and no record is sent twice."""
+        return boto3.client(
+            "kinesis",
+            endpoint_url=self.url(node),
+            region_name="eu-west-1",
+            aws_access_key_id=credential[0],
+            aws_secret_access_key=credential[1],
+            verify=self.authority,
+            config=Config(retries={"total_max_attempts": 1}, **config),
+        )
+
+
+class SecuredNodes(Nodes):
+    """The same with TLS and credentials."""
+
+    scheme = "https"
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.secrets = folder / "secrets"
+        self.tidelog("certs", "--dir", self.secrets, "--hosts", "127.0.0.1")
+        self.node_flags = ["--identity", self.secrets / "node-127.0.0.1.toml"]
+        self.environment["TIDELOG_CREDENTIALS"] = str(self.secrets / "admin.toml")
+        self.authority, self.admin = str(self.secrets / "ca.pem"), self._load("admin")
+
+    def issue(self, name, *rights):
+        """A new credential's id and secret."""
+        self.tidelog("credential", "create", name, *rights, "--out", self.secrets / f"{name}.toml")
+        return self._load(name)
+
+    def _load(self, name):
+        saved = tomllib.loads((self.secrets / f"{name}.toml").read_text())
+        return saved["id"], saved["secret"]
