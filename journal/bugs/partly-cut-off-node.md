@@ -16,4 +16,5 @@ The next 4,000 seeds found two more.
 4. **Answers and signals had only the direct road.** A write reached the leader by way of a follower, and the answer could not
    get back to the client's node. A sealed parent reached no replica of its child that knew the leader. Both now go by way of
    a random other node when the link is known to be down. That replaced an earlier fix, in which followers passed signals on.
+   One seed in the next 20,000 had two such nodes with no neighbour in common, so a message may make two detours.
 5. **A demoted replica had the longest log**, and could not hear every member, so could never stand. That counts as the second case.

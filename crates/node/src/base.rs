@@ -9,6 +9,9 @@ use crate::links::Links;
 use crate::message::PeerMessage;
 use crate::suspicion::Suspicion;
 
+/// Two nodes that are each partly cut off may have no neighbour in common.
+const MAX_DETOURS: u8 = 2;
+
 pub(crate) struct Base {
     pub me: NodeId,
     pub now: Now,
@@ -41,10 +44,17 @@ impl Base {
 
     /// Sends `message` to `to`, or if only the link between the two is cut, may get it there by way of another.
     pub fn post_or_detour(&mut self, to: NodeId, message: PeerMessage) {
+        self.pass_on(to, 0, message);
+    }
+
+    /// The same for a message that has been through this many others already.
+    pub fn pass_on(&mut self, to: NodeId, detours: u8, message: PeerMessage) {
         if self.links.is_reachable(to) || !marks::rule("signals and answers take a detour round a cut link") {
             self.links.post(to, message);
-        } else if let Some(other) = self.links.connected().choose(&mut self.random) {
-            self.links.post(other, PeerMessage::Detour(to, codec::encode(&message).into()));
+        } else if detours < MAX_DETOURS
+            && let Some(other) = self.links.connected().choose(&mut self.random)
+        {
+            self.links.post(other, PeerMessage::Detour(to, detours + 1, codec::encode(&message).into()));
         }
     }
 

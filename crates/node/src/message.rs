@@ -57,8 +57,8 @@ pub(crate) enum PeerMessage {
     Leads(LogId),
     /// Between the partitions in a reshard.
     Signal(PartitionId, Signal),
-    /// An encoded answer or signal for that node, which the sender cannot reach.
-    Detour(NodeId, Bytes),
+    /// An encoded answer or signal for that node, which the sender cannot reach, and its detours so far.
+    Detour(NodeId, u8, Bytes),
     /// On its way to the leader of the metadata group, after so many hops.
     Petition(u8, Box<Petition>),
     /// On its way to a coordinator of consumer groups, after so many hops.

@@ -56,11 +56,11 @@ impl Node {
                 self.with_group(log, |group, around| group.receive(from, message, around))
             }
             PeerMessage::Errand(errand) => self.route(errand),
-            PeerMessage::Detour(to, encoded) => {
+            PeerMessage::Detour(to, detours, encoded) => {
                 if let Ok(message @ (PeerMessage::Answer(..) | PeerMessage::Signal(..))) =
                     codec::decode(&encoded)
                 {
-                    self.base.links.post(to, message);
+                    self.base.pass_on(to, detours, message);
                 }
             }
             PeerMessage::Answer(caller, frame) => self.relay_answer(from, caller, frame),

@@ -58,7 +58,7 @@ fn gist(message: PeerMessage) -> Gist {
         PeerMessage::Errand(errand) => Gist::Errand(errand.partition()),
         PeerMessage::Answer(..) => Gist::Answer,
         PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
-        PeerMessage::Detour(_, encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),
+        PeerMessage::Detour(.., encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),
         PeerMessage::Petition(_, petition) if matches!(*petition, Petition::Outcome(..)) => Gist::Outcome,
         PeerMessage::Map(_) => Gist::Map,
         _ => Gist::Other,

@@ -40,13 +40,20 @@ impl BadDisks {
         Self { plan, spoilt: Vec::new() }
     }
 
+    /// Takes a new image of the disk that may go back in time, if there is one, and says whose it is.
+    pub fn back_up(&mut self, world: &World) -> Option<usize> {
+        let (Plan::Ruin(node, backup) | Plan::RollBack(node, backup)) = &mut self.plan else { return None };
+        *backup = world.back_up(*node);
+        Some(*node)
+    }
+
     /// Returns the node that was struck, which may need starting.
     pub fn strike(&mut self, world: &mut World, random: &mut Random) -> Option<usize> {
         let node = match &mut self.plan {
             Plan::Spare => return None,
             Plan::RollBack(..) if world.checker.lineage.have_voters_changed => return None,
-            Plan::Ruin(node, backup) | Plan::RollBack(node, backup) if random.chance(0.2) => {
-                *backup = world.back_up(*node);
+            Plan::Ruin(..) | Plan::RollBack(..) if random.chance(0.2) => {
+                self.back_up(world);
                 return None;
             }
             Plan::Flip(nodes) => nodes.pop().inspect(|node| damage(world, *node, &[Damage::Flip], random))?,

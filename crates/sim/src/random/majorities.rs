@@ -119,12 +119,13 @@ fn break_node(world: &mut World, node: usize, random: &mut Random) {
     if random.chance(0.4) {
         others.retain(|_| random.random());
     }
-    match random.random_range(0..6) {
+    match random.random_range(0..7) {
         0 => world.kill(node),
         1 => world.cut_power(node),
         2 => world.pause(host[0]),
         3 => world.cut(&host, &others),
         4 => world.cut_one_way(&host, &others),
+        5 => world.stall_disk(node, RESUME_WITHIN),
         _ => world.cut_one_way(&others, &host),
     }
 }

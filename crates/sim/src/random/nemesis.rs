@@ -32,6 +32,8 @@ enum Fault {
     FailSync,
     FillDisk,
     SpoilDisk,
+    /// One node falls behind. Then the bad disk forgets, and the only other copy is out of reach.
+    Betrayal,
     AddNode,
 }
 
@@ -49,7 +51,7 @@ enum Cut {
 }
 
 /// Each kind, with the share of runs that have it.
-const FAULTS: [(Fault, f64); 18] = [
+const FAULTS: [(Fault, f64); 19] = [
     (Fault::Kill, 0.5),
     (Fault::PowerLoss, 0.5),
     (Fault::PowerLossEverywhere, 0.15),
@@ -67,6 +69,7 @@ const FAULTS: [(Fault, f64); 18] = [
     (Fault::FailSync, 0.1),
     (Fault::FillDisk, 0.1),
     (Fault::SpoilDisk, 0.35),
+    (Fault::Betrayal, 0.2),
     (Fault::AddNode, 0.1),
 ];
 
@@ -77,6 +80,8 @@ enum Event {
     Resume(Host),
     Mend(Vec<Host>, Vec<Host>),
     RepairDisk(usize),
+    /// The second half of a betrayal, with the node that has fallen behind.
+    Betray(usize),
 }
 
 pub(super) struct Nemesis {
@@ -126,6 +131,7 @@ impl Nemesis {
                 }
                 Event::Ambush(victim) => self.strike(world, victim)?,
                 Event::Start(node) => self.restart(world, node)?,
+                Event::Betray(laggard) => self.betray(world, laggard)?,
                 Event::Resume(host) => world.resume(host),
                 Event::Mend(one, other) => world.mend(&one, &other),
                 Event::RepairDisk(node) => {
@@ -166,11 +172,25 @@ impl Nemesis {
             Fault::FailSync => world.fail_sync(node),
             Fault::FillDisk => world.fill_disk(node, self.random.magnitude(1, 256 << 10)),
             Fault::SpoilDisk => undo = self.bad_disks.strike(world, &mut self.random).map(Event::Start),
+            Fault::Betrayal if self.bad_disks.back_up(world).is_some_and(|victim| victim != node) => {
+                world.kill(node);
+                undo = Some(Event::Betray(node));
+            }
+            Fault::Betrayal => {}
             Fault::AddNode if world.nodes().len() == MAX_NODES => {}
             Fault::AddNode => _ = world.add_node(world.nodes().len().min(3))?,
         }
         undo.into_iter().for_each(|undo| self.agenda.add(world.now() + duration, undo));
         Ok(())
+    }
+
+    fn betray(&mut self, world: &mut World, laggard: usize) -> Checked {
+        let victim = self.bad_disks.strike(world, &mut self.random);
+        let others = world.nodes().filter(|node| *node != laggard && Some(*node) != victim);
+        let holder = self.random.one_of(others);
+        world.cut_power(holder);
+        self.agenda.add(world.now() + secs(1) + self.random.up_to(secs(2)), Event::Start(holder));
+        victim.into_iter().chain([laggard]).try_for_each(|node| world.start(node))
     }
 
     fn black_out(&mut self, world: &mut World, longest: Duration) {
