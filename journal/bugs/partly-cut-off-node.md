@@ -18,3 +18,7 @@ The next 4,000 seeds found two more.
    a random other node when the link is known to be down. That replaced an earlier fix, in which followers passed signals on.
    One seed in the next 20,000 had two such nodes with no neighbour in common, so a message may make two detours.
 5. **A demoted replica had the longest log**, and could not hear every member, so could never stand. That counts as the second case.
+
+A node whose **disk has stalled** did the same harm as in the second case, in 11 of 2,500 seeds, once the search left those outside
+the majority too. It answers, has the longest log, and cannot write its own vote. After a second's stall it now says that it cannot win.
+This one does cost something with three replicas: in the one rollback that cannot be detected, a stalled holder counts as out of reach.

@@ -38,7 +38,7 @@ pub(crate) struct Standing {
     pub term: u64,
     pub last: LogPosition,
     pub lost: Lost,
-    /// It reaches too few of the others, so it cannot be elected, however long its log.
+    /// It reaches too few others or its disk has stalled, so it cannot be elected, however long its log.
     pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
     pub members: (LogPosition, Membership),

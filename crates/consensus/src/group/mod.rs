@@ -122,7 +122,7 @@ impl Group {
             self.send(from, Body::Dismissed { index: self.applied.index }, around.peers);
         }
         match body {
-            Body::Inquire => self.on_inquire(from, around.peers),
+            Body::Inquire => self.on_inquire(around.now.instant, from, around.peers),
             Body::Standing(standing) => self.on_standing(from, *standing),
             Body::Dismissed { index } => self.dismissed = index >= self.log.last_index(),
             Body::StillLeading => self.on_still_leading(from, around.peers),

@@ -17,6 +17,9 @@ const REPLAY_BYTES: u64 = 1 << 20;
 /// How long replay waits for a damaged entry to be mended before it looks again.
 const MENDING_TIME: Duration = Duration::from_millis(200);
 
+/// A disk that has held a promise up for this long is taken to have stalled.
+const STALL_TIME: Duration = Duration::from_millis(1000);
+
 /// What the owner of a group applies, in order.
 pub enum Committed<'a> {
     /// Its whole state, as it once handed it to [`Group::save_snapshot`].
@@ -35,6 +38,7 @@ pub enum Committed<'a> {
 /// Promises that must wait for a write.
 pub(super) struct Unsynced {
     write: u64,
+    since: Instant,
     ready: u64,
     messages: Vec<eraftpb::Message>,
 }
@@ -102,12 +106,17 @@ impl Group {
         let write = if ready.must_sync() { around.store.written() } else { earlier_write };
         self.unsynced.push_back(Unsynced {
             write,
+            since: around.now.instant,
             ready: ready.number(),
             messages: ready.take_persisted_messages(),
         });
         let committed = ready.take_committed_entries();
         self.raw.advance_append_async(ready);
         committed
+    }
+
+    pub(super) fn has_stalled_disk(&self, now: Instant) -> bool {
+        self.unsynced.front().is_some_and(|oldest| now - oldest.since >= STALL_TIME)
     }
 
     fn release_synced(&mut self, around: &mut Surroundings<'_>) {

@@ -48,14 +48,16 @@ impl Group {
         }
     }
 
-    pub(super) fn on_inquire(&mut self, from: NodeId, peers: &mut dyn Peers) {
+    pub(super) fn on_inquire(&mut self, now: Instant, from: NodeId, peers: &mut dyn Peers) {
         self.note_not_leading(from);
         // The asker may be waiting for this replica to stand, while it trusts a leader that has resigned.
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
             self.send(leader, Body::StillLeading, peers);
         }
         let misses_a_member = || self.peers().any(|member| !peers.is_reachable(member));
-        let is_stranded = !self.reaches_a_majority(peers) || (self.is_demoted() && misses_a_member());
+        let is_stranded = !self.reaches_a_majority(peers)
+            || (self.is_demoted() && misses_a_member())
+            || self.has_stalled_disk(now);
         let standing = Standing {
             term: self.raw.raft.term,
             last: self.last(),
