@@ -75,7 +75,8 @@ impl Replay {
                 self.pins.remove(&Subject::Log(log));
                 self.forget(log);
             }
-            Op::Placed { log, .. } if self.cut_off.contains(&log) => {}
+            // The gap may have come to light in this very write, after its hollow entries were taken.
+            Op::Placed { log, first_hollow, .. } if self.is_cut_off_before(log, first_hollow) => {}
             Op::Placed { log, first_hollow, chunks } => {
                 let references = chunks.into_iter().map(|chunk| Reference { chunk, first_hollow });
                 self.references.entry(log).or_default().extend(references);
@@ -125,6 +126,10 @@ impl Replay {
         }
         content.settle(chunks);
         self.references.entry(log).or_default().retain(|reference| reference.chunk.last_index > end.index);
+    }
+
+    fn is_cut_off_before(&self, log: LogId, index: u64) -> bool {
+        self.cut_off.contains(&log) && self.logs.get(&log).is_none_or(|it| it.tail.last_index() < index)
     }
 
     fn forget(&mut self, log: LogId) {
