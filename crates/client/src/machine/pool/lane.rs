@@ -47,6 +47,9 @@ pub(super) struct Lane<T> {
     resent_below: u64,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
+    /// Where its last two batches that were not full ended. A third waits for the older one's receipt, so
+    /// batches grow with the load.
+    small_batch_ends: [u64; 2],
     in_flight_bytes: usize,
     window_bytes: usize,
     pace: Pace,
@@ -109,6 +112,7 @@ impl<T> Lane<T> {
             numbered: 0,
             resent_below: 0,
             rewound_to: None,
+            small_batch_ends: [0; 2],
             in_flight_bytes: 0,
             window_bytes: MAX_WINDOW_BYTES,
             pace: Pace::Flowing,
@@ -148,9 +152,19 @@ impl<T> Lane<T> {
         if self.window_bytes < MAX_WINDOW_BYTES { self.progress_at + BUSY_GRACE } else { self.progress_at }
     }
 
+    /// What it has in flight, unless it is in trouble. Then it must not take up the other lanes' room.
+    pub fn flowing_bytes(&self) -> usize {
+        if self.pace == Pace::Flowing && self.backoff.failures() == 0 { self.in_flight_bytes } else { 0 }
+    }
+
     pub fn wants_to_send(&self) -> bool {
         match self.pace {
-            Pace::Flowing => self.cursor < self.queue.len() && self.in_flight_bytes < self.window_bytes,
+            Pace::Flowing => {
+                let gathers = self.cursor == self.numbered
+                    && self.cursor > 0
+                    && self.small_batch_ends[0] > self.next_seq;
+                self.cursor < self.queue.len() && self.in_flight_bytes < self.window_bytes && !gathers
+            }
             Pace::Paused => false,
             Pace::OwesProbe => true,
         }
@@ -186,6 +200,9 @@ impl<T> Lane<T> {
             self.resent_below = self.resent_below.max(self.next_seq + self.cursor.min(self.numbered) as u64);
         }
         self.numbered = self.numbered.max(self.cursor);
+        if batch.len() < MAX_BATCH_BYTES {
+            self.small_batch_ends = [self.small_batch_ends[1], self.next_seq + self.cursor as u64];
+        }
     }
 
     /// Settles every number below `next_seq`.

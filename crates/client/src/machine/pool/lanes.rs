@@ -20,6 +20,7 @@ pub(super) struct Lanes<T> {
     free: Vec<Tag>,
     ready: VecDeque<Tag>,
     alarms: BinaryHeap<Reverse<(Instant, Tag)>>,
+    flowing_bytes: usize,
 }
 
 /// Most lanes live for one round trip. Each inherits its slot's alarm, which then rings too early and is
@@ -29,11 +30,14 @@ struct Slot<T> {
     lane: Option<Lane<T>>,
     is_ready: bool,
     alarm: Instant,
+    /// Its share of the total.
+    flowing_bytes: usize,
 }
 
 impl<T> Lanes<T> {
     pub fn new() -> Self {
-        Self { slots: Vec::new(), free: Vec::new(), ready: VecDeque::new(), alarms: BinaryHeap::new() }
+        let (slots, free, ready, alarms) = Default::default();
+        Self { slots, free, ready, alarms, flowing_bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -42,7 +46,7 @@ impl<T> Lanes<T> {
 
     pub fn insert(&mut self, lane: Lane<T>) -> Tag {
         let tag = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(Slot { lane: None, is_ready: false, alarm: Instant::NEVER });
+            self.slots.push(Slot { lane: None, is_ready: false, alarm: Instant::NEVER, flowing_bytes: 0 });
             (self.slots.len() - 1) as Tag
         });
         self.slots[tag as usize].lane = Some(lane);
@@ -51,6 +55,7 @@ impl<T> Lanes<T> {
 
     pub fn remove(&mut self, tag: Tag) -> Lane<T> {
         self.free.push(tag);
+        self.flowing_bytes -= std::mem::take(&mut self.slots[tag as usize].flowing_bytes);
         self.slots[tag as usize].lane.take().expect("a tag is forgotten with its lane")
     }
 
@@ -62,7 +67,11 @@ impl<T> Lanes<T> {
 
     /// Call this after changing a lane, so that it gets its turn to send and its timeout.
     pub fn schedule(&mut self, tag: Tag) {
-        let Slot { lane: Some(lane), is_ready, alarm } = &mut self.slots[tag as usize] else { return };
+        let Slot { lane: Some(lane), is_ready, alarm, flowing_bytes } = &mut self.slots[tag as usize] else {
+            return;
+        };
+        self.flowing_bytes -= std::mem::replace(flowing_bytes, lane.flowing_bytes());
+        self.flowing_bytes += *flowing_bytes;
         if !*is_ready && lane.wants_to_send() {
             *is_ready = true;
             self.ready.push_back(tag);
@@ -71,6 +80,11 @@ impl<T> Lanes<T> {
             *alarm = lane.due();
             self.alarms.push(Reverse((*alarm, tag)));
         }
+    }
+
+    /// What is in flight in the lanes that are not in trouble.
+    pub fn flowing_bytes(&self) -> usize {
+        self.flowing_bytes
     }
 
     pub fn any_ready(&self) -> bool {

@@ -93,6 +93,8 @@ pub struct Pool<T = u64> {
     producers: Producers<T>,
     lanes: Lanes<T>,
     buffer: Buffer<T>,
+    /// With this much in flight, more would only queue in the nodes. Here it makes larger batches instead.
+    window_bytes: usize,
     latest_routes: RouteMap,
     /// No record's deadline is much before this.
     next_deadline: Instant,
@@ -111,6 +113,7 @@ impl<T> Pool<T> {
             producers: Producers::new(),
             lanes: Lanes::new(),
             buffer: Buffer::new(options.buffer_bytes),
+            window_bytes: options.buffer_bytes / 4,
             latest_routes: RouteMap::default(),
             next_deadline: Instant::NEVER,
             stats: PoolStats::default(),
