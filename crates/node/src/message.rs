@@ -1,8 +1,8 @@
 //! What nodes say to each other.
 //!
 //! The one that dials sends a greeting and a [`Hello`], and the other answers with its own. After that,
-//! each frame is an [`Envelope`] followed by all the [`PeerMessage`]s of one turn, whichever groups and
-//! clients they are for.
+//! each frame is an [`Envelope`] followed by the [`PeerMessage`]s of one turn, whichever groups and clients
+//! they are for. A turn with many records makes several frames.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

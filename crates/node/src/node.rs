@@ -9,9 +9,10 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame};
 use tidelog_replica::Feeds;
-use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
+use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Options, Store};
 
 use crate::base::Base;
+use crate::budget::Budget;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
 use crate::ledgers::Ledgers;
@@ -51,6 +52,7 @@ pub struct Node {
     pub(crate) commit_waits: CommitWaits,
     /// What storage and the links held at the end of the last turn.
     pub(crate) buffered_bytes: usize,
+    budget: Budget,
     synced: u64,
     was_reluctant: bool,
     tick_at: Instant,
@@ -65,15 +67,18 @@ impl Node {
         mut random: Random,
         now: Now,
     ) -> Result<Self, OpenError> {
-        let mut store = Store::open(disk, config.storage, &mut random)?;
+        let budget = Budget(config.memory_bytes);
+        let cache_bytes = config.storage.cache_bytes.min(budget.for_caches());
+        let mut store = Store::open(disk, Options { cache_bytes, ..config.storage }, &mut random)?;
         let me = Member { id: store.node(), address: config.advertise.clone() };
         let suspicion = Suspicion::at_start(&config, &mut store);
         let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
         let map = MapCopy::load(&mut store, snapshot_after_bytes);
-        let mut links = Links::new(now.instant, me, store.mark(), suspicion::load_marks(&store));
+        let mut links = Links::new(now.instant, me, store.mark(), suspicion::load_marks(&store), budget);
         links.founding = founding::load(&store).or_else(|| map.map().founding().cloned());
         let (me, leader_hints) = (store.node(), Default::default());
         let mut node = Self {
+            budget,
             synced: store.durable(),
             archive: Archive::new(&mut store, config.archive, Random::from_rng(&mut random)),
             base: Base {
@@ -138,21 +143,20 @@ impl Node {
     /// Leaders stop taking records well before followers must, so that what is under way can finish.
     pub(crate) fn has_room_to_lead(&self) -> bool {
         !self.base.store.is_full()
-            && self.buffered_bytes + self.partitions.waiting_bytes < self.config.memory_bytes * 3 / 8
+            && self.buffered_bytes + self.partitions.waiting_bytes < self.budget.to_lead()
     }
 
     /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones
     /// arrive, and there are no more of them than their leaders had room for.
     pub(crate) fn has_room_to_follow(&self) -> bool {
         let store = &self.base.store;
-        !store.is_full() && (self.stored_bytes() < self.config.memory_bytes / 2 || !store.is_writing())
+        !store.is_full() && (self.stored_bytes() < self.budget.to_follow() || !store.is_writing())
     }
 
-    /// The store's memory, as it counts against new records. Half-filled chunks leave only once they are
-    /// filled, so however many there are, they must not be enough to stop the node taking records.
+    /// The store's memory, as it counts against new records.
     fn stored_bytes(&self) -> usize {
         let store = &self.base.store;
-        store.memory_bytes().min(store.backlog_bytes() + self.config.memory_bytes / 4)
+        store.memory_bytes().min(store.backlog_bytes() + self.budget.for_half_filled_chunks())
     }
 
     /// Every Raft group with a replica here.

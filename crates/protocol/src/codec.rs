@@ -23,6 +23,11 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
         .expect("every type that we encode has a known length");
 }
 
+/// How many bytes `value` would take.
+pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect("every type that we encode has a known length")
+}
+
 /// The value that is exactly `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, Malformed> {
     let value = take(&mut bytes)?;

@@ -43,7 +43,12 @@ pub fn write_with(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
     fill(out);
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    fill_header(&mut out[start..]);
+}
+
+/// Makes a frame of a body that has room for the header before it.
+pub fn fill_header(frame: &mut [u8]) {
+    let (header, body) = frame.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&codec::checksum(body).to_le_bytes());
 }

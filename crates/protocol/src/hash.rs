@@ -24,7 +24,7 @@ impl HashFunction {
     /// Where `key` falls.
     pub fn hash(self, key: &[u8]) -> KeyHash {
         KeyHash(match self {
-            Self::Xxh3 => xxhash_rust::xxh3::xxh3_64(key),
+            Self::Xxh3 => twox_hash::XxHash3_64::oneshot(key),
             Self::Md5 => (u128::from_be_bytes(Md5::digest(key).into()) >> 64) as u64,
         })
     }

@@ -52,7 +52,7 @@ impl Digest {
     /// The digest once `block` has been added.
     #[must_use]
     pub fn then(self, block: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64_with_seed(block, self.0))
+        Self(twox_hash::XxHash3_64::oneshot_with_seed(self.0, block))
     }
 }
 

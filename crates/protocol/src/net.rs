@@ -1,5 +1,6 @@
 //! The seam between state machines and whatever runs them: real sockets, or the simulator.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Instant, Now, frame};
@@ -24,6 +25,13 @@ pub trait Network {
 
     /// The buffer to append whole frames to, or `None` if the connection is gone.
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>>;
+
+    /// Sends a whole frame, after what is in the outbox. A network may keep it instead of copying it.
+    fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        if let Some(outbox) = self.outbox(conn) {
+            outbox.extend_from_slice(&frame);
+        }
+    }
 
     /// The bytes written to the connection that the network has not taken yet.
     fn backlog(&self, conn: ConnId) -> usize;

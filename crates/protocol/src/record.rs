@@ -66,7 +66,7 @@ impl<'a> Record<'a> {
         let (hash, rest) = start.split_first_chunk().ok_or(Malformed)?;
         let (&flags, mut rest) = rest.split_first().ok_or(Malformed)?;
         let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
-        let (key, value): (&[u8], &[u8]) = codec::take(&mut rest)?;
+        let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
         let known_flags = flags & !(HAS_KEY_SEQ | EXPLICIT_HASH | FILLER) == 0;
         if !known_flags || key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
             return Err(Malformed);
@@ -82,6 +82,19 @@ impl<'a> Record<'a> {
         };
         Ok((record, &start[..start.len() - rest.len()]))
     }
+}
+
+/// Every record is walked several times on each node, so the usual lengths skip the general decoder.
+#[inline]
+fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let (length, rest) = match **bytes {
+        [low @ ..0x80, ref rest @ ..] => (usize::from(low), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (usize::from(low & 0x7f) | usize::from(high) << 7, rest),
+        _ => return codec::take(bytes),
+    };
+    let field;
+    (field, *bytes) = rest.split_at_checked(length).ok_or(Malformed)?;
+    Ok(field)
 }
 
 /// Walks records laid end to end, giving each with its encoding. It ends after the first error.

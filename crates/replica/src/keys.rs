@@ -166,7 +166,7 @@ fn row_at(rows: &[u8], place: u32) -> Row<'_> {
 
 /// The stream's own hash would not do: within one partition its top bits are all alike.
 fn scatter(key: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(key, 1)
+    twox_hash::XxHash3_64::oneshot_with_seed(1, key)
 }
 
 fn second_of(time: Timestamp) -> u32 {

@@ -3,12 +3,12 @@
 //! The checksum is seeded with where the piece belongs, so that good bytes in the wrong place fail too.
 
 use tidelog_protocol::codec::Malformed;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 pub const CHECKSUM_BYTES: usize = 4;
 
 pub fn checksum(body: &[u8], seed: u64) -> [u8; CHECKSUM_BYTES] {
-    (xxh3_64_with_seed(body, seed) as u32).to_le_bytes()
+    (XxHash3_64::oneshot_with_seed(seed, body) as u32).to_le_bytes()
 }
 
 /// Makes a piece of all that `out` holds from `start` on.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, SavedRecord};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::Errors;
 use super::lanes::Lanes;
@@ -101,7 +101,7 @@ impl Trail {
         key.next_offset = saved.offset + 1;
         let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
         let digest = &mut self.findings.order_digest;
-        *digest = digest.wrapping_add(xxh3_64_with_seed(&identity.to_le_bytes(), saved.offset));
+        *digest = digest.wrapping_add(XxHash3_64::oneshot_with_seed(saved.offset, &identity.to_le_bytes()));
     }
 
     /// Ends the runs that have not grown since `idle_since_ns`. That frees the memory of ranges which

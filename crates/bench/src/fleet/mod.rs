@@ -21,5 +21,8 @@ pub type Lane = u32;
 
 /// Randomness that is the same in every process that asks for the same purpose.
 pub fn random_for(seed: u64, purpose: &str, number: usize) -> Random {
-    Random::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(format!("{purpose}{number}").as_bytes(), seed))
+    Random::seed_from_u64(twox_hash::XxHash3_64::oneshot_with_seed(
+        seed,
+        format!("{purpose}{number}").as_bytes(),
+    ))
 }

@@ -8,7 +8,7 @@
 use bytes::{Buf, BufMut};
 use rand::{Rng, RngCore, SeedableRng};
 use tidelog_protocol::Random;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Lane, random_for};
 use crate::clock::Micros;
@@ -77,6 +77,6 @@ impl Stamp {
 
     #[inline]
     fn check(&self, key: &[u8], body: &[u8]) -> [u8; CHECK_BYTES] {
-        ((xxh3_64(key) ^ xxh3_64(body) ^ self.salt) as u32).to_le_bytes()
+        ((XxHash3_64::oneshot(key) ^ XxHash3_64::oneshot(body) ^ self.salt) as u32).to_le_bytes()
     }
 }

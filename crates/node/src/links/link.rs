@@ -7,6 +7,7 @@ use tidelog_protocol::{Address, BootId, Instant};
 use tidelog_storage::Mark;
 
 use super::delay::Delay;
+use super::parcels::Parcels;
 use super::pulse::{Pulse, STALL_TIME};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
@@ -25,7 +26,7 @@ pub(super) struct Link {
     redial_at: Instant,
     failed_dials: u32,
     /// Encoded messages for the next envelope.
-    pub outbox: Vec<u8>,
+    pub outbox: Parcels,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
     pub owes_envelope: bool,
@@ -44,7 +45,7 @@ impl Link {
             dialling: None,
             redial_at: now,
             failed_dials: 0,
-            outbox: Vec::new(),
+            outbox: Parcels::default(),
             backlog: 0,
             owes_envelope: false,
             told: None,

@@ -7,6 +7,7 @@
 mod delay;
 mod handshake;
 mod link;
+mod parcels;
 mod pulse;
 mod upkeep;
 
@@ -16,23 +17,18 @@ use tidelog_consensus::Peers;
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::Founding;
-use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, codec, frame, marks};
+use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, marks};
 use tidelog_storage::Mark;
 
 use self::delay::SyncTimer;
 pub(crate) use self::delay::Timing;
 use self::link::Link;
 use self::pulse::Interest;
+use crate::budget::Budget;
 use crate::message::{Envelope, PeerMessage};
 
-/// Beyond this much waiting for one peer, clients' writes for it are refused.
-const RELAY_LIMIT_BYTES: usize = 8 << 20;
-/// Beyond this, records are not replicated to it either. Raft sends them again when it has caught up.
-const RECORDS_LIMIT_BYTES: usize = 24 << 20;
-/// Beyond this, nothing is queued at all.
-const HARD_LIMIT_BYTES: usize = 48 << 20;
-/// An outbox that grew past this in a burst gives its memory back.
-const KEPT_OUTBOX_BYTES: usize = 1 << 20;
+/// How much may be queued for a peer, beyond the limit for records, before nothing is.
+const OTHER_MESSAGES_BYTES: usize = 24 << 20;
 
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +60,7 @@ pub(crate) struct Links {
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
     waiting_bytes: usize,
+    budget: Budget,
     /// The nodes that the map says are slow.
     shunned: BTreeSet<NodeId>,
     seed_dial: Option<ConnId>,
@@ -80,7 +77,13 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(now: Instant, me: Member, mark: Mark, witnessed: BTreeMap<NodeId, Mark>) -> Self {
+    pub fn new(
+        now: Instant,
+        me: Member,
+        mark: Mark,
+        witnessed: BTreeMap<NodeId, Mark>,
+        budget: Budget,
+    ) -> Self {
         let (founding, links, conns, busy, seed_dial, to_self, events) = Default::default();
         Self {
             me,
@@ -91,6 +94,7 @@ impl Links {
             busy,
             is_calm: true,
             waiting_bytes: 0,
+            budget,
             shunned: BTreeSet::new(),
             seed_dial,
             to_self,
@@ -147,7 +151,8 @@ impl Links {
     }
 
     pub fn has_room_to_relay(&self, node: NodeId) -> bool {
-        self.links.get(&node).map_or(0, Link::waiting_bytes) < RELAY_LIMIT_BYTES
+        self.links.get(&node).map_or(0, Link::waiting_bytes) < self.budget.relayed_to_one_peer()
+            && self.waiting_bytes < self.budget.for_all_peers()
     }
 
     /// The memory held by what waits to be sent.
@@ -161,7 +166,8 @@ impl Links {
             return self.to_self.push_back(message);
         }
         let carries_records = matches!(&message, PeerMessage::Raft(_, raft) if raft.carries_records());
-        let limit = if carries_records { RECORDS_LIMIT_BYTES } else { HARD_LIMIT_BYTES };
+        let limit =
+            self.budget.records_for_one_peer() + if carries_records { 0 } else { OTHER_MESSAGES_BYTES };
         let interest = if let PeerMessage::Raft(..) = message { Interest::Raft } else { Interest::Message };
         let link = self.link(to, interest);
         if !link.pulse.reachable {
@@ -171,7 +177,7 @@ impl Links {
             return marks::reached("congested link dropped a message");
         }
         let before = link.outbox.len();
-        codec::encode_into(&message, &mut link.outbox);
+        link.outbox.add(&message);
         self.waiting_bytes += link.outbox.len() - before;
         self.busy.extend((before == 0).then_some(to));
     }
@@ -236,7 +242,7 @@ impl Links {
         self.events.push_back(LinkEvent::Health(node));
     }
 
-    /// Sends each peer one frame with everything that is waiting for it.
+    /// Sends each peer everything that is waiting for it.
     pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) {
         if std::mem::take(&mut self.spoke_raft) {
             self.mark = mark;
@@ -259,15 +265,8 @@ impl Links {
                 map_index: map.index(),
                 timing: link.delay.timing_to_send(self.now, self.syncs.sync_time(self.now)),
             };
-            if let Some(out) = net.outbox(conn) {
-                frame::write_with(out, |body| {
-                    codec::encode_into(&envelope, body);
-                    body.extend_from_slice(&link.outbox);
-                });
-            }
             self.waiting_bytes -= link.waiting_bytes();
-            link.outbox.clear();
-            link.outbox.shrink_to(KEPT_OUTBOX_BYTES);
+            link.outbox.send(envelope, conn, net);
             (link.backlog, link.told) = (net.backlog(conn), Some((self.mark, self.now)));
             self.waiting_bytes += link.backlog;
         }

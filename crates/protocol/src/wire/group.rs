@@ -37,7 +37,7 @@ impl GroupRequest {
     pub fn shard(&self, shards: u32) -> u32 {
         let hash = match self {
             Self::List(shard) => u64::from(*shard),
-            Self::Describe(key) | Self::Change(key, _) => xxhash_rust::xxh3::xxh3_64(&codec::encode(key)),
+            Self::Describe(key) | Self::Change(key, _) => twox_hash::XxHash3_64::oneshot(&codec::encode(key)),
         };
         (hash % u64::from(shards.max(1))) as u32
     }

@@ -26,6 +26,8 @@ pub(super) struct Subscriber {
     told_at: Option<Instant>,
     pub subscribed_at: Instant,
     credit: i64,
+    /// The next page is likely to be about as large as the last.
+    last_page_bytes: usize,
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
@@ -41,6 +43,7 @@ impl Subscriber {
             told_at: None,
             subscribed_at: now,
             credit: request.credit.into(),
+            last_page_bytes: 0,
             reading: false,
             leader_hinted: None,
         }
@@ -74,11 +77,12 @@ impl Subscriber {
     }
 
     pub fn begin_page(&self) -> PageWriter {
-        PageWriter::new(self.told, 1024)
+        PageWriter::new(self.told, 1024 + self.last_page_bytes * 5 / 4)
     }
 
     pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
         (self.next, self.told, self.told_at) = (page.next, page.next, Some(now));
+        self.last_page_bytes = page.bytes.len();
         self.credit -= page.bytes.len() as i64;
         self.push(Push::Page(page), net);
     }

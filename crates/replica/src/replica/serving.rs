@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidelog_consensus::{Group, Round, Surroundings};
 use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
+use tidelog_storage::Store;
 
 use super::{Lead, Replica};
 use crate::{Effect, Errand, Phase, Question, Task};
@@ -19,6 +20,9 @@ const FULL_ENTRY_BYTES: usize = 256 << 10;
 const SMALL_ENTRIES_IN_FLIGHT: u64 = 2;
 /// Full entries gain nothing by waiting, so more of them may be in flight.
 const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
+/// While the node has this much uncommitted or unwritten, a partition has one entry in flight. More would
+/// only lengthen the queues to the disk and to the followers.
+const CROWDED_BYTES: usize = 32 << 20;
 /// A leader whose followers are in reach but do not answer keeps its place, and confirms nothing.
 const MAX_CONFIRMING: usize = 16 << 10;
 /// Probes and repeats make no entry, so the limits on entries do not bound their receipts.
@@ -92,7 +96,7 @@ impl Replica {
             effects.extend(self.take_waiting().map(|errand| Effect::Forward(leader, errand)));
         } else {
             self.begin_confirming();
-            while self.takes_writes() && self.has_room_for_an_entry() {
+            while self.takes_writes() && self.has_room_for_an_entry(around.store) {
                 self.propose_entry(around, effects);
             }
         }
@@ -114,9 +118,12 @@ impl Replica {
         }
     }
 
-    fn has_room_for_an_entry(&self) -> bool {
-        let full = self.waiting_bytes >= FULL_ENTRY_BYTES;
-        let limit = if full { FULL_ENTRIES_IN_FLIGHT } else { SMALL_ENTRIES_IN_FLIGHT };
+    fn has_room_for_an_entry(&self, store: &Store) -> bool {
+        let limit = match self.waiting_bytes {
+            _ if store.backlog_bytes() >= CROWDED_BYTES => 1,
+            FULL_ENTRY_BYTES.. => FULL_ENTRIES_IN_FLIGHT,
+            _ => SMALL_ENTRIES_IN_FLIGHT,
+        };
         self.lead.as_ref().is_some_and(Lead::has_room_for_answers)
             && !self.waiting.is_empty()
             && self.group.entries_in_flight() < limit

@@ -66,7 +66,7 @@ impl Connection {
     }
 
     pub fn backlog(&self) -> usize {
-        self.outbox.unsent().len()
+        self.outbox.len()
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -98,12 +98,17 @@ impl Connection {
         Ok(received.bytes)
     }
 
-    /// Writes once, if there is any point, and says how much the socket took.
+    /// Writes once for each buffer, until the socket is full, and says how much it took.
     pub fn write(&mut self) -> io::Result<usize> {
         let Some(transport) = self.transport.as_mut().filter(|_| self.writable) else { return Ok(0) };
-        let sent = transport.write(self.outbox.unsent())?;
-        self.outbox.advance(sent.bytes);
-        self.writable = !sent.blocked;
-        Ok(sent.bytes)
+        let before = self.outbox.len();
+        loop {
+            let sent = transport.write(self.outbox.front())?;
+            self.outbox.advance(sent.bytes);
+            self.writable = !sent.blocked;
+            if sent.blocked || sent.bytes == 0 || self.outbox.len() == 0 {
+                return Ok(before - self.outbox.len());
+            }
+        }
     }
 }

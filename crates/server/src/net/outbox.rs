@@ -1,37 +1,70 @@
 //! The bytes that a connection has yet to send.
 
-/// It holds memory only while it holds bytes.
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+
+/// It holds memory only while it holds bytes, and those are never moved once there are many of them.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
-    bytes: Vec<u8>,
-    sent: usize,
+    closed: VecDeque<Bytes>,
+    closed_bytes: usize,
+    /// What comes after those.
+    open: Vec<u8>,
     /// A connection tends to send as much as it did last turn, so the next buffer starts at that size.
     last_bytes: usize,
 }
 
-const MAX_STARTING_BYTES: usize = 1 << 20;
+/// A buffer of this size is not added to.
+const FULL_BYTES: usize = 128 << 10;
 
 impl Outbox {
     /// The buffer to append to.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
-        if self.bytes.capacity() == 0 {
-            self.bytes.reserve(self.last_bytes.min(MAX_STARTING_BYTES).next_power_of_two());
+        if self.open.len() >= FULL_BYTES {
+            self.close();
         }
-        &mut self.bytes
+        if self.open.capacity() == 0 {
+            self.open.reserve(self.last_bytes.min(FULL_BYTES).next_power_of_two());
+        }
+        &mut self.open
     }
 
-    pub fn unsent(&self) -> &[u8] {
-        &self.bytes[self.sent..]
+    /// Appends bytes without copying them.
+    pub fn push(&mut self, bytes: Bytes) {
+        self.close();
+        self.closed_bytes += bytes.len();
+        self.closed.push_back(bytes);
     }
 
-    /// Forgets the first `count` unsent bytes.
+    pub fn len(&self) -> usize {
+        self.closed_bytes + self.open.len()
+    }
+
+    /// The first of the unsent bytes.
+    pub fn front(&self) -> &[u8] {
+        self.closed.front().map_or(&self.open, |bytes| bytes)
+    }
+
+    /// Forgets the first `count` bytes of the [`front`](Self::front).
     pub fn advance(&mut self, count: usize) {
-        self.sent += count;
-        if self.sent == self.bytes.len() {
-            *self = Self { last_bytes: self.sent, ..Self::default() };
-        } else if self.sent > self.bytes.len() / 2 {
-            self.bytes.drain(..self.sent);
-            self.sent = 0;
+        if self.closed.is_empty() && count == self.open.len() {
+            *self = Self { last_bytes: count, ..Self::default() };
+        } else if count > 0 {
+            if self.closed.is_empty() {
+                self.close();
+            }
+            self.closed_bytes -= count;
+            self.closed[0].advance(count);
+            self.closed.pop_front_if(|bytes| bytes.is_empty());
+        }
+    }
+
+    fn close(&mut self) {
+        if !self.open.is_empty() {
+            self.last_bytes = self.open.len();
+            self.closed_bytes += self.open.len();
+            self.closed.push_back(std::mem::take(&mut self.open).into());
         }
     }
 }

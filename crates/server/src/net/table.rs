@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 
+use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -183,6 +184,12 @@ impl Network for Table {
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
         self.queue_write(conn).map(|connection| connection.outbox.buffer())
+    }
+
+    fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        if let Some(connection) = self.queue_write(conn) {
+            connection.outbox.push(frame);
+        }
     }
 
     fn backlog(&self, conn: ConnId) -> usize {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{Instant, frame};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::pipe::{PipeId, Segment};
 use super::{Net, PortState};
@@ -48,7 +48,7 @@ impl Net {
         let between_nodes = self.pipes[id.0].from.is_node() && self.pipes[id.reverse().0].from.is_node();
         while let Some(frame) = self.pipes[id.0].take_frame(self.weather.window_bytes) {
             let header = &frame[..frame::HEADER_BYTES];
-            self.fingerprint = xxh3_64_with_seed(header, self.fingerprint ^ self.now.0);
+            self.fingerprint = XxHash3_64::oneshot_with_seed(self.fingerprint ^ self.now.0, header);
             self.pipes[id.0].frames_sent += 1;
             let frame = self.sift(id, frame);
             if between_nodes && self.pipes[id.0].frames_sent > HANDSHAKE_FRAMES {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::UNIX_EPOCH;
 
 use tidelog_protocol::{FastMap, codec};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
 use super::quota::Quota;
@@ -143,7 +143,7 @@ impl Disk for RealDisk {
     fn fingerprint(&self, name: FileName) -> io::Result<u64> {
         let metadata = fs::metadata(self.path_of(name))?;
         let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(xxh3_64(&codec::encode(&(metadata.ino(), birth))))
+        Ok(XxHash3_64::oneshot(&codec::encode(&(metadata.ino(), birth))))
     }
 
     fn stamp(&self, name: FileName) {

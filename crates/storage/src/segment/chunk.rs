@@ -243,7 +243,7 @@ impl Index {
             let (mut count, mut bytes) = (0, 0);
             while let Some(record) = records.get(count).filter(|_| bytes < target_bytes) {
                 let place = self.relative(record.offset, record.saved_at);
-                bytes += postcard::experimental::serialized_size(&place).unwrap_or(0) + record.encoded.len();
+                bytes += codec::encoded_bytes(&place) + record.encoded.len();
                 count += 1;
             }
             self.buckets.push((first.hash, (bytes + piece::CHECKSUM_BYTES) as u32));

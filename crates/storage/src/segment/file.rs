@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::PartitionId;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::{Disk, FileName, Unreadable, piece};
 
@@ -20,7 +20,7 @@ pub struct Region {
 
 impl Region {
     pub fn of(at: u64, bytes: &[u8]) -> Self {
-        Self { at, bytes: bytes.len() as u32, checksum: xxh3_64(bytes) }
+        Self { at, bytes: bytes.len() as u32, checksum: XxHash3_64::oneshot(bytes) }
     }
 
     pub fn holds(&self, bytes: &[u8]) -> bool {
