@@ -8,13 +8,13 @@ use tidelog_storage::{Done, Job, Lane};
 
 use crate::mailbox::Mailbox;
 
-const PLACE_THREADS: usize = 16;
+const CHUNK_THREADS: usize = 16;
 const READ_THREADS: usize = 3;
 
 /// The store bounds the jobs that it has out, so these queues need no bound of their own.
 pub(crate) struct Lanes {
     wal: Sender<Job>,
-    place: Sender<Job>,
+    chunks: Sender<Job>,
     write: Sender<Job>,
     read: Sender<Job>,
     done: Receiver<Done>,
@@ -25,7 +25,7 @@ impl Lanes {
         let (mailbox, done) = wakes.sibling();
         Ok(Self {
             wal: start_lane("wal", 1, &mailbox)?,
-            place: start_lane("place", PLACE_THREADS, &mailbox)?,
+            chunks: start_lane("chunks", CHUNK_THREADS, &mailbox)?,
             write: start_lane("write", 1, &mailbox)?,
             read: start_lane("read", READ_THREADS, &mailbox)?,
             done,
@@ -35,7 +35,7 @@ impl Lanes {
     pub fn submit(&self, job: Job) {
         let lane = match job.lane() {
             Lane::Wal => &self.wal,
-            Lane::Place => &self.place,
+            Lane::Chunks => &self.chunks,
             Lane::Write => &self.write,
             Lane::Read => &self.read,
         };

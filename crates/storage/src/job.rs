@@ -9,9 +9,9 @@ use crate::store::Outcome;
 pub enum Lane {
     /// Writes that acknowledgements wait for. There is never more than one.
     Wal,
-    /// Large entries on their way to their segments, which acknowledgements wait for too. Any number may run
-    /// at once, and the more do, the more of their syncs the disk can share.
-    Place,
+    /// Chunks on their way to their segments. Any number may run at once, and the more do, the more of their
+    /// syncs the disk can share. Acknowledgements of large entries wait for these too.
+    Chunks,
     /// All other changes to the disk. They must run one at a time, in the order given.
     Write,
     /// Reads, in any order and any number at once.

@@ -144,7 +144,7 @@ impl World {
         let mut jobs = Vec::new();
         self.store.take_jobs(&mut jobs);
         jobs.into_iter().for_each(|job| self.waiting.entry(job.lane()).or_default().push_back(job));
-        let lane = *[Lane::Wal, Lane::Place, Lane::Write, Lane::Read].choose(&mut self.random).unwrap();
+        let lane = *[Lane::Wal, Lane::Chunks, Lane::Write, Lane::Read].choose(&mut self.random).unwrap();
         let Some(waiting) = self.waiting.get_mut(&lane).filter(|waiting| !waiting.is_empty()) else { return };
         let next = if lane == Lane::Write { 0 } else { self.random.random_range(0..waiting.len()) };
         self.finished.extend(waiting.remove(next).map(Job::run));

@@ -67,7 +67,7 @@ impl Process {
         for job in jobs {
             let busy_until = self.busy_until.entry(job.lane()).or_default();
             let start =
-                if matches!(job.lane(), Lane::Read | Lane::Place) { now } else { now.max(*busy_until) };
+                if matches!(job.lane(), Lane::Read | Lane::Chunks) { now } else { now.max(*busy_until) };
             *busy_until = start + speed.draw(random);
             self.jobs.add(*busy_until, job);
         }

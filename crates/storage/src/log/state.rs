@@ -173,6 +173,11 @@ impl State {
         }
     }
 
+    /// The first chunk must come after the deletion of any earlier log's segment.
+    pub fn lane_for_chunks(&self) -> Lane {
+        if self.content.outline.chunks.is_empty() { Lane::Write } else { Lane::Chunks }
+    }
+
     pub fn may_write_file(&self, shared: &Shared) -> bool {
         self.file_after_write <= shared.wal.borrow().durable()
     }

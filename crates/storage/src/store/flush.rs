@@ -1,5 +1,7 @@
 //! Writing the write-ahead log, and keeping it short.
 
+use tidelog_protocol::LogId;
+
 use super::Store;
 use crate::Lane;
 use crate::wal::{Op, Subject};
@@ -8,7 +10,7 @@ use crate::wal::{Op, Subject};
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
 /// Restating is spread over many writes, so that no acknowledgement waits long behind it.
 const RESTATED_BYTES_A_WRITE: usize = 256 << 10;
-const SEGMENT_SYNCS_AT_ONCE: usize = 4;
+const SEGMENT_SYNCS_AT_ONCE: usize = 8;
 
 impl Store {
     pub(super) fn start_wal_write(&mut self) {
@@ -46,7 +48,8 @@ impl Store {
         if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
             return;
         }
-        let overdue: Vec<_> = self.shared.wal.borrow().overdue(self.span_bytes()).take(1024).collect();
+        let overdue: Vec<_> =
+            self.shared.wal.borrow().overdue(self.span_bytes() * 5 / 4).take(1024).collect();
         let (before, mut syncs) = (self.unsynced_bytes(), 0);
         // A busy node's writes are large, and restating must keep up with them.
         let budget = RESTATED_BYTES_A_WRITE.max(before / 2);
@@ -68,7 +71,12 @@ impl Store {
         }
     }
 
-    /// How much of the write-ahead log anything may hold on to.
+    /// A log that has just completed a chunk has the least to restate, so it does not wait to be overdue.
+    pub(super) fn is_nearly_overdue(&self, log: LogId) -> bool {
+        self.shared.wal.borrow().bytes_held_by(Subject::Log(log)) > self.span_bytes() * 3 / 4
+    }
+
+    /// About how much of the write-ahead log anything may hold on to.
     fn span_bytes(&self) -> u64 {
         let carried = (self.shared.usage.get().carried_bytes + self.basics.bytes()) as u64;
         // Its files are never given back, so they must not be what fills a small disk.

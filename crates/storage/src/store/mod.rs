@@ -27,7 +27,7 @@ use self::room::Room;
 pub use self::scrub::{Glance, Scrubbed};
 use crate::error::WriteError;
 use crate::log::{Image, Shared};
-use crate::wal::{Op, Writer};
+use crate::wal::{Hold, Op, Writer};
 use crate::{Done, Fatal, FileName, Job, Lane, Log, Unreadable};
 
 /// How a job's result is taken in, back on the loop. Each kind of job is thereby told in one place, from
@@ -85,6 +85,9 @@ pub struct Store {
     basics: Basics,
     boot: Boot,
     logs: BTreeMap<LogId, Log>,
+    /// By the log's serial, removals that wait for its last job, which could otherwise write to the segment
+    /// after that was deleted.
+    held_removals: BTreeMap<u64, Hold>,
     sealed: BTreeSet<PartitionId>,
     shelf: Shelf,
     room: Room,
@@ -256,7 +259,8 @@ impl Store {
     fn drop_log(&mut self, id: LogId) {
         let Some(log) = self.logs.remove(&id) else { return };
         log.change(|state, shared| {
-            state.record(Op::Remove(id), shared);
+            let hold = shared.wal.borrow_mut().push_held(Op::Remove(id));
+            self.held_removals.extend((state.job == Some(Lane::Chunks)).then_some((state.serial, hold)));
             state.removed = true;
             state.holds.clear();
             shared.delete_once_durable(

@@ -37,6 +37,7 @@ impl Store {
         let (room, next_snapshot_file, jobs, events, counters) = Default::default();
         let mut store = Self {
             logs: logs.collect(),
+            held_removals: Default::default(),
             sealed: salvage.sealed,
             shelf: Shelf::new(&options),
             wal_capacity_bytes: writer.capacity_bytes(),

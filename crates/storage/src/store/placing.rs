@@ -42,7 +42,7 @@ impl Store {
             let mut written = Vec::new();
             (segment::append(&appending, true, &mut written), written)
         };
-        self.spawn_for(Lane::Place, state, work, move |store, log, (result, written)| {
+        self.spawn_for(Lane::Chunks, state, work, move |store, log, (result, written)| {
             store.unless_full(result)?;
             store.count_written(&written);
             log.inspect(|log| {
@@ -56,10 +56,8 @@ impl Store {
 }
 
 impl State {
-    /// The first chunk is never placed. It goes through [`Lane::Write`], behind the deletion of any earlier
-    /// log's segment.
     pub fn may_place(&self, shared: &Shared) -> bool {
-        !self.content.outline.chunks.is_empty()
+        self.lane_for_chunks() == Lane::Chunks
             && self.sealing.is_none()
             && self.unsaved_snapshot.is_none()
             && !self.removed

@@ -72,12 +72,12 @@ impl Store {
 
     fn start_append(&mut self, partition: PartitionId, state: &mut State, through: u64) {
         let appending = self.plan_chunks(partition, state, through, MAX_CHUNKS_A_JOB);
-        let sync = state.wants_sync;
+        let sync = state.wants_sync || self.is_nearly_overdue(state.id);
         let work = move || {
             let mut written = Vec::new();
             (segment::append(&appending, sync, &mut written), written)
         };
-        self.spawn_for(Lane::Write, state, work, move |store, log, (result, written)| {
+        self.spawn_for(state.lane_for_chunks(), state, work, move |store, log, (result, written)| {
             store.unless_full(result)?;
             store.count_written(&written);
             let Some(log) = log else { return Ok(()) };
@@ -189,6 +189,7 @@ impl Store {
         let (id, serial) = (state.id, state.serial);
         state.job = Some(lane);
         self.spawn(lane, work, move |store, result| {
+            store.held_removals.remove(&serial);
             let log = store.logs.get(&id).filter(|log| log.state().serial == serial).cloned();
             if let Some(log) = &log {
                 log.change(|state, shared| {

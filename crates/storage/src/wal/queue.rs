@@ -95,10 +95,10 @@ impl Queue {
         self.add(op);
     }
 
-    /// Adds entries that are expected to be [hollowed](Self::hollow) before the hold is dropped.
-    pub fn push_held(&mut self, append: Op) -> Hold {
-        let bytes = append.bytes();
-        self.push(append);
+    /// Adds an op and holds its write. Any entries in it are expected to be [hollowed](Self::hollow) meanwhile.
+    pub fn push_held(&mut self, op: Op) -> Hold {
+        let bytes = op.bytes();
+        self.push(op);
         self.open_bytes -= bytes;
         self.open.hold.clone()
     }
@@ -143,6 +143,11 @@ impl Queue {
     /// Notes where replay found a subject restated.
     pub fn pin(&mut self, subject: Subject, write: u64, travelled_bytes: u64) {
         self.repin(subject, Some(Pin { write, travelled_bytes }));
+    }
+
+    /// How much of the log has been written since the subject was restated.
+    pub fn bytes_held_by(&self, subject: Subject) -> u64 {
+        self.pins.get(&subject).map_or(0, |pin| self.travelled_bytes - pin.travelled_bytes)
     }
 
     /// The subjects that hold on to more than `span_bytes` of the log, the greediest first.
