@@ -24,12 +24,17 @@ that noticed later.
 the search found broke one of these two, or was a panic.
 
 ## What it found
-About twenty bugs in its first hour, all in `bugs/`. None lost, doubled or reordered a record. The rules for that came
-from models, and held. The bugs were in what had only been reasoned: changes of voters, links between nodes, and
-how long a client takes to find a node that works. The two that could stop a cluster for good each showed about once
-in 10,000 seeds, which is the case for running many.
+Some thirty bugs in its first hour, all in `bugs/`. One could have given a wrong answer, and it came with an optimisation of
+storage (`hollow-entry-taken-for-an-empty-one`). The rules that came from models held. The other bugs were in what had only been reasoned: changes of voters, links between nodes, and
+how long a client takes to find a node that works. The two that could stop a cluster for good showed once in
+12,000 and in 17,000 seeds, which is the case for running many.
 
-RULES
+## Do the checks bite?
+Each of some 55 safety rules was switched off in turn, for up to 500 seeds. The search caught 27, most within a dozen seeds.
+The rest need an order of events that 500 seeds did not reach, and scripted scenarios or crates' own tests witness those.
+
+It caught almost none of the rules about lying disks, because the harm takes three faults in order. So we added one fault
+that stages them. Three of those rules that were tried again then failed within 100 seeds, as replicas that disagreed.
 
 ## Where the simulator itself was wrong
 Each of these made a test fail that should not have. Each change is a weaker demand or a kinder world, so each is listed.
@@ -46,6 +51,8 @@ Each of these made a test fail that should not have. Each change is a weaker dem
   the cluster is healthy, and the five seconds are demanded again, which they were not before.
 - **Thirty seconds for repair ignored the limit on copies.** With two files at a time and 139 to copy, repair was on time
   and the test was not. The limit now grows by a second for each round of copies.
+- **A wiped voter's old disk came back**, which loses a second incarnation while a group may count both. That is two lost
+  voters. Only a node without a seat now returns in that way.
 - **A slow consumer stayed slow**, and was blamed for it. It now speeds up when the faults end.
 - **A deleted stream's group** can be made again by a member that has not heard. Its commits are no longer checked.
 
@@ -64,4 +71,7 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
 - **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
 
 ## Speed
-SPEED
+10,000 seeds took 860 CPU-seconds in a release build, on a heavily loaded machine: 86 ms a seed. They came to 107,000 simulated
+seconds, 166,000 faults, 8.3 million writes and 271,000 partitions. The profile is flat: copying memory is the largest item, at 7%.
+Those seeds reached 73 of the 90 rare branches that were marked. Most of the rest need a full queue or an operator's `force-seal`, or
+were newer than that build.

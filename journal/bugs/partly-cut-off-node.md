@@ -22,3 +22,6 @@ The next 4,000 seeds found two more.
 A node whose **disk has stalled** did the same harm as in the second case, in 11 of 2,500 seeds, once the search left those outside
 the majority too. It answers, has the longest log, and cannot write its own vote. After a second's stall it now says that it cannot win.
 This one does cost something with three replicas: in the one rollback that cannot be detected, a stalled holder counts as out of reach.
+
+With five replicas the two can combine: a leader reaches only a stalled follower and one other, and so holds a majority that cannot
+commit. It now steps down, if the rest could do without it.

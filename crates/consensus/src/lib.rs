@@ -38,6 +38,9 @@ pub trait Peers {
     /// Whether `node`, which may be this one, answers but is too slow to lead.
     fn is_slow(&self, node: NodeId) -> bool;
 
+    /// Whether `node` says that its disk has stalled, so that it can acknowledge nothing.
+    fn has_stalled(&self, node: NodeId) -> bool;
+
     /// Sends `message` to the replica of `log` on `to`. It may be lost, doubled or overtaken.
     fn send(&mut self, to: NodeId, log: LogId, message: Message);
 }

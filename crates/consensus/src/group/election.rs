@@ -24,7 +24,7 @@ impl Group {
         match self.leader() {
             // It could not stand again, so followers that still reach it would never learn that it had gone.
             _ if self.is_outgoing_leader() => {}
-            Some(leader) if leader == self.me && !has_majority => {
+            Some(leader) if leader == self.me && (!has_majority || self.is_in_the_way(peers)) => {
                 marks::reached("leader lost its majority");
                 self.forget_leader();
             }
@@ -59,6 +59,15 @@ impl Group {
 
     pub(super) fn reaches_a_majority(&self, peers: &dyn Peers) -> bool {
         self.members.has_majority(|node| node == self.me || peers.is_reachable(node))
+    }
+
+    /// Its own majority rests on a stalled disk, and those out of its reach could make one that does not.
+    fn is_in_the_way(&self, peers: &dyn Peers) -> bool {
+        let can_help = |node| peers.is_reachable(node) && !peers.has_stalled(node);
+        !self.members.has_majority(|node| node == self.me || can_help(node))
+            && self
+                .members
+                .has_majority(|node| node != self.me && (can_help(node) || !peers.is_reachable(node)))
     }
 
     /// Whether it has gone without a leader for longer than an election takes. The others may well have one.

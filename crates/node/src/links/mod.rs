@@ -288,6 +288,10 @@ impl Peers for Links {
         Links::is_slow(self, node)
     }
 
+    fn has_stalled(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.delay.is_stalled())
+    }
+
     fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {
         self.spoke_raft = true;
         self.post(to, PeerMessage::Raft(log, message));

@@ -71,9 +71,16 @@ impl BadDisks {
     }
 }
 
-fn ruin(world: &mut World, node: usize, backup: &MemoryDisk, random: &mut Random) {
+fn ruin(world: &mut World, node: usize, backup: &mut MemoryDisk, random: &mut Random) {
     match random.random_range(0..10) {
-        0..2 => world.wipe(node),
+        0..2 => {
+            // To bring the old incarnation back would be to lose the new one, and a group may count both.
+            let mut voters = world.map().ledgers().iter().flatten().chain(world.map().voters());
+            if voters.any(|voter| world.node_of(*voter) == Some(node)) {
+                *backup = MemoryDisk::new();
+            }
+            world.wipe(node);
+        }
         2..5 => world.restore(node, backup, Restoration::Files),
         5 => world.restore(node, backup, Restoration::DeclaredBlocks),
         _ => {
