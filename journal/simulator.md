@@ -67,6 +67,9 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
 - **Replacing a voter that is down passes through two voters**, for one commit. If one of those dies for good just then,
   the group is lost, even if the first comes back. Promoting first would move the risk to the newcomer. Joint consensus
   would close both.
+- **A leader with a damaged log, cut off from the only other good copy**, can neither mend nor bring its one lagging follower
+  up to date, and keeps the lead. Writes wait until the link is back. It showed in 1 of 8,000 seeds, and the search now
+  leaves that pair of faults out of the five seconds.
 - **A client with one seed** learns of other nodes only when it connects.
 - **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
 

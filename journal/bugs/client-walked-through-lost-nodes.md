@@ -8,8 +8,10 @@ A client tries one node after another, and each bad one cost about a second. No 
 - A node relayed to the first replica that it *presumed* reachable, and took 0.7 s to learn better. It now prefers one that it
   is connected to.
 - A node that was cut off from all others answered pings, and kept the client for a second. It now says that it is alone, and
-  the client gives it 0.2 s.
+  the client gives it 0.2 s. Leaving it at once was tried, and was worse: a node whose
+  other peers are draining gives the same answer, and was passed over for ever.
 - The client waited longer after each failure, in case the network was slow. It now does that only after a whole lap.
 - It waited 0.2 s before its first ping. After a failure it now pings at once.
 
-The cost still grows with the number of lost nodes in a row. Asking several at once would end that, and was not tried.
+**Not wholly fixed.** The cost still grows with the number of lost nodes in a row. With six of eight lost, one seed in some 20,000
+still took over five seconds. Asking several at once would end that, and was not tried.

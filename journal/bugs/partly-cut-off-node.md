@@ -25,3 +25,4 @@ This one does cost something with three replicas: in the one rollback that canno
 
 With five replicas the two can combine: a leader reaches only a stalled follower and one other, and so holds a majority that cannot
 commit. It now steps down, if the rest could do without it.
+And followers that are themselves marked slow now depose a leader that has stalled outright.

@@ -77,9 +77,12 @@ impl Group {
 
     /// A slow leader would be as slow to hand over as it is at everything else, so it is not asked.
     fn should_depose(&self, leader: NodeId, around: &Surroundings<'_>) -> bool {
-        let is_quick =
-            |node| (node == self.me || around.peers.is_reachable(node)) && !around.peers.is_slow(node);
-        around.peers.is_slow(leader)
+        let peers = &*around.peers;
+        // Even a slow node does better than one that has stalled.
+        let is_as_bad =
+            |node| if peers.has_stalled(leader) { peers.has_stalled(node) } else { peers.is_slow(node) };
+        let is_quick = |node| (node == self.me || peers.is_reachable(node)) && !is_as_bad(node);
+        peers.is_slow(leader)
             && !around.reluctant
             && is_quick(self.me)
             && self.members.has_majority(is_quick)

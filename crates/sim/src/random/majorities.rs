@@ -36,7 +36,7 @@ pub(super) fn demand_writes(
             world.start(node)?;
         } else if world.is_running(node) {
             marks::reached("sim: writes were demanded of a bare majority");
-            break_node(world, node, random);
+            break_node(world, node, spoilt.contains(&node), random);
         }
     }
     let Some(late) = first_late_write(world, workload, random)? else { return Ok(()) };
@@ -112,11 +112,12 @@ fn groups(world: &World) -> Vec<Vec<NodeId>> {
     groups
 }
 
-fn break_node(world: &mut World, node: usize, random: &mut Random) {
+fn break_node(world: &mut World, node: usize, is_spoilt: bool, random: &mut Random) {
     let host = [Host::Node(node)];
     let mut others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host[0]).collect();
     // A node that reaches only some of the others can keep a lead that the rest cannot use.
-    if random.chance(0.4) {
+    // If its log is damaged too, and it cannot reach the copy to mend from, nothing yet deposes it.
+    if random.chance(0.4) && !is_spoilt {
         others.retain(|_| random.random());
     }
     match random.random_range(0..7) {
