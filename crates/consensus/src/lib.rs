@@ -41,6 +41,9 @@ pub trait Peers {
     /// Whether `node` says that its disk has stalled, so that it can acknowledge nothing.
     fn has_stalled(&self, node: NodeId) -> bool;
 
+    /// How long the disk of `node`, which may be this one, has lately taken to sync. Zero if that is not known.
+    fn sync_time(&self, node: NodeId) -> std::time::Duration;
+
     /// Sends `message` to the replica of `log` on `to`. It may be lost, doubled or overtaken.
     fn send(&mut self, to: NodeId, log: LogId, message: Message);
 }

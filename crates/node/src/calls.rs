@@ -1,15 +1,20 @@
 //! Clients' questions. Nearly all are answered from this node's own map.
 
+use std::time::Duration;
+
 use rand::seq::IteratorRandom;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
-use tidelog_protocol::{Member, PartitionId};
+use tidelog_protocol::{Member, PartitionId, marks};
 use tidelog_replica::{Errand, Question, Task};
 
 use crate::Node;
 use crate::listings::{LONGEST_PAGE, page_length};
 use crate::message::Petition;
+use crate::suspicion::registered_at;
 
+/// After this long the metadata group may be down, and old routes are better than none.
+const CATCHING_UP_TIME: Duration = Duration::from_secs(1);
 const MAX_MEMBERS: usize = 16;
 
 /// What one copy of the map makes of a question.
@@ -38,6 +43,10 @@ impl Node {
                 };
             }
             Request::Group(request) => return self.ask_coordinator(0, call, request),
+            // A write to a partition that has since expired could only be answered "unknown".
+            Request::Resolve(_) if self.is_map_catching_up() => {
+                return self.petition(0, Petition::Call(call, request));
+            }
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 return self.petition(0, Petition::Call(call, request));
             }
@@ -54,6 +63,13 @@ impl Node {
             Lookup::Found(response) => self.answer(call.caller, NodeFrame::Reply(call.id, Ok(response))),
             Lookup::Missing(_) => self.petition(0, Petition::Call(call, request)),
         }
+    }
+
+    /// Whether the map may be from long before this start, and is likely to be current in a moment.
+    fn is_map_catching_up(&self) -> bool {
+        self.base.now.instant - self.started_at < CATCHING_UP_TIME
+            && registered_at(self.map.map(), &self.base.store).is_none()
+            && marks::rule("a node that has just started gives out no routes")
     }
 
     fn ask(&mut self, call: Call, partition: PartitionId, question: Question) {

@@ -53,6 +53,7 @@ pub struct Node {
     /// What storage and the links held at the end of the last turn.
     pub(crate) buffered_bytes: usize,
     budget: Budget,
+    pub(crate) started_at: Instant,
     synced: u64,
     was_reluctant: bool,
     tick_at: Instant,
@@ -105,6 +106,7 @@ impl Node {
             commit_waits: CommitWaits::new(),
             buffered_bytes: 0,
             was_reluctant: false,
+            started_at: now.instant,
             tick_at: now.instant,
             chores_at: now.instant,
             config,

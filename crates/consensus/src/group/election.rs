@@ -14,6 +14,8 @@ use crate::{Peers, Surroundings};
 const STAGGER: Duration = Duration::from_millis(40);
 /// How long an election may take before it is tried again, at least and at most.
 const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
+/// An election takes a sync on the candidate and then one on each voter. Each may queue behind another.
+const SYNCS_AN_ELECTION: u32 = 4;
 
 impl Group {
     /// Gives up on a leader that is out of reach or slow, and stands when it is this replica's turn.
@@ -33,6 +35,9 @@ impl Group {
         }
         self.leaderless_since =
             if self.leader().is_some() { Instant::NEVER } else { self.leaderless_since.min(now) };
+        if self.term_began.0 != self.raw.raft.term {
+            self.term_began = (self.raw.raft.term, now);
+        }
         let is_invited =
             self.invitation.is_some_and(|(term, until)| term == self.raw.raft.term && now < until);
         let is_content =
@@ -53,8 +58,21 @@ impl Group {
         if now >= self.stand_at || is_invited {
             self.invitation = None;
             self.give_election_time(around);
-            self.stand();
+            if !self.is_election_syncing(around) {
+                self.stand();
+            }
         }
+    }
+
+    /// Whether this term's votes may still be on their way to slow disks. A new term would make them useless.
+    fn is_election_syncing(&self, around: &Surroundings<'_>) -> bool {
+        let (peers, age) = (&*around.peers, around.now.instant - self.term_began.1);
+        let has_had_time = |node| age >= peers.sync_time(node).saturating_mul(SYNCS_AN_ELECTION);
+        let could_vote = |node| (node == self.me || peers.is_reachable(node)) && has_had_time(node);
+        self.leader().is_none()
+            && self.last().term < self.raw.raft.term
+            && !(has_had_time(self.me) && self.members.has_majority(could_vote))
+            && marks::rule("an election is given time for its syncs")
     }
 
     pub(super) fn reaches_a_majority(&self, peers: &dyn Peers) -> bool {

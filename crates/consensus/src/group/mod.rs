@@ -55,6 +55,8 @@ pub struct Group {
     /// Present while it leads.
     tenure: Option<Tenure>,
     leaderless_since: Instant,
+    /// Its term, and when it entered it.
+    term_began: (u64, Instant),
     /// When to stand for election, if there is still no leader.
     stand_at: Instant,
     /// The term whose leader has asked it to take over, and until when that leader will wait.
@@ -105,6 +107,7 @@ impl Group {
             inquiry: None,
             tenure: None,
             leaderless_since: around.now.instant,
+            term_began: Default::default(),
             stand_at: Instant::NEVER,
             invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },

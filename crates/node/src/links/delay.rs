@@ -17,6 +17,8 @@ const SLOW_FACTOR: u32 = 4;
 const ENOUGH_TIMINGS: u32 = 2;
 /// A sync that takes this long is a stall, and no leader is left to sit it out.
 const STALLED_SYNC: Duration = Duration::from_millis(500);
+/// Where this node's own disk is slow too, another must stand out for this long: slow disks are uneven.
+const STALLED_FOR: Duration = Duration::from_secs(1);
 /// A sync that ended longer ago than this says nothing of the disk now.
 const SYNC_MEMORY: Duration = Duration::from_millis(500);
 
@@ -39,6 +41,7 @@ pub(super) struct Delay {
     least: Option<Duration>,
     timings: u32,
     peer_sync_time: Duration,
+    stands_out_since: Option<Instant>,
     is_stalled: bool,
 }
 
@@ -67,9 +70,16 @@ impl Delay {
     }
 
     /// Compares the peer's disk with this node's own. Returns whether the verdict has changed.
-    pub fn judge_disk(&mut self, own_sync_time: Duration) -> bool {
-        let is_stalled = self.peer_sync_time >= STALLED_SYNC.max(own_sync_time.saturating_mul(SLOW_FACTOR));
+    pub fn judge_disk(&mut self, now: Instant, own_sync_time: Duration) -> bool {
+        let stands_out = self.peer_sync_time >= STALLED_SYNC.max(own_sync_time.saturating_mul(SLOW_FACTOR));
+        self.stands_out_since = stands_out.then(|| self.stands_out_since.unwrap_or(now));
+        let patience = if own_sync_time > NOTICEABLE * SLOW_FACTOR { STALLED_FOR } else { Duration::ZERO };
+        let is_stalled = self.stands_out_since.is_some_and(|since| now - since >= patience);
         std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled
+    }
+
+    pub fn peer_sync_time(&self) -> Duration {
+        self.peer_sync_time
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -80,7 +90,7 @@ impl Delay {
 /// Times this node's own syncs.
 #[derive(Default)]
 pub(crate) struct SyncTimer {
-    /// The write being timed, and when it was first seen waiting.
+    /// The write being timed, and when its turn came. Time in the queue is load, and no fault of the disk.
     pending: Option<(u64, Instant)>,
     took: Duration,
     ended_at: Instant,
@@ -92,7 +102,7 @@ impl SyncTimer {
             (self.took, self.ended_at) = (now - began, now);
         }
         if written > durable {
-            self.pending.get_or_insert((written, now));
+            self.pending.get_or_insert((durable + 1, now));
         }
     }
 

@@ -12,6 +12,7 @@ mod pulse;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tidelog_consensus::Peers;
 use tidelog_control::Map;
@@ -120,7 +121,7 @@ impl Links {
 
     /// Whether the map says that `node` is slow, or it says itself that its disk has stalled.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.shunned.contains(&node) || self.links.get(&node).is_some_and(|link| link.delay.is_stalled())
+        self.shunned.contains(&node) || self.has_stalled(node)
     }
 
     /// The peers that are connected and answering.
@@ -290,6 +291,13 @@ impl Peers for Links {
 
     fn has_stalled(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.delay.is_stalled())
+    }
+
+    fn sync_time(&self, node: NodeId) -> Duration {
+        match self.links.get(&node) {
+            _ if node == self.me.id => self.syncs.last_known(self.now),
+            link => link.map(|link| link.delay.peer_sync_time()).unwrap_or_default(),
+        }
     }
 
     fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {

@@ -35,7 +35,7 @@ impl Links {
             if link.pulse.has_stalled(now) || link.pulse.is_idle(now) {
                 closing.extend(&link.conns);
             }
-            if link.delay.judge_disk(own_sync_time) {
+            if link.delay.judge_disk(now, own_sync_time) {
                 self.events.push_back(LinkEvent::Health(*node));
             }
             link.owes_envelope |= link.should_tell(now, self.mark);

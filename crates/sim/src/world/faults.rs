@@ -192,6 +192,12 @@ impl World {
         self.wake(Host::Node(node));
     }
 
+    /// From now on every disk takes about this long for each job.
+    pub fn slow_all_disks(&mut self, each: Duration) {
+        tracing::info!("every disk takes {each:?}");
+        (self.setup.disk_speed.fastest, self.setup.disk_speed.slowest) = (each, each + each / 10);
+    }
+
     /// The next sync fails, which must stop the node.
     pub fn fail_sync(&mut self, node: usize) {
         tracing::info!("n{node}'s syncs fail");

@@ -191,6 +191,26 @@ fn a_long_idle_producers_partition_has_been_deleted() {
 }
 
 #[test]
+fn a_new_producer_meets_a_node_whose_map_is_older_than_retention() {
+    Scenario::of(4, 1)
+        .with_stream(|stream| stream.retention.age = Some(secs(2)))
+        .needs("a node that has just started gives out no routes")
+        .play(|s| {
+            let sleeper = s.outsider(METADATA);
+            s.save(Van(1));
+            s.kill(sleeper);
+            s.until("p1 expires", |world| world.map().standing(P1) == Standing::Gone);
+            let news = s.hold(map_news().to(sleeper));
+            s.start(sleeper);
+            s.write_through(sleeper);
+            let write = s.send(Van(1));
+            s.wait(ms(200));
+            s.lift(news);
+            s.saved(write);
+        });
+}
+
+#[test]
 fn stale_maps_cost_one_redirect_each_and_nothing_of_the_controller() {
     const PRODUCERS: u64 = 50;
     Scenario::of(5, 1).play(|s| {

@@ -48,3 +48,29 @@ fn a_leader_is_paused_while_its_group_is_idle() {
         s.save(Van(1));
     });
 }
+
+#[test]
+fn a_leader_dies_while_every_disk_is_slow() {
+    Scenario::of(3, 1).needs("an election is given time for its syncs").play(|s| {
+        let leader = s.leader(P1);
+        s.slow_all_disks(ms(600));
+        s.save(Van(1));
+        s.kill(leader);
+        let is_led = s.comes_true(secs(5), |world| world.leader_of(P1.into()).is_some());
+        s.expect(Promise::Majority, is_led, "no leader is elected");
+        s.slow_all_disks(ms(1));
+    });
+}
+
+#[test]
+fn a_leaders_disk_stalls_while_a_follower_is_still_shunned() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, follower, _] = s.members(P1);
+        s.start_traffic();
+        s.stall_disk(follower, secs(5));
+        s.wait(secs(6));
+        s.assume(!s.map().slow().is_empty() && s.leader_of(P1.into()) == Some(leader));
+        s.stall_disk(leader, secs(12));
+        s.save(Van(1));
+    });
+}
