@@ -13,5 +13,8 @@ A client tries one node after another, and each bad one cost about a second. No 
 - The client waited longer after each failure, in case the network was slow. It now does that only after a whole lap.
 - It waited 0.2 s before its first ping. After a failure it now pings at once.
 
+The same walk could also follow **one** dead leader, in 1 of 15,000 seeds. Each home that the client tried relayed to the dead node,
+and took 0.7 s to find that out, by when the client had moved on. A probe now goes to any one replica, and not to the likely leader.
+
 **Not wholly fixed.** The cost still grows with the number of lost nodes in a row. With six of eight lost, one seed in some 20,000
 still took over five seconds. Asking several at once would end that, and was not tried.

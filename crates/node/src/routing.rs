@@ -11,6 +11,7 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Partition, marks};
 use tidelog_replica::{Errand, Question, Task};
 
 use crate::Node;
+use crate::base::Base;
 use crate::message::{MAX_HOPS, PeerMessage};
 
 /// How long an errand waits for this node's map to hear of its partition.
@@ -54,6 +55,14 @@ impl Node {
                         self.answer(errand.caller, errand.unavailable())
                     }
                     Some(_) => self.submit(errand),
+                    // A probe follows a silence, so the usual way may be dead without this node knowing yet.
+                    None if errand.hops == 0 && errand.is_probe() => {
+                        let Base { me, links, random, .. } = &mut self.base;
+                        let others =
+                            replicas.iter().copied().filter(|node| node != me && links.is_reachable(*node));
+                        let any = others.choose(random);
+                        self.forward(any, errand);
+                    }
                     None => self.forward(elsewhere(), errand),
                 }
             }

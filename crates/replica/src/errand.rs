@@ -47,6 +47,11 @@ impl Errand {
         }
     }
 
+    /// Whether it only asks what became of earlier batches.
+    pub fn is_probe(&self) -> bool {
+        matches!(&self.task, Task::Write(batch) if batch.records.is_empty())
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + if let Task::Write(batch) = &self.task { batch.records.len() } else { 0 }
