@@ -40,6 +40,8 @@ pub struct Report {
     pub recovering: Vec<LogId>,
     /// Peers that answer, but much too slowly.
     pub slow_peers: Vec<NodeId>,
+    /// The other peers that it has timed.
+    pub quick_peers: Vec<NodeId>,
     /// How many log entries it has acknowledged after about each wait, since its last report.
     pub commit_waits: Vec<(Duration, u64)>,
     /// The actual voters of the metadata group and the ledgers, for those that it leads.

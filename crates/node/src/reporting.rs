@@ -107,7 +107,7 @@ impl Node {
                 producers: replica.producers(),
             })
         });
-        let (led, slow_peers) = (led.collect(), self.base.links.take_slow_peers());
+        let (led, (slow_peers, quick_peers)) = (led.collect(), self.base.links.take_verdicts());
         let commit_waits = self.commit_waits.take_for_report();
         let seats = self.groups().filter(|group| !matches!(group.id(), LogId::Partition(_)));
         let seats_led = seats.filter(|group| group.leading_term().is_some());
@@ -125,6 +125,7 @@ impl Node {
             unchecked: self.unchecked_files(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
             slow_peers,
+            quick_peers,
             commit_waits,
             remains: self.durable_remains(),
             groups_led: seats_led.map(|group| (group.id(), group.members().voters.clone())).collect(),

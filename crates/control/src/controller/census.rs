@@ -244,14 +244,19 @@ impl Heard {
     }
 }
 
-/// The nodes that are slow by the word of two others. If many are, the cluster is overloaded, and if a
-/// whole zone of several is, it is just far away. Moving work would help with neither.
+/// The nodes that are slow by the word of two others, and of most that have timed them. If many are, the
+/// cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would help with
+/// neither.
 fn accused(up: &[&Heard]) -> Vec<NodeId> {
     let mut accusers = BTreeMap::<NodeId, usize>::new();
     for peer in up.iter().flat_map(|heard| &heard.report.slow_peers) {
         *accusers.entry(*peer).or_default() += 1;
     }
     accusers.retain(|_, count| *count >= 2);
+    for peer in up.iter().flat_map(|heard| &heard.report.quick_peers) {
+        accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
+    }
+    accusers.retain(|_, count| *count > 0);
     if 3 * accusers.len() > up.len() {
         return Vec::new();
     }

@@ -370,6 +370,7 @@ impl Cluster {
             recovering: node.recovering.clone(),
             commit_waits: Vec::new(),
             slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),
+            quick_peers: Vec::new(),
             remains: Vec::new(),
             groups_led: groups.filter(|(_, voters)| n == 0 && self.has_majority(voters)).collect(),
         }

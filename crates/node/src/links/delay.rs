@@ -13,8 +13,8 @@ const TIMING_EVERY: Duration = Duration::from_millis(50);
 const NOTICEABLE: Duration = Duration::from_millis(20);
 /// A slow peer takes this many times as long as a typical one.
 const SLOW_FACTOR: u32 = 4;
-/// So many timings are needed to accuse anyone. A calm link has fewer.
-const ENOUGH_TIMINGS: u32 = 2;
+/// So many timings are needed to judge anyone. A calm link has fewer.
+const ENOUGH_TIMINGS: u32 = 3;
 /// A sync that takes this long is a stall, and no leader is left to sit it out.
 const STALLED_SYNC: Duration = Duration::from_millis(500);
 /// Where this node's own disk is slow too, another must stand out for this long: slow disks are uneven.
@@ -120,10 +120,11 @@ impl SyncTimer {
     }
 }
 
-/// The peers that are much slower than the median. If all are slow, it is this node that is.
-pub(super) fn outliers(mut delays: Vec<(Duration, NodeId)>) -> Vec<NodeId> {
+/// The peers that are much slower than the median, and the rest. If all are slow, it is this node that is.
+pub(super) fn outliers(mut delays: Vec<(Duration, NodeId)>) -> (Vec<NodeId>, Vec<NodeId>) {
     delays.sort_unstable();
-    let Some((typical, _)) = delays.get(delays.len().saturating_sub(1) / 2) else { return Vec::new() };
+    let typical = delays.get(delays.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |(delay, _)| *delay);
     let limit = NOTICEABLE.max(typical.saturating_mul(SLOW_FACTOR));
-    delays.iter().filter(|(delay, _)| *delay > limit).map(|(_, node)| *node).collect()
+    let mut quick: Vec<_> = delays.iter().map(|(_, node)| *node).collect();
+    (quick.split_off(delays.partition_point(|(delay, _)| *delay <= limit)), quick)
 }

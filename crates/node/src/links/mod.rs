@@ -129,8 +129,8 @@ impl Links {
         self.links.iter().filter(|(_, link)| link.is_connected()).map(|(node, _)| *node)
     }
 
-    /// The peers that have been much slower than the others ever since the last call.
-    pub fn take_slow_peers(&mut self) -> Vec<NodeId> {
+    /// The peers that have been much slower than the others ever since the last call, and the others.
+    pub fn take_verdicts(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
         delay::outliers(
             self.links.iter_mut().filter_map(|(node, link)| Some((link.delay.take()?, *node))).collect(),
         )
