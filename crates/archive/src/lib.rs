@@ -8,7 +8,6 @@
 mod archive;
 mod lender;
 mod message;
-mod pace;
 mod puller;
 mod scrubber;
 mod transfer;

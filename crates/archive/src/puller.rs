@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidelog_protocol::{Ending, Instant, NodeId, Partition, PartitionId, Random, marks};
+use tidelog_protocol::{Ending, Instant, NodeId, Pace, Partition, PartitionId, Random, marks};
 use tidelog_storage::{Progress, Repair, Store};
 
 use crate::message::Outbox;
-use crate::pace::Pace;
 use crate::transfer::Transfer;
 
 const MAX_TRANSFERS: usize = 4;

@@ -11,11 +11,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{Instant, Pace, PartitionId};
 use tidelog_storage::{Glance, Scrubbed, Store};
 
 use crate::Options;
-use crate::pace::Pace;
 
 /// Opening a file costs about as much as reading this, and a node may have thousands of tiny ones.
 const LEAST_BYTES_A_STEP: u64 = 256 << 10;

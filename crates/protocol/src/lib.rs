@@ -13,6 +13,7 @@ mod checkpoint;
 mod hash;
 mod ids;
 mod lineage;
+mod pace;
 mod page;
 mod range_map;
 mod record;
@@ -28,6 +29,7 @@ pub use ids::{
     StreamId,
 };
 pub use lineage::{Child, Decision, Digest, Ending, Intent, Located, LogPosition, Partition};
+pub use pace::Pace;
 pub use page::{Page, PageWriter, SavedRecord};
 pub use range_map::RangeMap;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};

@@ -33,12 +33,14 @@ pub async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
         worker.clock.sleep_until(start).await;
     }
     let everyone = worker.workload.readers.iter().map(|readers| readers.members).sum();
+    // A few readers of everything must not get by on the buffer of one among thousands.
+    let sharers = if seat.spec.mode == Mode::All { seat.spec.members } else { everyone };
     let mut member = Member {
         readers: &readers,
         worker,
         seat: &seat,
         start: if seat.spec.from == Origin::End { Start::Latest } else { Start::Earliest },
-        buffer_bytes: buffer_bytes(everyone, ReaderOptions::default().buffer_bytes),
+        buffer_bytes: buffer_bytes(sharers, ReaderOptions::default().buffer_bytes),
         placed: false,
         random: random_for(worker.workload.seed, "member", seat.number),
     };

@@ -5,9 +5,6 @@ use tidelog_protocol::net::Network;
 
 use super::{LinkEvent, Links};
 
-/// The metadata leader has a link to every node, and may have sent each the whole map.
-const CALM_OUTBOX_BYTES: usize = 4 << 10;
-
 impl Links {
     /// Whether [`tick`](Self::tick) can wait for a second or so.
     pub fn is_calm(&self) -> bool {
@@ -33,9 +30,6 @@ impl Links {
             link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
             self.waiting_bytes += link.waiting_bytes();
             self.is_calm &= !link.pulse.is_alert(now) && link.waiting_bytes() == 0;
-            if !link.pulse.is_alert(now) {
-                link.outbox.shrink_to(CALM_OUTBOX_BYTES);
-            }
             silent.extend(link.pulse.is_silent(now).then_some(*node));
             closing.extend(link.take_overdue_dial(now));
             if link.pulse.has_stalled(now) || link.pulse.is_idle(now) {

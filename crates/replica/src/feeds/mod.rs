@@ -5,9 +5,10 @@
 //! turn with the others. Both are under the reader's credit, so a stuck reader costs nothing.
 
 mod feed;
+mod reads;
 mod subscriber;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,11 +19,9 @@ use tidelog_protocol::{FastMap, Instant, NodeId, Offset, Page, PartitionId};
 use tidelog_storage::Store;
 
 use self::feed::Feed;
+use self::reads::Reads;
 use self::subscriber::{Key, Subscriber};
 
-/// Reads in flight. History gets fewer, so that it never stands between a live reader and the disk.
-const MAX_READS: usize = 16;
-const MAX_HISTORY_READS: usize = 4;
 const MAX_SUBSCRIPTIONS: usize = 200_000;
 
 /// What this node has of a partition.
@@ -50,19 +49,11 @@ pub struct Feeds {
     reads: Reads,
 }
 
-/// Subscribers that are behind, waiting for their turn at the disk.
-#[derive(Default)]
-struct Reads {
-    live: VecDeque<Key>,
-    history: VecDeque<Key>,
-    in_flight: FastMap<u64, Key>,
-}
-
 impl Feeds {
     /// No subscriptions yet. Each partition's tail will be pushed at most once in `push_interval`.
     pub fn new(push_interval: Duration) -> Self {
-        let (feeds, partition_of, due, reads) = Default::default();
-        Self { push_interval, feeds, partition_of, due, reads }
+        let (feeds, partition_of, due) = Default::default();
+        Self { push_interval, feeds, partition_of, due, reads: Reads::new() }
     }
 
     /// Begins a subscription.
@@ -105,6 +96,7 @@ impl Feeds {
 
     /// A block has been committed.
     pub fn on_committed(&mut self, now: Instant, partition: PartitionId, block: Bytes) {
+        self.reads.on_committed(now);
         if let Some(feed) = self.feeds.get_mut(&partition) {
             let at = feed.on_committed(now, block, self.push_interval);
             self.look_at(partition, at);
@@ -118,7 +110,8 @@ impl Feeds {
 
     /// Takes the answer to a read, which is `None` if it failed. Tickets that are not its own are ignored.
     pub fn on_read(&mut self, now: Instant, ticket: u64, page: Option<Page>, net: &mut dyn Network) {
-        let Some(key) = self.reads.in_flight.remove(&ticket) else { return };
+        let bytes = page.as_ref().map_or(0, |page| page.bytes.len());
+        let Some(key) = self.reads.end(now, ticket, bytes) else { return };
         let Some((partition, subscriber)) = self.find(key) else { return };
         match page {
             Some(page) => subscriber.on_read(now, page, net),
@@ -154,14 +147,14 @@ impl Feeds {
             self.look_at(partition, again_at);
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
-        while let Some(key) = self.reads.next() {
+        while let Some((key, kind)) = self.reads.next(now) {
             let Some((partition, subscriber)) = self.find(key) else { continue };
             let (range, from, max_bytes) = subscriber.wanted();
             *next_ticket += 1;
-            self.reads.in_flight.insert(*next_ticket, key);
+            self.reads.begin(*next_ticket, key, kind);
             store.read(*next_ticket, partition, range, from, max_bytes);
         }
-        self.due.first().map_or(Instant::NEVER, |(at, _)| *at)
+        self.due.first().map_or(Instant::NEVER, |(at, _)| *at).min(self.reads.history_due_at())
     }
 
     /// How many subscriptions there are.
@@ -180,13 +173,5 @@ impl Feeds {
             self.due.insert((at, partition));
             feed.due_at = at;
         }
-    }
-}
-
-impl Reads {
-    fn next(&mut self) -> Option<Key> {
-        let in_flight = self.in_flight.len();
-        let live = if in_flight < MAX_READS { self.live.pop_front() } else { None };
-        live.or_else(|| if in_flight < MAX_HISTORY_READS { self.history.pop_front() } else { None })
     }
 }

@@ -51,6 +51,11 @@ impl Holders {
         self.distrusted_until.get(&node).is_none_or(|until| *until <= now)
     }
 
+    /// Whether `node` is known to be slow. One that is merely distrusted may only have been busy.
+    pub fn shuns(&self, now: Instant, node: NodeId) -> bool {
+        !self.trusts(now + DISTRUST_FOR, node)
+    }
+
     pub fn distrust(&mut self, now: Instant, node: NodeId) {
         self.distrust_until(now, node, now + DISTRUST_FOR);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
+use crate::Instant;
 
 /// Work may start whenever the work before it has been paid for. Time spent idle counts, up to a limit.
 pub struct Pace {
@@ -13,6 +13,7 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// A limit that starts with its whole burst in hand.
     pub fn new(bytes_per_s: u64, burst_bytes: u64) -> Self {
         let mut pace = Self { bytes_per_s: bytes_per_s.max(1), burst: Duration::ZERO, paid_at: Instant(0) };
         pace.burst = pace.price(burst_bytes);
@@ -24,6 +25,7 @@ impl Pace {
         Instant(self.paid_at.0.saturating_sub(self.burst.as_micros() as u64))
     }
 
+    /// Work of this size has been done.
     pub fn spend(&mut self, now: Instant, bytes: u64) {
         self.paid_at = self.paid_at.max(now) + self.price(bytes);
     }
