@@ -24,18 +24,22 @@ last. It judges nothing that another member could explain. On a jump, at its dea
 the run in. The coordinator lays each key's runs end to end:
 
 - a hole is `lost`, and a short end is `undelivered`;
-- an overlap is `duplicated`, unless a member died holding it, when it is `redelivered`;
+- an overlap is `duplicated`, unless a member died with those records uncommitted, when it is `redelivered`;
 - a run that began before the run below it had ended is `reordered`.
 
 So a handover is checked by the same code as everything else. Runs join as they arrive, in any order, which
-leaves 24 bytes a key in the workers and 32 in the coordinator for each group, however long the run is. Keys
+leaves 24 bytes a key in the workers and 32 in the coordinator for each group, however long the run is. A member also
+keeps 24 bytes for each record that it has yet to commit, which is a second or two of them. Keys
 are numbered in hash order, so a member's keys are neighbours and its table is a few dense pages.
 
 `crates/bench/src/check/tests.rs` makes each check fail, with the runs arriving in three different orders.
 
 ## What it cannot see
-- It does not know a dead member's last commit. A successor that went back further than that would show as
-  `redelivered`, not as `duplicated`. Plain readers get no such excuse.
+- A commit that the group accepted, if the member died before it heard so. Those records may be repeated unnoticed.
+  (The first version knew no commits at all: see [bugs/duplicates-that-were-not.md](bugs/duplicates-that-were-not.md).)
+- It counts a record's repeats against its excuses, and not their order.
+- A member that is expelled, and still has not heard 60 s after the last phase, has made no excuses. Its repeats count
+  as `duplicated`.
 - Between machines, two members that overlap by less than the clocks' error pass as being in order.
 - Losing a key's last records looks the same as delivering them too late. Both are errors.
 

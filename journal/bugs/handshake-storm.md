@@ -22,8 +22,5 @@ All of this was on a shared machine with a load average of 60 to 110.
 and with TLS with 3,180 and a median delivery of 23 s. We tried 64 handshakes at once, but the load average passed 300
 and the runs told us nothing.
 
-Most runs with hundreds of expulsions also reported duplicates, from 194 to 216,418. An expelled member's records may be
-repeated, and the checker forgives that only if it has not yet filed them as done. It files them when it thinks that the
-run is over, which repeats make it think early, and after 60 idle seconds. With 15 s more before the filing, the run with
-3,180 expulsions had no duplicates. Another, which stalled for over 60 s, had 5,494. So we suspect the checker, and have
-not proved it.
+Most runs with hundreds of expulsions also reported duplicates, from 194 to 216,418. The checker was at fault:
+see [duplicates-that-were-not.md](duplicates-that-were-not.md).

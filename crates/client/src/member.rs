@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::{Checkpoint, Stream};
+use tidelog_protocol::{Checkpoint, Offset, RangeMap, Stream};
 
 use crate::machine::{GroupEvent, GroupOptions, Member, Waiting};
 use crate::{Client, Driver, Error};
@@ -65,6 +65,12 @@ impl GroupMember {
     /// For each range that it reads, a checkpoint of exactly the records that have been handed out.
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
         self.driver.peek(Member::checkpoints)
+    }
+
+    /// For each hash, the offset below which the group is known to have accepted this member's commits.
+    /// Whatever becomes of the member, the group repeats no record below it.
+    pub fn confirmed(&self) -> RangeMap<Offset> {
+        self.driver.peek(Member::confirmed)
     }
 
     /// Commits every record that has been handed out, and waits until that is safe.

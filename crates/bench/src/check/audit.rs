@@ -3,6 +3,7 @@
 use tidelog_protocol::FastMap;
 
 use super::lanes::Lanes;
+use super::repeats::Repeats;
 use super::{Errors, Findings, Run};
 use crate::fleet::Lane;
 
@@ -19,22 +20,13 @@ pub struct Written {
 pub struct Audit {
     /// The most by which two workers' clocks can differ.
     clock_error_ns: u64,
-    /// Each lane's lowest span.
-    spans: Lanes<Span>,
+    /// Each lane's lowest span. A span is runs that have been joined.
+    spans: Lanes<Run>,
     /// Its others, while there are gaps between them.
-    beyond: FastMap<Lane, Vec<Span>>,
+    beyond: FastMap<Lane, Vec<Run>>,
+    repeats: Repeats,
     errors: Errors,
-    /// Repeats of what a dead member had delivered.
-    pub redelivered: u64,
     pub order_digest: u64,
-}
-
-/// Runs that have been joined.
-#[derive(Clone, Copy, Debug, Default)]
-struct Span {
-    run: Run,
-    /// A member died after delivering the record before this one.
-    orphaned_below: u32,
 }
 
 impl Audit {
@@ -45,44 +37,41 @@ impl Audit {
     pub fn add(&mut self, findings: Findings) {
         self.errors += findings.errors;
         self.order_digest = self.order_digest.wrapping_add(findings.order_digest);
-        for (lane, run) in findings.orphans {
-            self.add_span(lane, Span { run, orphaned_below: run.next });
-        }
-        for (lane, run) in findings.runs {
-            self.add_span(lane, Span { run, orphaned_below: 0 });
-        }
+        findings.orphans.into_iter().for_each(|(lane, seq)| self.repeats.allow(lane, seq));
+        findings.runs.into_iter().for_each(|(lane, run)| self.add_run(lane, run));
     }
 
-    fn add_span(&mut self, lane: Lane, span: Span) {
+    /// Repeats of what a dead member had delivered and not committed.
+    pub fn redelivered(&self) -> u64 {
+        self.repeats.lawful()
+    }
+
+    fn add_run(&mut self, lane: Lane, run: Run) {
         let lowest = self.spans.get_mut(lane);
-        if lowest.run.is_empty() {
-            *lowest = span;
+        if lowest.is_empty() {
+            *lowest = run;
             return;
         }
         let mut spans = self.beyond.remove(&lane).unwrap_or_default();
-        spans.extend([*lowest, span]);
-        spans.sort_by_key(|span| span.run.first);
-        spans.dedup_by(|higher, lower| self.join(lower, *higher));
+        spans.extend([*lowest, run]);
+        spans.sort_by_key(|span| span.first);
+        spans.dedup_by(|high, low| self.join(lane, low, *high));
         *self.spans.get_mut(lane) = spans.remove(0);
         if !spans.is_empty() {
             self.beyond.insert(lane, spans);
         }
     }
 
-    /// Makes `higher` part of `lower`, unless there is a gap between them.
-    fn join(&mut self, lower: &mut Span, higher: Span) -> bool {
-        let (low, high) = (&mut lower.run, higher.run);
+    /// Makes `high` part of `low`, unless there is a gap between them.
+    fn join(&mut self, lane: Lane, low: &mut Run, high: Run) -> bool {
         if high.first > low.next {
             return false;
         }
-        lower.orphaned_below = lower.orphaned_below.max(higher.orphaned_below);
-        let repeats = low.next.min(high.next) - high.first;
-        let excused = repeats.min(lower.orphaned_below.saturating_sub(high.first));
-        self.redelivered += u64::from(excused);
-        self.errors.duplicated += u64::from(repeats - excused);
+        let repeated = high.first..low.next.min(high.next);
+        repeated.clone().for_each(|seq| self.repeats.count(lane, seq));
 
         // The record before `high.first` had to be delivered first, and was delivered no sooner than this.
-        let previous_ns = if repeats == 0 { low.ended_ns } else { low.began_ns };
+        let previous_ns = if repeated.is_empty() { low.ended_ns } else { low.began_ns };
         if high.first == low.first {
             low.began_ns = low.began_ns.min(high.began_ns);
         } else if high.began_ns + self.clock_error_ns < previous_ns {
@@ -98,17 +87,16 @@ impl Audit {
     /// `owed_from`, which is otherwise empty.
     pub fn verdict(&self, written: &Written, owed_from: &[u32]) -> Errors {
         let mut errors = self.errors;
+        errors.duplicated += self.repeats.unlawful();
         for (lane, &sent) in (0..).zip(&written.sent) {
             let saved = written.in_doubt_from.get(&lane).map_or(sent, |first| *first);
             let lowest = self.spans.get(lane);
             let mut reached = owed_from.get(lane as usize).map_or(0, |from| *from);
-            if !lowest.run.is_empty() {
+            if !lowest.is_empty() {
                 // Wherever a reader begins, it may skip nothing from there on.
-                reached = reached.min(lowest.run.first);
+                reached = reached.min(lowest.first);
             }
-            for Span { run, .. } in
-                std::iter::once(&lowest).chain(self.beyond.get(&lane).into_iter().flatten())
-            {
+            for run in std::iter::once(&lowest).chain(self.beyond.get(&lane).into_iter().flatten()) {
                 errors.lost += u64::from(run.first.min(saved).saturating_sub(reached));
                 errors.phantom += u64::from(run.next.saturating_sub(run.first.max(sent)));
                 reached = reached.max(run.next);

@@ -8,6 +8,7 @@
 mod audit;
 mod lanes;
 mod placement;
+mod repeats;
 #[cfg(test)]
 mod tests;
 mod trail;
@@ -25,7 +26,7 @@ pub use trail::{Findings, Run, Trail};
 pub struct Errors {
     /// Saved and not delivered, although a later record of its key was.
     pub lost: u64,
-    /// Delivered again, with no member's death to excuse it.
+    /// Delivered again, although no member had died with it uncommitted.
     pub duplicated: u64,
     /// Delivered after a record that it should have preceded.
     pub reordered: u64,

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use tidelog_protocol::{Ending, HashRange, KeyHash, Partition, PartitionId, Record, SavedRecord, Timestamp};
+use tidelog_protocol::{
+    Ending, HashRange, KeyHash, Partition, PartitionId, RangeMap, Record, SavedRecord, Timestamp,
+};
 
 use super::*;
 use crate::fleet::{Lane, Reading, Stamp};
@@ -25,7 +27,7 @@ impl Story {
         let day = include_str!("../../../../workloads/day.toml");
         let workload = crate::workload::Workload::parse(day, &["fleet.keys=1".into()]).unwrap();
         let range = HashRange::only(KeyHash(7));
-        let members = std::array::from_fn(|_| Trail::new(&workload, range));
+        let members = std::array::from_fn(|_| Trail::new(&workload, range).in_group());
         let written = Written { sent: vec![10, 0], ..Written::default() };
         Self { stamp: Stamp::new(&workload), members, written, owed_from: Vec::new(), now_ns: 0 }
     }
@@ -53,7 +55,18 @@ impl Story {
     }
 
     fn dies(mut self, member: usize) -> Self {
-        self.members[member].die();
+        self.members[member].die(&RangeMap::default());
+        self
+    }
+
+    /// The group accepts a commit of all that the member has had.
+    fn commits(mut self, member: usize) -> Self {
+        self.members[member].on_confirmed(&RangeMap::filled(self.now_ns + 1));
+        self
+    }
+
+    fn hands_in(mut self, member: usize) -> Self {
+        self.members[member].end_runs(u64::MAX);
         self
     }
 
@@ -64,7 +77,7 @@ impl Story {
         let verdicts = [[0, 1, 2], [2, 1, 0], [0, 2, 1]].map(|order| {
             let mut audit = Audit::new(0);
             order.into_iter().for_each(|member| audit.add(findings[member].clone()));
-            (audit.verdict(&self.written, &self.owed_from), audit.redelivered)
+            (audit.verdict(&self.written, &self.owed_from), audit.redelivered())
         });
         assert!(verdicts.iter().all(|verdict| *verdict == verdicts[0]), "{verdicts:?}");
         verdicts[0]
@@ -110,6 +123,35 @@ fn a_repeat_is_a_duplicate_unless_a_dead_member_had_it() {
     assert_eq!(Story::new().reads(0, 0..6).dies(0).reads(1, 4..10).verdict(), (Errors::default(), 2));
     let later = Story::new().reads(0, 0..3).dies(0).reads(1, 3..7).reads(2, 6..10);
     assert_eq!(later.errors(), only!(duplicated: 1));
+}
+
+#[test]
+fn a_successor_may_go_back_to_the_last_commit_and_no_further() {
+    let death = || Story::new().reads(0, 0..4).commits(0).reads(0, 4..6).dies(0);
+    assert_eq!(death().reads(1, 4..10).verdict(), (Errors::default(), 2));
+    assert_eq!(death().reads(1, 3..10).verdict(), (only!(duplicated: 1), 2));
+    assert_eq!(death().reads(0, 3..10).verdict(), (only!(duplicated: 1), 2));
+}
+
+#[test]
+fn one_death_excuses_one_repeat() {
+    let twice = |story: Story| story.reads(2, 4..10).verdict();
+    let once = || Story::new().reads(0, 0..6).dies(0).reads(1, 4..6);
+    assert_eq!(twice(once()), (only!(duplicated: 2), 2));
+    assert_eq!(twice(once().dies(1)), (Errors::default(), 4));
+}
+
+#[test]
+fn a_later_death_does_not_excuse_a_repeat_in_a_handover() {
+    let handover = || Story::new().reads(0, 0..6).commits(0).reads(1, 4..10).commits(1);
+    assert_eq!(handover().dies(0).errors(), only!(duplicated: 2));
+    assert_eq!(handover().dies(1).errors(), only!(duplicated: 2));
+}
+
+#[test]
+fn a_member_may_hear_that_it_was_expelled_after_its_runs_were_handed_in() {
+    let story = Story::new().reads(0, 0..6).hands_in(0).reads(1, 4..10).dies(0);
+    assert_eq!(story.verdict(), (Errors::default(), 2));
 }
 
 #[test]

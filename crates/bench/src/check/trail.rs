@@ -1,7 +1,7 @@
 //! What one reader has delivered.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, SavedRecord};
+use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, RangeMap, SavedRecord};
 use twox_hash::XxHash3_64;
 
 use super::Errors;
@@ -32,8 +32,8 @@ pub struct Findings {
     /// Those that a reader can see by itself.
     pub errors: Errors,
     pub runs: Vec<(Lane, Run)>,
-    /// Runs that ended with a group member's death. Whoever takes over may repeat them.
-    pub orphans: Vec<(Lane, Run)>,
+    /// Records that a group's member had delivered and not committed when it died. Each may come once more.
+    pub orphans: Vec<(Lane, u32)>,
     /// Sums up which offset each record of a shared key had.
     pub order_digest: u64,
 }
@@ -45,7 +45,17 @@ pub struct Trail {
     range: HashRange,
     runs: Lanes<Run>,
     shared: FastMap<KeyHash, SharedKey>,
+    /// What a group's member has delivered, and is not known to have committed. Other readers have none.
+    uncommitted: Option<Vec<Delivered>>,
     findings: Findings,
+}
+
+#[derive(Debug)]
+struct Delivered {
+    lane: Lane,
+    seq: u32,
+    hash: KeyHash,
+    offset: Offset,
 }
 
 /// A key that has two lanes.
@@ -59,8 +69,14 @@ struct SharedKey {
 impl Trail {
     /// The trail of a reader that is to get nothing outside `range`.
     pub fn new(workload: &Workload, range: HashRange) -> Self {
+        let (stamp, keys) = (Stamp::new(workload), workload.fleet.keys);
         let (runs, shared, findings) = Default::default();
-        Self { stamp: Stamp::new(workload), keys: workload.fleet.keys, range, runs, shared, findings }
+        Self { stamp, keys, range, runs, shared, uncommitted: None, findings }
+    }
+
+    /// Makes it the trail of a group's member, which must be told of its commits.
+    pub fn in_group(self) -> Self {
+        Self { uncommitted: Some(Vec::new()), ..self }
     }
 
     /// Notes a delivery, and gives the reading unless it is not one.
@@ -85,6 +101,10 @@ impl Trail {
             (run.first, run.began_ns) = (reading.seq, now_ns);
         }
         (run.next, run.ended_ns) = (reading.seq + 1, now_ns);
+        if let Some(uncommitted) = &mut self.uncommitted {
+            let Reading { lane, seq, .. } = reading;
+            uncommitted.push(Delivered { lane, seq, hash: saved.record.hash, offset: saved.offset });
+        }
         if let Some(after) = reading.after {
             self.interleave(saved, reading, after);
         }
@@ -112,10 +132,19 @@ impl Trail {
         self.runs.remove(|run| run.ended_ns < idle_since_ns, take);
     }
 
-    /// The reader was a group's member, and has died or been given up for dead.
-    pub fn die(&mut self) {
-        let orphans = &mut self.findings.orphans;
-        self.runs.remove(|_| true, |lane, run| orphans.extend((!run.is_empty()).then_some((lane, run))));
+    /// The group has accepted the member's commits below these offsets.
+    pub fn on_confirmed(&mut self, confirmed: &RangeMap<Offset>) {
+        if let Some(uncommitted) = &mut self.uncommitted {
+            uncommitted.retain(|record| record.offset >= *confirmed.get(record.hash));
+        }
+    }
+
+    /// The reader was a group's member, and has died or been given up for dead with so much `confirmed`.
+    pub fn die(&mut self, confirmed: &RangeMap<Offset>) {
+        self.on_confirmed(confirmed);
+        let uncommitted = self.uncommitted.iter_mut().flat_map(std::mem::take);
+        self.findings.orphans.extend(uncommitted.map(|record| (record.lane, record.seq)));
+        self.end_runs(u64::MAX);
         self.shared.clear();
     }
 

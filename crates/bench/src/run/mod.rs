@@ -121,7 +121,7 @@ async fn play(stage: &Arc<Stage>, rate_scale: f64) -> Result<Report> {
     stage.crew.tell(Role::Readers, Order::Seals(seals, Micros::MAX)).await?;
     // Anything that turns up after all was delivered is a duplicate or a phantom, so look once more.
     stage.clock.sleep_until(stage.clock.now() + TICK).await;
-    let errors = Errors { undelivered: errors.undelivered, ..audit(stage).await? };
+    let errors = Errors { undelivered: errors.undelivered, ..await_deliveries(stage, end + GRACE).await? };
     Ok(block_in_place(|| Report::new(stage, rate_scale, errors, &lineage, &happenings)))
 }
 
@@ -130,15 +130,16 @@ async fn await_deliveries(stage: &Stage, deadline: Micros) -> Result<Errors> {
     let owed: Vec<u64> = specs.map(|(n, spec)| stage.evidence().owed(n) * u64::from(spec.copies())).collect();
     let mut audited = None;
     while stage.clock.now() < deadline {
-        let delivered: Vec<u64> = stage.tally().readers.iter().map(|counts| counts.records).collect();
+        let counts: Vec<_> = stage.tally().readers.iter().map(|it| (it.records, it.expulsions)).collect();
         // Repeats count too, so enough is only a hint that it is worth looking.
-        if delivered.iter().zip(&owed).all(|(had, owed)| had >= owed) && audited.as_ref() != Some(&delivered)
-        {
+        let is_enough = counts.iter().zip(&owed).all(|((had, _), owed)| had >= owed);
+        if is_enough && audited.as_ref() != Some(&counts) {
             let errors = audit(stage).await?;
-            if errors.undelivered + errors.lost == 0 {
+            // A member that has yet to hear that it was expelled has not said what it left uncommitted.
+            if errors.undelivered + errors.lost + errors.duplicated == 0 {
                 return Ok(errors);
             }
-            audited = Some(delivered);
+            audited = Some(counts);
         }
         stage.clock.sleep_until(stage.clock.now() + TICK).await;
     }

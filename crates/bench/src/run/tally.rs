@@ -136,7 +136,7 @@ impl Evidence {
     }
 
     pub fn redelivered(&self) -> u64 {
-        self.audits.values().map(|audit| audit.redelivered).sum()
+        self.audits.values().map(Audit::redelivered).sum()
     }
 
     pub fn verdict(&self, workload: &Workload) -> Errors {
@@ -147,7 +147,7 @@ impl Evidence {
             errors += found;
             let whole = workload.readers[id.readers].from == Origin::Start && self.unanswered == 0;
             digests.extend(
-                (whole && found.total() == 0 && audit.redelivered == 0).then_some(audit.order_digest),
+                (whole && found.total() == 0 && audit.redelivered() == 0).then_some(audit.order_digest),
             );
         }
         // All who read each record exactly once must have seen the shared keys in one order.

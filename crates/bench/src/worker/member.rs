@@ -16,6 +16,9 @@ use crate::fleet::random_for;
 use crate::measure::ReaderCounts;
 use crate::workload::{Mode, Origin};
 
+/// How often a group's member lets its trail forget the records that have been committed.
+const CHECK_COMMITS_EVERY: Micros = SECOND;
+
 struct Member<'a> {
     readers: &'a Readers,
     worker: &'a Worker,
@@ -88,7 +91,7 @@ impl Member<'_> {
         let options = GroupOptions { start, buffer_bytes, eager: self.seat.spec.eager, ..Default::default() };
         let group = format!("{}-{}", self.seat.spec.name, self.seat.audit.readers);
         let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
-        let mut death = pin!(self.death());
+        let (mut death, mut checked_at) = (pin!(self.death()), 0);
         loop {
             let event = tokio::select! {
                 biased;
@@ -100,12 +103,17 @@ impl Member<'_> {
                 GroupEvent::Gained { .. } => self.take_place(),
                 GroupEvent::Lost(_) => {}
                 GroupEvent::Expelled => {
-                    self.seat.trail.borrow_mut().die();
+                    self.seat.trail.borrow_mut().die(&member.confirmed());
                     self.count(|counts| counts.expulsions += 1);
                 }
             }
+            let now = self.worker.clock.now();
+            if now >= checked_at + CHECK_COMMITS_EVERY {
+                checked_at = now;
+                self.seat.trail.borrow_mut().on_confirmed(&member.confirmed());
+            }
         }
-        self.seat.trail.borrow_mut().die();
+        self.seat.trail.borrow_mut().die(&member.confirmed());
         Ok(())
     }
 

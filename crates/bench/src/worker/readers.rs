@@ -49,13 +49,14 @@ impl Readers {
         let own = members.enumerate().filter(|(number, _)| shard.owns(*number as u32));
         let seats = own.map(|(number, (readers, spec, member, slice))| {
             let range = if spec.mode == Mode::Ranges { slice } else { HashRange::ALL };
+            let trail = Trail::new(workload, range);
             Rc::new(Seat {
                 spec: spec.clone(),
                 audit: AuditId { readers, copy: member % spec.copies() },
                 number,
                 range,
                 slow: spec.slow.filter(|slow| member < slow.members).map(|slow| slow.rate),
-                trail: RefCell::new(Trail::new(workload, range)),
+                trail: RefCell::new(if spec.mode == Mode::Group { trail.in_group() } else { trail }),
                 tidied: Cell::default(),
             })
         });

@@ -70,6 +70,7 @@ impl Worker {
     fn work(&mut self, now: Instant, checker: &mut Checker) -> Checked {
         if let Poll::Ready(Ok(stream)) = self.member.joined() {
             self.stream_id = Some(stream.id);
+            checker.on_committed(&Checkpoint::of(stream.id, HashRange::ALL, &self.member.confirmed()));
         }
         while !self.has_stopped {
             if let Poll::Ready(result) = self.member.committed() {

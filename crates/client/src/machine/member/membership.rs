@@ -14,10 +14,14 @@ use crate::Error;
 use crate::machine::Home;
 
 /// An answer that the rest of the member must act on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum News {
+    /// The group has committed this progress.
+    Accepted(Vec<(HashRange, Offset)>),
     NoSuchGroup,
-    Dismissed { cleanly: bool },
+    Dismissed {
+        cleanly: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -41,6 +45,7 @@ struct Sent {
     call: CallId,
     at: Instant,
     holding: RangeMap<bool>,
+    progress: Vec<(HashRange, Offset)>,
 }
 
 impl Membership {
@@ -113,18 +118,19 @@ impl Membership {
         home: &mut Home,
     ) {
         let holding: RangeMap<bool> = self.assigned.ranges().chain(in_use).collect();
-        let progress = self.read.ranges().flat_map(|range| processed.within(range));
+        let runs = self.read.ranges().flat_map(|range| processed.within(range));
+        let progress: Vec<_> = runs.map(|(range, next)| (range, *next)).collect();
         self.last_sent += 1;
         let beat = Heartbeat {
             member: self.id,
             tenure: self.tenure.clone(),
             seq: self.last_sent,
-            progress: progress.map(|(range, next)| (range, *next)).collect(),
+            progress: progress.clone(),
             holding: holding.clone(),
             leaving,
         };
         let call = home.call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(beat))));
-        (self.out, self.beat_at) = (Some(Sent { call, at: now, holding }), Instant::NEVER);
+        (self.out, self.beat_at) = (Some(Sent { call, at: now, holding, progress }), Instant::NEVER);
     }
 
     /// Takes the answer to its heartbeat, if that has come.
@@ -147,6 +153,6 @@ impl Membership {
         self.read = sent.holding.ranges().flat_map(|range| self.read.ranges_within(range)).collect();
         self.assigned = assignment.ranges.iter().map(|(range, _)| *range).collect();
         self.assignment = Some(assignment);
-        Ok(None)
+        Ok(Some(News::Accepted(sent.progress)))
     }
 }

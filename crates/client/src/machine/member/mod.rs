@@ -8,7 +8,7 @@ mod session;
 use std::task::Poll;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Stream};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Offset, RangeMap, Stream};
 
 pub use options::{GroupEvent, GroupOptions};
 use session::Session;
@@ -97,6 +97,11 @@ impl Member {
     /// For each range that it reads, what has been handed out.
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
         self.session.iter().flat_map(Session::checkpoints).collect()
+    }
+
+    /// For each hash, the offset below which the group is known to have accepted this member's commits.
+    pub fn confirmed(&self) -> RangeMap<Offset> {
+        self.session.as_ref().map(|session| session.confirmed.clone()).unwrap_or_default()
     }
 
     /// Whether it reads just the share that is meant for it, as far as it has heard.

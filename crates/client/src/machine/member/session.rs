@@ -37,6 +37,8 @@ pub(super) struct Session {
     pub membership: Membership,
     /// The hashes that the application has been told are its own.
     pub reading: RangeMap<bool>,
+    /// All that the group has said that it has committed for this member. It outlives an expulsion.
+    pub confirmed: RangeMap<Offset>,
     key: GroupKey,
     options: GroupOptions,
     told: Option<Told>,
@@ -57,6 +59,7 @@ impl Session {
             walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes),
             membership: Membership::new(&options.label, home),
             reading: RangeMap::default(),
+            confirmed: RangeMap::default(),
             key: GroupKey { stream: bounds.stream.id, name: group.into() },
             told: None,
             expelled: false,
@@ -133,6 +136,9 @@ impl Session {
 
     pub fn turn(&mut self, now: Instant, home: &mut Home, net: &mut dyn Network) -> Result<Instant, Error> {
         match self.membership.listen(home)? {
+            Some(News::Accepted(progress)) => {
+                progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next))
+            }
             Some(News::NoSuchGroup) => {
                 self.founding = Some(Founding::new(&self.stream.name, self.options.start.clone()))
             }
