@@ -80,6 +80,11 @@ impl Coordinator {
             }
             self.last_heard.entry(key.clone()).or_default().insert(beat.member, now);
         }
+        // A member that is turned away has still been heard, and must not be expelled for it.
+        if self.waiting_weight >= MAX_WAITING_WEIGHT {
+            let busy = Refusal::Unavailable("the groups' coordinator is busy".into());
+            return orders.push(Order::Reply(call, Err(busy)));
+        }
         self.enqueue(Some(call), Step::Request(request));
     }
 
@@ -150,9 +155,6 @@ impl Coordinator {
         }
         if weight(request) > MAX_ENTRY_WEIGHT {
             return invalid(format!("a request may name at most {MAX_ENTRY_WEIGHT} hash ranges"));
-        }
-        if self.waiting_weight >= MAX_WAITING_WEIGHT {
-            return Err(Refusal::Unavailable("the groups' coordinator is busy".into()));
         }
         Ok(())
     }

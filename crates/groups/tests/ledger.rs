@@ -160,3 +160,23 @@ fn a_bad_name_is_refused() {
         assert!(matches!(Shard::with_group().ask(create), Err(Refusal::Invalid(_))));
     }
 }
+
+#[test]
+fn a_member_that_a_busy_coordinator_turns_away_is_not_expelled() {
+    let mut shard = Shard::with_group();
+    let beat = committing(1, &shard.join(1), 50);
+    let flood = Heartbeat { progress: vec![(HashRange::ALL, 0); 30_000], ..joining(2) };
+    let offer = |shard: &mut Shard, beat: &Heartbeat| {
+        let request = GroupRequest::Change(key("billing"), GroupChange::Heartbeat(beat.clone()));
+        let mut orders = Vec::new();
+        shard.coordinator.on_request(shard.now, CALL, request, &mut orders);
+        orders.is_empty()
+    };
+    for _ in 0..70 {
+        while offer(&mut shard, &flood) {}
+        assert!(!offer(&mut shard, &beat));
+        shard.turn(Vec::new());
+    }
+    while shard.turn(Vec::new()).is_some() {}
+    assert!(matches!(shard.beat(beat), GroupResponse::Assigned(_)));
+}
