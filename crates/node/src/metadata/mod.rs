@@ -121,7 +121,7 @@ impl Node {
             match order {
                 Order::Propose(change) => self.metadata.seat.propose(change),
                 Order::Reply(call, reply) => self.answer(call.caller, NodeFrame::Reply(call.id, reply)),
-                Order::DemandDecision(intent) => self.signal(intent.decider, None, &Signal::Decide(intent)),
+                Order::DemandDecision(intent) => self.signal(intent.decider, None, &Signal::Overdue(intent)),
                 Order::TransferLeader { log, from, to } => {
                     self.base.links.post(from, PeerMessage::HandOver(log, to))
                 }

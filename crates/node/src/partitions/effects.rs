@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{NodeId, PartitionId};
+use tidelog_protocol::{Intent, NodeId, PartitionId};
 use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
@@ -51,12 +51,22 @@ impl Node {
     }
 
     pub(crate) fn on_signal(&mut self, id: PartitionId, signal: Signal) {
+        if let Signal::Prepare { intent, calls_roll: true } = &signal {
+            self.answer_roll_call(id, intent);
+        }
         let mut effects = std::mem::take(&mut self.partitions.effects);
         if let Some(replica) = self.partitions.touch(id) {
             replica.on_signal(self.base.now.instant, signal, outlook(self.map.map(), replica), &mut effects);
         }
         self.partitions.effects = effects;
         self.carry_out_effects(id);
+    }
+
+    /// It answers for a replica that it has yet to hear of, too. A frozen one has no time to spare.
+    fn answer_roll_call(&mut self, id: PartitionId, intent: &Intent) {
+        if self.partitions.hosted.get(&id).is_none_or(|hosted| hosted.replica.frozen_by().is_none()) {
+            self.signal(intent.decider, None, &Signal::Present(intent.id, id, self.base.me));
+        }
     }
 
     fn carry_out_effects(&mut self, id: PartitionId) {

@@ -1,16 +1,20 @@
 //! The deciding parent takes an intent from the map to its outcome: prepare, freeze, seal, open, report.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, PartitionId, marks};
+use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, NodeId, PartitionId, marks};
 
+use super::roll_call::RollCall;
 use super::{Bequest, Piece, REPEAT_EVERY, Signal, Turn};
 use crate::Effect;
 use crate::state::Command;
 
-/// How long the others have to get ready. Writes flow meanwhile, so it can be generous.
+/// How long the others have to get ready, counted from the last roll call that all their nodes answered.
 const PREPARING_TIME: Duration = Duration::from_millis(2500);
-/// It is longer by a second for each so much of the key table.
+/// The roll is called only in this part of an attempt. A healthy one is over before, and a hopeless one must end.
+const ROLL_CALLS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(10);
+/// The time to prepare is longer by a second for each so much of the key table.
 const BEQUEST_BYTES_PER_S: usize = 8 << 20;
 /// The children's replicas hear of the intent at about the same time as the decider, so the first
 /// `Prepare` usually finds no leader yet. It is repeated sooner at first.
@@ -31,6 +35,7 @@ struct Attempt {
     step: Step,
     repeat_at: Instant,
     prepared: Vec<PartitionId>,
+    roll_call: RollCall,
     frozen_partner: Option<(Ending, Piece)>,
     opened: Vec<PartitionId>,
 }
@@ -55,6 +60,13 @@ impl AsDecider {
         }
     }
 
+    /// Answers count only while preparing, so they can never add to the time for which a partner is frozen.
+    pub fn on_present(&mut self, now: Instant, intent: IntentId, partition: PartitionId, node: NodeId) {
+        if let Some(attempt) = self.attempt_at(intent).filter(|attempt| attempt.step == Step::Preparing) {
+            attempt.roll_call.on_present(now, partition, node);
+        }
+    }
+
     pub fn on_frozen(&mut self, intent: IntentId, frozen: (Ending, Piece)) {
         if let Some(attempt) = self.attempt_at(intent) {
             attempt.frozen_partner = Some(frozen);
@@ -70,6 +82,15 @@ impl AsDecider {
     pub fn on_demand(&mut self, intent: Intent, turn: &mut Turn<'_>) {
         if intent.decider == turn.spec.id {
             self.demanded = Some(intent);
+        }
+    }
+
+    pub fn on_overdue(&mut self, intent: Intent, turn: &mut Turn<'_>) {
+        let present_at = self.attempt_at(intent.id).and_then(|it| it.roll_call.all_present_at(&intent));
+        if present_at.is_some_and(|at| turn.now - at < PREPARING_TIME) {
+            marks::reached("decider waited for slow participants");
+        } else {
+            self.on_demand(intent, turn);
         }
     }
 
@@ -110,6 +131,7 @@ impl Attempt {
             step: Step::Preparing,
             repeat_at: turn.now,
             prepared: Vec::new(),
+            roll_call: RollCall::default(),
             frozen_partner: None,
             opened: Vec::new(),
         };
@@ -131,9 +153,10 @@ impl Attempt {
         if turn.now >= self.repeat_at {
             self.repeat_at = turn.now + self.send_signals(decision, bequest, turn);
         }
+        let waiting_since = self.roll_call.all_present_at(&self.intent).unwrap_or(self.began);
         match step {
             Step::Sealing => Some(Command::Seal(self.intent.clone(), self.frozen_partner.clone())),
-            Step::Preparing | Step::Freezing if turn.now - self.began >= time_to_prepare(turn) => {
+            Step::Preparing | Step::Freezing if turn.now - waiting_since >= time_to_prepare(turn) => {
                 marks::reached("decider gave up on an intent");
                 Some(Command::Abort(self.intent.id))
             }
@@ -162,8 +185,9 @@ impl Attempt {
         let intent = &self.intent;
         match (self.step, decision) {
             (Step::Preparing, _) => {
-                for other in self.others().filter(|other| !self.prepared.contains(other)) {
-                    turn.signal(intent, other, Signal::Prepare(intent.clone()));
+                let calls_roll = ROLL_CALLS.contains(&(turn.now - self.began));
+                for other in self.others().filter(|other| calls_roll || !self.prepared.contains(other)) {
+                    turn.signal(intent, other, Signal::Prepare { intent: intent.clone(), calls_roll });
                 }
                 return (turn.now - self.began).clamp(FIRST_REPEAT, REPEAT_EVERY);
             }

@@ -10,13 +10,16 @@ mod bequest;
 mod child;
 mod decider;
 mod partner;
+mod roll_call;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Group;
-use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, Offset, PartitionId, Timestamp, codec};
+use tidelog_protocol::{
+    Decision, Ending, Instant, Intent, IntentId, NodeId, Offset, PartitionId, Timestamp, codec,
+};
 
 use self::bequest::Bequest;
 pub use self::bequest::{Piece, Source};
@@ -33,9 +36,16 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Signal {
     /// To the children and the partner, while writes still flow: "Have you a leader?"
-    Prepare(Intent),
+    Prepare {
+        /// What for.
+        intent: Intent,
+        /// They are slow, so each of their nodes is to say that it is there, leader or not.
+        calls_roll: bool,
+    },
     /// The answer.
     Prepared(IntentId, PartitionId),
+    /// The answer to a roll call, from a node that has no frozen replica of the partition.
+    Present(IntentId, PartitionId, NodeId),
     /// From a parent to a child: some of its key table.
     Bequeath(Intent, Piece),
     /// The answer, once it is committed.
@@ -51,8 +61,10 @@ pub enum Signal {
     Freeze(Intent),
     /// The answer, once it is committed.
     Frozen(IntentId, Ending, Piece),
-    /// To the decider, from whoever has waited too long: "Abort, unless you have decided."
+    /// To the decider, from a partner that has waited too long: "Abort, unless you have decided."
     Decide(Intent),
+    /// The same from the controller, which adds: "or are waiting for nodes that you know to be there."
+    Overdue(Intent),
     /// To the partner: the committed decision.
     Decided(IntentId, Decision),
     /// To a child, once the seal is committed: where it starts, and each parent's last piece.
@@ -97,10 +109,10 @@ pub(crate) struct Resharding {
 impl Resharding {
     pub fn on_signal(&mut self, signal: Signal, turn: &mut Turn<'_>) {
         match signal {
-            Signal::Prepare(intent) if intent.partner == Some(turn.spec.id) => {
+            Signal::Prepare { intent, .. } if intent.partner == Some(turn.spec.id) => {
                 self.partner.on_prepare(intent.id)
             }
-            Signal::Prepare(intent) => AsChild::on_prepare(&intent, turn),
+            Signal::Prepare { intent, .. } => AsChild::on_prepare(&intent, turn),
             Signal::Freeze(intent) => self.partner.on_freeze(intent),
             Signal::Decided(intent, decision) => self.partner.on_decided(intent, decision),
             Signal::Bequeath(intent, piece) => self.child.on_bequeath(intent, piece),
@@ -115,6 +127,10 @@ impl Resharding {
                 self.bequest.iter_mut().for_each(|bequest| bequest.on_opened(child));
             }
             Signal::Decide(intent) => self.decider.on_demand(intent, turn),
+            Signal::Overdue(intent) => self.decider.on_overdue(intent, turn),
+            Signal::Present(intent, partition, node) => {
+                self.decider.on_present(turn.now, intent, partition, node)
+            }
         }
     }
 

@@ -74,3 +74,57 @@ fn a_leaders_disk_stalls_while_a_follower_is_still_shunned() {
         s.save(Van(1));
     });
 }
+
+/// Found on real processes: `journal/bugs/slow-reshard-rolled-back.md`.
+#[test]
+fn every_disk_stalls_while_a_reshard_is_prepared() {
+    for is_merge in [false, true] {
+        Scenario::of(3, 2).reaches("decider waited for slow participants").play(|s| {
+            let reshard = if is_merge { s.merge(P1, P2) } else { s.roll(P1) };
+            s.until("every node has the intent", |world| {
+                world.nodes().all(|node| world.map_on(node).is_some_and(|map| map.intent_of(P1).is_some()))
+            });
+            s.nodes().for_each(|node| s.stall_disk(node, secs(5)));
+            s.wait(secs(5));
+            s.succeeds(&reshard);
+        });
+    }
+}
+
+#[test]
+fn a_child_whose_nodes_all_answer_never_gets_a_leader() {
+    Scenario::of(3, 1).play(|s| {
+        s.hold(raft(P2));
+        let roll = s.roll(P1);
+        s.wait(secs(8));
+        s.expect(Promise::Scenario, !s.map().has_ended(roll.0.id), "it was given up too soon");
+        s.save(Van(1));
+        s.rolls_back(&roll);
+    });
+}
+
+#[test]
+fn a_slow_childs_node_then_dies() {
+    Scenario::of(3, 1).play(|s| {
+        let [_, follower, _] = s.members(P1);
+        s.hold(raft(P2));
+        let roll = s.roll(P1);
+        s.wait(secs(3));
+        s.cut_power(follower);
+        s.rolls_back(&roll);
+    });
+}
+
+#[test]
+fn every_disk_is_slow_throughout_a_reshard() {
+    for (is_merge, sync_ms) in [(false, 400), (false, 900), (true, 400), (true, 900)] {
+        Scenario::of(3, 2).variant(format!("merge: {is_merge}, {sync_ms} ms")).play(|s| {
+            s.slow_all_disks(ms(sync_ms));
+            s.save(Van(1));
+            let reshard = if is_merge { s.merge(P1, P2) } else { s.roll(P1) };
+            s.comes_true(secs(20), |world| world.map().has_ended(reshard.0.id));
+            s.succeeds(&reshard);
+            s.slow_all_disks(ms(1));
+        });
+    }
+}
