@@ -39,38 +39,49 @@ pub(super) fn demand_writes(
             break_node(world, node, spoilt.contains(&node), random);
         }
     }
-    let Some(late) = first_late_write(world, workload, random)? else { return Ok(()) };
-    // A group that was being made or changed just now may have come to rest on nodes outside the core.
-    let newborn = world.checker.lineage.iter().skip(known_before).filter(|known| known.fate == Fate::Opened);
-    let mut groups = newborn.map(|known| &known.group).chain(&world.checker.agreement.electorates);
-    let is_excused = groups.any(|group| !holds_majority(&core, group, world));
-    require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
+    for late in late_writes(world, workload, random)? {
+        // A partition that was being made just now may have come to rest on nodes outside the core.
+        let hash = world.checker.history[late].reading.van.hash();
+        let is_excused = world.checker.lineage.iter().skip(known_before).any(|known| {
+            known.fate == Fate::Opened
+                && known.partition.range.contains(hash)
+                && !holds_majority(&core, &known.group, world)
+        });
+        require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
+    }
     Ok(())
 }
 
 /// The same demand, of the cluster as it is.
 pub(super) fn demand_writes_now(world: &mut World, workload: &Workload, random: &mut Random) -> Checked {
-    let late = first_late_write(world, workload, random)?;
-    require!(Majority, late.is_none(), "{late:?} is not answered 5 s after a machine was lost");
+    let late = late_writes(world, workload, random)?;
+    require!(Majority, late.is_empty(), "{late:?} are not answered 5 s after a machine was lost");
     Ok(())
 }
 
-/// Writes for every van, and names a write that is not answered in time.
-fn first_late_write(world: &mut World, workload: &Workload, random: &mut Random) -> Checked<Option<WriteId>> {
+/// Writes for every van, and names the writes that are not answered in time.
+fn late_writes(world: &mut World, workload: &Workload, random: &mut Random) -> Checked<Vec<WriteId>> {
     // Old producers have records in doubt and stale routes to get over. A new one has only the seeds.
     let newcomers = world.add_gateway(workload.streams, PoolOptions::default(), None);
     let backlog_bytes: usize =
         world.unanswered().map(|id| world.checker.history[id].reading.padding_bytes).sum();
-    let veterans = if backlog_bytes < MAX_BACKLOG_BYTES { &workload.producers } else { &newcomers };
-    let mut writes = Vec::new();
+    let (mut timed, mut queued) = (Vec::new(), Vec::new());
     for van in (0..workload.vans).map(Van) {
-        for producers in [&newcomers, veterans] {
-            writes.extend(world.write(*random.one_of(producers), van, None));
+        timed.extend(world.write(*random.one_of(&newcomers), van, None));
+        let veterans = if backlog_bytes < MAX_BACKLOG_BYTES { &mut timed } else { &mut queued };
+        veterans.extend(world.write(*random.one_of(&workload.producers), van, None));
+    }
+    let is_open = |world: &World, id: &WriteId| world.answer(*id).is_none();
+    world.run_until(RESUME_WITHIN, |world| !timed.iter().any(|id| is_open(world, id)))?;
+    timed.retain(|id| is_open(world, id));
+    // Behind a backlog a write may take longer, but only while the backlog keeps shrinking.
+    while queued.iter().any(|id| is_open(world, id)) {
+        let backlog = world.unanswered().count();
+        if !world.run_until(RESUME_WITHIN, |world| world.unanswered().count() < backlog)? {
+            break;
         }
     }
-    let first_open = |world: &World| writes.iter().find(|id| world.answer(**id).is_none()).copied();
-    world.run_until(RESUME_WITHIN, |world| first_open(world).is_none())?;
-    Ok(first_open(world))
+    Ok(timed.into_iter().chain(queued.into_iter().filter(|id| is_open(world, id))).collect())
 }
 
 /// Nodes that hold a majority of every group and one of the clients' `seeds`, and of which none could be spared.

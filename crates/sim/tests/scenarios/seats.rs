@@ -1,6 +1,8 @@
 //! Changing the voters of the metadata group. The random search found each of these; see `journal/bugs/`.
 
 use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
 
 use crate::script::*;
 
@@ -78,6 +80,22 @@ fn only_the_learner_has_the_last_entry_when_the_power_fails() {
         s.lift(only_to_learner);
         [leader, leaver, other].into_iter().for_each(|voter| s.start(voter));
         s.create("afterwards");
+    });
+}
+
+#[test]
+fn a_former_voter_comes_back_with_its_logs_lost() {
+    Scenario::of(4, 1).play(|s| {
+        let [_, leaver, _] = s.members(METADATA);
+        s.kill(leaver);
+        s.until("another takes its seat", |world| voters_on(world, 3) == 3);
+        s.wait(secs(2));
+        s.damage(leaver, Some(FileName::Wal(0)), Damage::Garble);
+        s.start(leaver);
+        let has_left = s.comes_true(secs(5), |world| {
+            world.map_on(leaver).is_some_and(|map| map.index() > 0) && !has_seat(world, leaver)
+        });
+        s.expect(Promise::Recovery, has_left, "it keeps a seat that nobody will ever call");
     });
 }
 
