@@ -3,9 +3,11 @@
 #![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
 
 mod bad_input;
+mod bench;
 mod disks;
 mod faults;
 mod force_seal;
+mod groups;
 mod hostile_client;
 mod library;
 mod nodes;

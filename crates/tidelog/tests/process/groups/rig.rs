@@ -4,24 +4,21 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tempfile::TempDir;
 use tidelog_client::{Admin, Client, Outcome, Producer, Write};
-use tidelog_local::Cluster;
 use tidelog_protocol::wire::Reshard;
+
+use crate::support::{PATIENCE, TestCluster};
 
 pub const STREAM: &str = "readings";
 pub const GROUP: &str = "billing";
-/// Long enough for any machine. A test that runs out of it has hung.
-const PATIENCE: Duration = Duration::from_secs(90);
 
 /// For each key, the numbers that were delivered, in the order in which they were.
 pub type Deliveries = BTreeMap<String, Vec<u64>>;
 
 pub struct Rig {
-    pub cluster: Cluster,
+    pub cluster: TestCluster,
     pub client: Client,
     pub admin: Admin,
-    pub dir: TempDir,
     producer: Producer,
     keys: usize,
     rounds: u64,
@@ -29,15 +26,12 @@ pub struct Rig {
 
 impl Rig {
     pub async fn new(nodes: usize, partitions: u32, keys: usize) -> Result<Self> {
-        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-        let mut cluster = Cluster::new(env!("CARGO_BIN_EXE_tidelog"), dir.path())?;
-        cluster.add_nodes(nodes)?;
-        cluster.up()?;
+        let cluster = TestCluster::running(nodes);
         let client = Client::new(&cluster.addresses())?;
         let admin = client.admin();
         admin.create_stream(STREAM, partitions, Default::default(), Default::default()).await?;
         let producer = client.producer(STREAM).await?;
-        Ok(Self { cluster, client, admin, dir, producer, keys, rounds: 0 })
+        Ok(Self { cluster, client, admin, producer, keys, rounds: 0 })
     }
 
     /// Saves each key's next number.

@@ -8,7 +8,7 @@ use tidelog_client::{Error, GroupEvent, GroupOptions, ReaderOptions, Records, St
 use tidelog_protocol::wire::{GroupKey, GroupRequest, Refusal, Request};
 use tokio::task::JoinSet;
 
-use crate::rig::{Deliveries, GROUP, Rig, STREAM, Wait};
+use super::rig::{Deliveries, GROUP, Rig, STREAM, Wait};
 
 fn note(deliveries: &mut Deliveries, records: &Records) {
     for saved in records.iter() {

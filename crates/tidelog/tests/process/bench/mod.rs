@@ -1,15 +1,14 @@
 //! `tidelog bench`, from outside. Nothing here asserts a speed.
 
-#![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
-
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_tidelog");
-const SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/bench/small.toml");
+use crate::support::PROGRAM;
+
+const SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/process/bench/small.toml");
 
 fn bench(dir: &TempDir, settings: &[&str]) -> Command {
     let mut command = Command::new(PROGRAM);

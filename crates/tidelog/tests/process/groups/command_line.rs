@@ -8,14 +8,14 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::rig::{Deliveries, GROUP, Rig, STREAM, Wait};
+use super::rig::{Deliveries, GROUP, Rig, STREAM, Wait};
 
 /// A member. All append to one file, which so has their records in the order of their printing.
 struct Consumer(Child);
 
 impl Consumer {
     fn start(rig: &Rig, flags: &[&str]) -> Result<Self> {
-        let output = File::options().create(true).append(true).open(rig.dir.path().join("printed"))?;
+        let output = File::options().create(true).append(true).open(rig.cluster.folder().join("printed"))?;
         let mut command = rig.cluster.command();
         Ok(Self(
             command
@@ -49,7 +49,7 @@ impl Drop for Consumer {
 
 fn printed(rig: &Rig) -> Deliveries {
     let (text, mut deliveries) =
-        (fs::read_to_string(rig.dir.path().join("printed")).unwrap(), Deliveries::new());
+        (fs::read_to_string(rig.cluster.folder().join("printed")).unwrap(), Deliveries::new());
     for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
         let record: Value = serde_json::from_str(line).unwrap();
         let number = record["value"].as_str().unwrap().parse().unwrap();

@@ -1,0 +1,5 @@
+//! Consumer groups on real nodes.
+
+mod command_line;
+mod library;
+mod rig;
