@@ -1,0 +1,83 @@
+# The journal
+
+Why tidelog is the way it is. An entry gives a problem, the options that were tried with their numbers, and the guesses
+that were wrong. Each was written when its decision was made, so [the docs](../README.md#more) win where they differ.
+Most timings here were taken on a busy machine: [performance](../docs/performance.md) has the careful ones.
+
+Start with [the seal](the-seal.md), [deduplication](deduplication.md) and [the simulator](simulator.md). The worst bug
+was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
+
+## Resharding and consensus
+
+- [The seal: one commit point, and no acknowledgements afterwards](the-seal.md)
+- [Raft: the `raft` crate, with no ticks](raft-library.md)
+- [Forcing a seal: in the map, not in the group](force-seal.md)
+- Bugs:
+  - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
+  - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)
+  - [A follower stayed loyal to a leader that had resigned](bugs/follower-loyal-to-a-leader-that-resigned.md)
+  - [A full follower refused the only entries that could empty it](bugs/follower-full-of-uncommitted-entries.md)
+  - [The metadata group waited for ever for a learner](bugs/learner-had-the-longest-log.md)
+  - [A leader applied its own removal, and panicked](bugs/leader-applied-its-own-removal.md)
+  - [A removed voter deleted its log while its vote was still needed](bugs/removed-voter-left-too-soon.md)
+  - [Every new voter panicked, or was never promoted](bugs/snapshot-applied-before-it-was-durable.md)
+
+## Writing each record once
+
+- [Deduplication: ask the parent, inherit nothing](deduplication.md)
+- [The key table, and how children inherit it](key-table.md)
+- [Fifty thousand producers in one process](producer-pool.md)
+- Bugs:
+  - [A restart could make one replica's sealed file differ](bugs/key-table-clock-lost-in-snapshot.md)
+  - [A new producer was told "unknown" by a node that had just started](bugs/routes-older-than-retention.md)
+  - [A producer never heard of nodes that joined after it](bugs/producer-never-heard-of-new-nodes.md)
+  - [A client took over five seconds to find a node that worked](bugs/client-walked-through-lost-nodes.md)
+
+## Reading
+
+- [Reading through lineage](reading-through-lineage.md)
+- [Consumer groups](consumer-groups.md)
+- Bugs:
+  - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
+
+## Disks
+
+- [How a node lays out its disk](storage-layout.md)
+- [Telling a torn write from a damaged one](torn-or-damaged.md)
+- [Copying and mending are one thing](mending-files.md)
+- Bugs:
+  - [The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)
+  - [A group could go on without saved records, and say nothing](bugs/went-on-without-saved-records.md)
+  - [A damaged replica took a hollow entry for an empty one](bugs/hollow-entry-taken-for-an-empty-one.md)
+  - [An old disk could forget that it had been found out](bugs/exposed-disk-forgot-that-it-was-exposed.md)
+  - [A seal carried a flipped bit along, unseen](bugs/rot-carried-into-a-sealed-file.md)
+  - [A node could not always start on a full disk](bugs/no-start-on-a-full-disk.md)
+  - [Copying a file took two disk jobs for each step](bugs/copying-took-two-jobs-a-step.md)
+
+## Running a cluster
+
+- [Autoscaling: steer the count by the total, choose partitions by their share](autoscaling.md)
+- [Placement and repair: small policies over one survey](placement-and-repair.md)
+- [The shell around a node](the-shell.md)
+- [Security](security.md)
+- Bugs:
+  - [A node that was only partly cut off stopped writes](bugs/partly-cut-off-node.md)
+  - [Two healthy nodes could not keep a link](bugs/old-connection-hid-the-new-one.md)
+  - [A storm of TLS handshakes fed itself](bugs/handshake-storm.md)
+  - [One machine got two of three votes](bugs/one-machine-got-two-votes.md)
+  - [A newcomer that never joined kept the cluster unhealthy](bugs/unseated-newcomer-kept-the-cluster-unhealthy.md)
+
+## Other ways in
+
+- [Python polls the Rust futures itself](python-binding.md)
+- [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
+- [The dashboard keeps the lineage in the browser](dashboard.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Checking every record](checking-every-record.md)
+- [Power loss on separate machines](power-loss.md)
+- Bugs:
+  - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
+  - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
