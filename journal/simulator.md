@@ -44,9 +44,11 @@ Each of these made a test fail that should not have. Each change is a weaker dem
 - **An abandoned dial was still retried**, and delivered a greeting 12 s late. No kernel does that.
 - **The healed majority was miscounted** in three ways. A change of voters needs the earlier voters until it has been
   vouched for. A client needs one of its seeds. And a group that is being made or changed at that very moment can come to
-  rest on nodes outside it, in which case a late write is now excused.
+  rest on nodes outside it, in which case a late write is now excused. A review found that this excused every
+  write of the run. Now it is only those to that partition's hashes, and a change of voters excuses none.
 - **An old producer's write waited behind its own backlog**, on a link of 500 kB/s. With over 256 KiB unanswered, only the
-  new producer is timed.
+  new producer is held to five seconds. At first the old ones were then not tried at all. Since the review they are, and
+  fail if five seconds pass without any write being answered.
 - **A machine was scrapped while another fault was still on.** That is two failures of three voters. It now dies after
   the cluster is healthy, and the five seconds are demanded again, which they were not before.
 - **Thirty seconds for repair ignored the limit on copies.** With two files at a time and 139 to copy, repair was on time
