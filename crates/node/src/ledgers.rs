@@ -32,16 +32,14 @@ pub(crate) struct Ledgers {
 }
 
 struct Shard {
-    seat: Seat<LedgerState>,
-    /// The term that this node leads, and its coordinator.
-    office: Option<(u64, Coordinator)>,
+    seat: Seat<LedgerState, Coordinator>,
     orders: Vec<Order>,
 }
 
 impl Ledgers {
     pub fn new(snapshot_after_bytes: u64) -> Self {
         let seats = (0..LEDGER_SHARDS).map(|shard| Seat::new(LogId::Ledger(shard), snapshot_after_bytes));
-        let shards = seats.map(|seat| Shard { seat, office: None, orders: Vec::new() });
+        let shards = seats.map(|seat| Shard { seat, orders: Vec::new() });
         Self { shards: shards.collect(), replies: Vec::new() }
     }
 
@@ -74,34 +72,22 @@ impl Ledgers {
 
 impl Shard {
     fn advance(&mut self, base: &mut Base) -> Instant {
-        let Self { seat, office, orders } = self;
-        // What another leader commits must not be taken for the result of this coordinator's orders.
-        office.take_if(|(term, _)| seat.group().and_then(Group::leading_term) != Some(*term));
-        seat.advance(base, |LedgerState(ledger), transition| {
-            if let (Some((_, coordinator)), Transition::Applied(_, command, effect)) =
-                (&mut *office, transition)
-            {
-                coordinator.on_applied(ledger, command, effect, orders);
+        self.seat.advance(base, |LedgerState(ledger), transition, coordinator| {
+            if let (Some(coordinator), Transition::Applied(_, command, effect)) = (coordinator, transition) {
+                coordinator.on_applied(ledger, command, effect, &mut self.orders);
             }
         })
     }
 
-    /// Puts a coordinator in office if this node has come to lead. Returns whether it has.
     fn take_office(&mut self, now: Instant) -> bool {
-        let term = self.seat.group().and_then(Group::leading_term);
-        self.office.take_if(|(held, _)| Some(*held) != term);
-        let (None, Some(term), Some(replica)) = (&self.office, term, &self.seat.replica) else {
-            return false;
-        };
-        tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
-        self.office = Some((term, Coordinator::new(now, &replica.state().0, Shards(LEDGER_SHARDS))));
-        true
+        self.seat.take_office(|term, replica| {
+            tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
+            Coordinator::new(now, &replica.state().0, Shards(LEDGER_SHARDS))
+        })
     }
 
     fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
-        let (Some((_, coordinator)), Some(replica)) = (&mut self.office, &self.seat.replica) else {
-            return Instant::NEVER;
-        };
+        let Some((coordinator, replica)) = self.seat.office_mut() else { return Instant::NEVER };
         coordinator.turn(now, &replica.state().0, |stream| map.has_deleted(stream), &mut self.orders)
     }
 
@@ -127,7 +113,7 @@ impl Node {
         let number = request.shard(LEDGER_SHARDS);
         let (log, shard, base) =
             (LogId::Ledger(number), &mut self.ledgers.shards[number as usize], &mut self.base);
-        if let Some((_, coordinator)) = &mut shard.office {
+        if let Some((coordinator, _)) = shard.seat.office_mut() {
             if hops > 1 {
                 base.links.post(call.caller.node, PeerMessage::Leads(log));
             }

@@ -11,19 +11,21 @@ use crate::base::Base;
 /// How often a replica that the map no longer wants asks whether it may go.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
-/// Holds a replica from when the map first wants one here until the group has let it go.
-pub(crate) struct Seat<M: StateMachine> {
+/// Holds a replica from when the map first wants one here until the group has let it go, and for each term
+/// that the replica leads, a new `Office`: whatever makes the group's decisions.
+pub(crate) struct Seat<M: StateMachine, Office> {
     id: LogId,
-    pub replica: Option<Replicated<M>>,
+    replica: Option<Replicated<M>>,
+    office: Option<(u64, Office)>,
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
     snapshot_after_bytes: u64,
     ask_at: Instant,
 }
 
-impl<M: StateMachine> Seat<M> {
+impl<M: StateMachine, Office> Seat<M, Office> {
     pub fn new(id: LogId, snapshot_after_bytes: u64) -> Self {
-        Self { id, replica: None, wanted: Vec::new(), snapshot_after_bytes, ask_at: Instant(0) }
+        Self { id, replica: None, office: None, wanted: Vec::new(), snapshot_after_bytes, ask_at: Instant(0) }
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -45,9 +47,18 @@ impl<M: StateMachine> Seat<M> {
         }
     }
 
-    /// Advances the replica, and says when it next has work.
-    pub fn advance(&mut self, base: &mut Base, mut observe: impl FnMut(&M, Transition<'_, M>)) -> Instant {
+    /// Advances the replica, shows each change to `observe`, and says when it next has work.
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        mut observe: impl FnMut(&M, Transition<'_, M>, Option<&mut Office>),
+    ) -> Instant {
+        // What another leader commits must not be taken for the result of this office's orders.
+        self.leave_office_if_deposed();
         let Some(replica) = &mut self.replica else { return Instant::NEVER };
+        let mut observe = |state: &M, transition: Transition<'_, M>| {
+            observe(state, transition, self.office.as_mut().map(|(_, office)| office))
+        };
         let mut around = base.around();
         replica.group.move_members_towards(&self.wanted, &around);
         let applied = replica.group.applied();
@@ -70,6 +81,33 @@ impl<M: StateMachine> Seat<M> {
             replica.group.ask_if_dismissed(&self.wanted, &mut base.links);
         }
         replica.group.wake_at().min(self.ask_at)
+    }
+
+    /// Has `appoint` fill the office if this node has come to lead, in that term. Returns whether it has.
+    pub fn take_office(&mut self, appoint: impl FnOnce(u64, &mut Replicated<M>) -> Office) -> bool {
+        self.leave_office_if_deposed();
+        let (None, Some(replica)) = (&self.office, &mut self.replica) else { return false };
+        self.office = replica.group.leading_term().map(|term| (term, appoint(term, replica)));
+        self.office.is_some()
+    }
+
+    fn leave_office_if_deposed(&mut self) {
+        if !self.still_leads() {
+            self.office = None;
+        }
+    }
+
+    /// Whether the office's term goes on. It may have ended since the last turn.
+    pub fn still_leads(&self) -> bool {
+        self.office.as_ref().is_some_and(|(term, _)| self.group().and_then(Group::leading_term) == Some(*term))
+    }
+
+    pub fn office(&self) -> Option<(&Office, &Replicated<M>)> {
+        self.office.as_ref().map(|(_, office)| office).zip(self.replica.as_ref())
+    }
+
+    pub fn office_mut(&mut self) -> Option<(&mut Office, &mut Replicated<M>)> {
+        self.office.as_mut().map(|(_, office)| office).zip(self.replica.as_mut())
     }
 
     pub fn propose(&mut self, command: M::Command) {

@@ -31,16 +31,14 @@ impl StateMachine for Metadata {
 }
 
 pub(crate) struct MetadataHost {
-    pub seat: Seat<Metadata>,
-    office: Option<Office>,
+    pub seat: Seat<Metadata, Office>,
     /// Petitions that wait for there to be a leader, each with its deadline and its hops so far.
     parked: VecDeque<(Instant, u8, Petition)>,
     orders: Vec<Order>,
 }
 
 /// What the leader keeps for one term.
-struct Office {
-    term: u64,
+pub(crate) struct Office {
     controller: Controller,
     /// Calls that wait for a majority to confirm this leader, so that their answers are not stale.
     confirming: VecDeque<(Round, Call, Request)>,
@@ -49,7 +47,7 @@ struct Office {
 impl MetadataHost {
     pub fn new(snapshot_after_bytes: u64) -> Self {
         let seat = Seat::new(LogId::Metadata, snapshot_after_bytes);
-        Self { seat, office: None, parked: VecDeque::new(), orders: Vec::new() }
+        Self { seat, parked: VecDeque::new(), orders: Vec::new() }
     }
 
     pub fn has_orders(&self) -> bool {
@@ -57,7 +55,7 @@ impl MetadataHost {
     }
 
     pub fn is_in_office(&self) -> bool {
-        self.office.is_some()
+        self.seat.office().is_some()
     }
 }
 
@@ -65,16 +63,12 @@ impl Node {
     /// Gives the metadata group and the controller their turn, and says when they next have work.
     pub(crate) fn turn_metadata(&mut self) -> Instant {
         self.advance_metadata();
-        self.change_office();
+        self.take_metadata_office();
         let parked_until = self.retry_parked_petitions();
         self.answer_confirmed_calls();
-        let mut controller_due = Instant::NEVER;
-        if let MetadataHost {
-            seat: Seat { replica: Some(replica), .. }, office: Some(office), orders, ..
-        } = &mut self.metadata
-        {
-            controller_due = office.controller.turn(self.base.now, &replica.state().0, orders);
-        }
+        let controller_due = self.metadata.seat.office_mut().map_or(Instant::NEVER, |(office, replica)| {
+            office.controller.turn(self.base.now, &replica.state().0, &mut self.metadata.orders)
+        });
         self.carry_out_orders();
         let group_due = self.advance_metadata();
         if self.has_confirmed_calls() {
@@ -85,11 +79,9 @@ impl Node {
     }
 
     fn advance_metadata(&mut self) -> Instant {
-        let MetadataHost { seat, office, orders, .. } = &mut self.metadata;
-        // What another leader commits must not be taken for the result of this controller's orders.
-        office.take_if(|office| seat.group().and_then(|group| group.leading_term()) != Some(office.term));
+        let MetadataHost { seat, orders, .. } = &mut self.metadata;
         let (now, copy) = (self.base.now, &mut self.map);
-        seat.advance(&mut self.base, |Metadata(map), transition| match transition {
+        seat.advance(&mut self.base, |Metadata(map), transition, office| match transition {
             Transition::Restored => copy.replace(map),
             Transition::Applied(index, change, (after, applied)) => {
                 copy.apply(after, index, change);
@@ -101,19 +93,20 @@ impl Node {
         })
     }
 
-    fn change_office(&mut self) {
-        let MetadataHost { seat, office, .. } = &mut self.metadata;
-        let term = seat.group().and_then(|group| group.leading_term());
-        office.take_if(|office| Some(office.term) != term);
-        let (None, Some(term), Some(replica)) = (&office, term, &mut seat.replica) else { return };
-        tracing::info!(term, "leading the metadata group");
-        if let (None, Some(founding)) = (replica.state().0.founding(), &self.base.links.founding) {
-            replica.propose(Change::Found(founding.clone()));
+    fn take_metadata_office(&mut self) {
+        let base = &mut self.base;
+        let is_new = self.metadata.seat.take_office(|term, replica| {
+            tracing::info!(term, "leading the metadata group");
+            if let (None, Some(founding)) = (replica.state().0.founding(), &base.links.founding) {
+                replica.propose(Change::Found(founding.clone()));
+            }
+            let random = Random::from_rng(&mut base.random);
+            let controller = Controller::new(base.me, self.config.control.clone(), base.now, random);
+            Office { controller, confirming: VecDeque::new() }
+        });
+        if is_new {
+            self.reporter.report_soon(base.now.instant);
         }
-        let random = Random::from_rng(&mut self.base.random);
-        let controller = Controller::new(self.base.me, self.config.control.clone(), self.base.now, random);
-        *office = Some(Office { term, controller, confirming: VecDeque::new() });
-        self.reporter.report_soon(self.base.now.instant);
     }
 
     fn carry_out_orders(&mut self) {

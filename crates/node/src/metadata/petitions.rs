@@ -6,7 +6,7 @@ use tidelog_control::answer_from_map;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Request};
 use tidelog_protocol::{Instant, LogId, marks};
 
-use super::{MetadataHost, Office};
+use super::MetadataHost;
 use crate::Node;
 use crate::calls::{Lookup, look_up};
 use crate::message::{MAX_HOPS, PeerMessage, Petition};
@@ -30,15 +30,14 @@ impl Node {
     /// Gives the petition back if there is nowhere for it to go.
     fn try_petition(&mut self, hops: u8, petition: Petition) -> Option<Petition> {
         let seat = &self.metadata.seat;
-        if seat.replica.as_ref().is_some_and(|it| it.state().0.founding().is_some())
-            && self.metadata.is_in_office()
+        if seat.office().is_some_and(|(_, replica)| replica.state().0.founding().is_some())
         {
             self.hear(petition);
             return None;
         }
         // A node that has no map yet knows no voters, but whoever it joined through does.
         let guide = || {
-            self.base.links.connected().next().filter(|_| seat.replica.is_none() && seat.wanted().is_empty())
+            self.base.links.connected().next().filter(|_| seat.group().is_none() && seat.wanted().is_empty())
         };
         // A voter that sees no leader may only be cut off from it, and a reshard cannot end without this.
         let is_own_outcome = hops == 0 && matches!(petition, Petition::Outcome(..));
@@ -55,8 +54,9 @@ impl Node {
     }
 
     fn hear(&mut self, petition: Petition) {
-        let MetadataHost { seat, office: Some(office), orders, .. } = &mut self.metadata else { return };
-        let Some(replica) = &mut seat.replica else { return };
+        let MetadataHost { seat, orders, .. } = &mut self.metadata;
+        let still_leads = seat.still_leads();
+        let Some((office, replica)) = seat.office_mut() else { return };
         let (now, map) = (self.base.now, &replica.state().0);
         self.counters.metadata_requests += 1;
         match petition {
@@ -68,7 +68,7 @@ impl Node {
                 office.controller.on_outcome(now, map, intent, decision, orders)
             }
             Petition::Call(call, request) if office.confirming.len() < MAX_WAITING => {
-                if replica.group.leading_term() == Some(office.term) {
+                if still_leads {
                     office.confirming.push_back((replica.group.confirm_leadership(), call, request));
                 }
             }
@@ -77,22 +77,18 @@ impl Node {
     }
 
     pub(super) fn has_confirmed_calls(&self) -> bool {
-        let (Some(group), Some(Office { confirming, .. })) =
-            (self.metadata.seat.group(), &self.metadata.office)
-        else {
-            return false;
-        };
-        confirming.front().is_some_and(|(round, ..)| group.is_confirmed(*round))
+        let Some((office, replica)) = self.metadata.seat.office() else { return false };
+        office.confirming.front().is_some_and(|(round, ..)| replica.group.is_confirmed(*round))
     }
 
     pub(super) fn answer_confirmed_calls(&mut self) {
         while self.has_confirmed_calls()
-            && let MetadataHost { seat, office: Some(office), orders, .. } = &mut self.metadata
-            && let (Some(replica), Some((_, call, request))) = (&seat.replica, office.confirming.pop_front())
+            && let Some((office, replica)) = self.metadata.seat.office_mut()
+            && let Some((_, call, request)) = office.confirming.pop_front()
         {
             let map = &replica.state().0;
             if let Request::Admin(request) = request {
-                office.controller.on_request(self.base.now, map, call, request, orders);
+                office.controller.on_request(self.base.now, map, call, request, &mut self.metadata.orders);
                 continue;
             }
             let reply = match look_up(map, &request) {
