@@ -24,6 +24,7 @@ mod metadata;
 mod node;
 mod partitions;
 mod peers;
+mod redirects;
 mod reporting;
 mod routing;
 mod seat;

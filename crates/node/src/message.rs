@@ -4,6 +4,8 @@
 //! each frame is an [`Envelope`] followed by the [`PeerMessage`]s of one turn, whichever groups and clients
 //! they are for. A turn with many records makes several frames.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
@@ -11,9 +13,6 @@ use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Re
 use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId};
 use tidelog_replica::{Errand, Signal};
 use tidelog_storage::Mark;
-
-use crate::links::Timing;
-use crate::map_copy::MapUpdate;
 
 /// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
@@ -46,6 +45,16 @@ pub(crate) struct Envelope {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    /// The sender's clock.
+    pub sent_at_us: u64,
+    /// The receiver's last `sent_at_us`, and how long the sender has sat on it.
+    pub echo: Option<(u64, Duration)>,
+    /// How long the sender's disk takes to sync.
+    pub sync_time: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     /// Between the replicas of a group.
     Raft(LogId, tidelog_consensus::Message),
@@ -73,6 +82,14 @@ pub(crate) enum PeerMessage {
     Map(MapUpdate),
     /// About copying or mending a partition's file.
     Archive(tidelog_archive::Message),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MapUpdate {
+    /// Encoded changes with their indexes: all that there are from the first index to the last.
+    Changes { after: u64, changes: Vec<(u64, Bytes)> },
+    /// An encoded map.
+    Whole(Bytes),
 }
 
 /// Business for the leader of the metadata group.

@@ -21,6 +21,7 @@ use crate::listings::Listings;
 use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
+use crate::redirects::Redirects;
 use crate::reporting::Reporter;
 use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
@@ -43,6 +44,7 @@ pub struct Node {
     pub(crate) archive: Archive,
     pub(crate) feeds: Feeds,
     pub(crate) router: Router,
+    pub(crate) redirects: Redirects,
     pub(crate) clients: Clients,
     pub(crate) listings: Listings,
     pub(crate) metadata: MetadataHost,
@@ -97,6 +99,7 @@ impl Node {
             partitions: Partitions::default(),
             feeds: Feeds::new(config.tuning.push_interval),
             router: Router::default(),
+            redirects: Redirects::default(),
             clients: Clients::default(),
             listings: Listings::default(),
             metadata: MetadataHost::new(snapshot_after_bytes),

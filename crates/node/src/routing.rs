@@ -6,9 +6,9 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use tidelog_consensus::Group;
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{Batch, Caller, End, NodeFrame, Receipt, Refusal, Response, Routes, Verdict};
-use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Partition, marks};
-use tidelog_replica::{Errand, Question, Task};
+use tidelog_protocol::wire::{Caller, NodeFrame, Receipt, Verdict};
+use tidelog_protocol::{Instant, LogId, NodeId, Partition, marks};
+use tidelog_replica::{Errand, Task};
 
 use crate::Node;
 use crate::base::Base;
@@ -17,14 +17,11 @@ use crate::message::{MAX_HOPS, PeerMessage};
 /// How long an errand waits for this node's map to hear of its partition.
 const PARKING_TIME: Duration = Duration::from_millis(500);
 const MAX_PARKED_BYTES: usize = 16 << 20;
-const MAX_COUNTS_IN_FLIGHT: usize = 100_000;
 
 #[derive(Default)]
 pub(crate) struct Router {
     parked: VecDeque<(Instant, Errand)>,
     parked_bytes: usize,
-    /// Batches, without their records, for which a sealed file is being asked what it holds.
-    counting: FastMap<u64, (Caller, Batch)>,
 }
 
 impl Router {
@@ -112,100 +109,6 @@ impl Node {
             self.base.try_another(LogId::Partition(partition.id), &partition.replicas, from);
         }
         self.answer(caller, frame);
-    }
-
-    /// Deals with an errand for a partition that has ended.
-    pub(crate) fn redirect(&mut self, errand: Errand) {
-        let id = errand.partition();
-        let batch = match errand.task {
-            Task::Write(batch) => batch,
-            // Asked again, it will find the child.
-            Task::Ask(_, _, Question::LastKeySeq(_)) => {
-                return self.answer(errand.caller, errand.unavailable());
-            }
-            Task::Ask(call, _, Question::End) => {
-                let end = self.succession(id).map(|(_, succession)| Response::End(End::Sealed(succession)));
-                let end = end.ok_or_else(|| Refusal::NotFound(format!("partition {id} no longer exists")));
-                return self.answer(errand.caller, NodeFrame::Reply(call, end));
-            }
-        };
-        let verdict = match self.map.map().standing(id) {
-            Standing::Gone if self.map.map().stream(batch.stream).is_none() => Verdict::StreamDeleted,
-            _ if let Some(next_seq) =
-                self.partitions.replica(id).and_then(|it| it.final_count(batch.session.producer)) =>
-            {
-                Verdict::Sealed { next_seq, routes: self.routes_for(&batch) }
-            }
-            // Nobody else has seen this batch, so nobody need be asked whether they stored it.
-            _ if batch.fresh && (errand.hops == 0 || !marks::rule("only the home node bounces a batch")) => {
-                Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
-            }
-            // A forced seal may have lost records that readers saw, so its file cannot say "not stored".
-            Standing::Sealed(_) if !self.map.map().is_condemned(id) => {
-                return self.settle(errand.caller, errand.hops, batch);
-            }
-            _ => Verdict::Forgotten { routes: self.routes_for(&batch) },
-        };
-        self.send_redirect(errand.caller, &batch, verdict);
-    }
-
-    /// Asks the sealed file, here or on another holder, how many of the session's records it has.
-    fn settle(&mut self, caller: Caller, hops: u8, batch: Batch) {
-        let (session, probe) = (batch.session, Batch { records: Default::default(), fresh: false, ..batch });
-        if self.base.store.has_sealed(session.partition) && self.router.counting.len() < MAX_COUNTS_IN_FLIGHT
-        {
-            self.base.last_ticket += 1;
-            self.router.counting.insert(self.base.last_ticket, (caller, probe));
-            self.base.store.count_saved(self.base.last_ticket, session.partition, session.producer);
-        } else {
-            self.ask_another_holder(Errand { caller, hops, task: Task::Write(probe) });
-        }
-    }
-
-    /// The store has looked a session up, or failed to.
-    pub(crate) fn on_counted(&mut self, ticket: u64, count: Option<u64>) {
-        let Some((caller, probe)) = self.router.counting.remove(&ticket) else { return };
-        match count {
-            Some(next_seq) => {
-                marks::reached("sealed file settled a session");
-                self.send_redirect(
-                    caller,
-                    &probe,
-                    Verdict::Sealed { next_seq, routes: self.routes_for(&probe) },
-                );
-            }
-            None => self.answer(
-                caller,
-                NodeFrame::Receipt(Receipt { session: probe.session, verdict: Verdict::Unavailable }),
-            ),
-        }
-    }
-
-    fn ask_another_holder(&mut self, errand: Errand) {
-        let Standing::Sealed(partition) = self.map.map().standing(errand.partition()) else { return };
-        let base = &mut self.base;
-        let others = partition
-            .replicas
-            .iter()
-            .copied()
-            .filter(|node| *node != base.me && base.links.is_reachable(*node));
-        let quick = others.clone().filter(|node| !base.links.is_slow(*node));
-        let holder = quick.choose(&mut base.random).or_else(|| others.choose(&mut base.random));
-        self.forward(holder, errand);
-    }
-
-    fn send_redirect(&mut self, caller: Caller, batch: &Batch, verdict: Verdict) {
-        self.counters.redirects += 1;
-        self.answer(caller, NodeFrame::Receipt(Receipt { session: batch.session, verdict }));
-    }
-
-    /// Every route that the producer has not heard of, so that one redirect catches it up entirely.
-    fn routes_for(&self, batch: &Batch) -> Routes {
-        let mut routes = self.map.map().routes(batch.stream, batch.epoch).unwrap_or_default();
-        let unpublished =
-            self.partitions.replica(batch.session.partition).and_then(|replica| replica.children());
-        routes.partitions.extend(unpublished.iter().flatten().map(|child| (child.range, child.id)));
-        routes
     }
 
     fn park(&mut self, errand: Errand) {

@@ -99,7 +99,9 @@ impl<M: StateMachine, Office> Seat<M, Office> {
 
     /// Whether the office's term goes on. It may have ended since the last turn.
     pub fn still_leads(&self) -> bool {
-        self.office.as_ref().is_some_and(|(term, _)| self.group().and_then(Group::leading_term) == Some(*term))
+        self.office
+            .as_ref()
+            .is_some_and(|(term, _)| self.group().and_then(Group::leading_term) == Some(*term))
     }
 
     pub fn office(&self) -> Option<(&Office, &Replicated<M>)> {

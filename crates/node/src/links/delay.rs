@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Instant, NodeId};
+
+use crate::message::Timing;
 
 const TIMING_EVERY: Duration = Duration::from_millis(50);
 /// A delay below this is not worth moving anything for.
@@ -21,16 +22,6 @@ const STALLED_SYNC: Duration = Duration::from_millis(500);
 const STALLED_FOR: Duration = Duration::from_secs(1);
 /// A sync that ended longer ago than this says nothing of the disk now.
 const SYNC_MEMORY: Duration = Duration::from_millis(500);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Timing {
-    /// The sender's clock.
-    sent_at_us: u64,
-    /// The receiver's last `sent_at_us`, and how long the sender has sat on it.
-    echo: Option<(u64, Duration)>,
-    /// How long the sender's disk takes to sync.
-    sync_time: Duration,
-}
 
 /// The measurements of one link.
 #[derive(Default)]

@@ -22,7 +22,6 @@ use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, marks};
 use tidelog_storage::Mark;
 
 use self::delay::SyncTimer;
-pub(crate) use self::delay::Timing;
 use self::link::Link;
 use self::pulse::Interest;
 use crate::budget::Budget;

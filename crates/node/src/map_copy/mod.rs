@@ -5,25 +5,17 @@ mod spreading;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_control::{Change, Map};
 use tidelog_protocol::{LogId, LogPosition, PartitionId, codec, marks};
 use tidelog_storage::{Entry, Log, Snapshot, Store};
 
 use self::spreading::Spreading;
+use crate::message::MapUpdate;
 
 /// How many changes are kept for nodes that are behind. Anyone further back is sent the whole map.
 const RECENT_CHANGES: usize = 2048;
 /// The map's log is local, so its entries all have this term.
 const TERM: u64 = 1;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum MapUpdate {
-    /// Encoded changes with their indexes: all that there are from the first index to the last.
-    Changes { after: u64, changes: Vec<(u64, Bytes)> },
-    /// An encoded map.
-    Whole(Bytes),
-}
 
 /// What the node has yet to bring in line with its map.
 #[derive(Default)]

@@ -30,8 +30,7 @@ impl Node {
     /// Gives the petition back if there is nowhere for it to go.
     fn try_petition(&mut self, hops: u8, petition: Petition) -> Option<Petition> {
         let seat = &self.metadata.seat;
-        if seat.office().is_some_and(|(_, replica)| replica.state().0.founding().is_some())
-        {
+        if seat.office().is_some_and(|(_, replica)| replica.state().0.founding().is_some()) {
             self.hear(petition);
             return None;
         }
