@@ -11,6 +11,7 @@ mod errand;
 mod feeds;
 mod keys;
 mod load;
+mod piece;
 mod replica;
 mod reshard;
 mod state;

@@ -15,7 +15,7 @@ use tidelog_protocol::{Partition, codec, marks};
 use tidelog_storage::Store;
 
 use crate::keys::KeyTable;
-use crate::reshard::{Piece, Source};
+use crate::piece::{Piece, Source};
 
 pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
 

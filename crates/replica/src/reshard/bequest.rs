@@ -9,32 +9,16 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, Instant, Intent, PartitionId, marks};
 
 use super::{Signal, Turn};
+use crate::piece::{Piece, Source};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// What a changed row is reckoned to weigh.
 const ROW_BYTES: usize = 32;
-
-/// Part of the stream of one parent's leader, for one child.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    pub(crate) source: Source,
-    /// Where in the stream it begins and ends. A child takes it only if that leaves no gap.
-    pub(crate) from: u64,
-    pub(crate) to: u64,
-    /// The rows in that stretch whose keys are the child's.
-    pub(crate) rows: Bytes,
-}
-
-/// A parent, and the term of the leader whose stream it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Source(pub(crate) PartitionId, pub(crate) u64);
 
 pub(super) struct Bequest {
     intent: Intent,

@@ -2,7 +2,8 @@
 
 use tidelog_protocol::{Intent, Offset};
 
-use super::{Piece, Signal, Source, Turn};
+use super::{Signal, Turn};
+use crate::piece::{Piece, Source};
 use crate::state::{Command, Phase};
 
 #[derive(Default)]

@@ -6,8 +6,9 @@ use std::time::Duration;
 use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, NodeId, PartitionId, marks};
 
 use super::roll_call::RollCall;
-use super::{Bequest, Piece, REPEAT_EVERY, Signal, Turn};
+use super::{Bequest, REPEAT_EVERY, Signal, Turn};
 use crate::Effect;
+use crate::piece::Piece;
 use crate::state::Command;
 
 /// How long the others have to get ready, counted from the last roll call that all their nodes answered.

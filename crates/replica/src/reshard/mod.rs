@@ -22,10 +22,10 @@ use tidelog_protocol::{
 };
 
 use self::bequest::Bequest;
-pub use self::bequest::{Piece, Source};
 use self::child::AsChild;
 use self::decider::AsDecider;
 use self::partner::AsPartner;
+use crate::piece::{Piece, Source};
 use crate::state::{Command, State};
 use crate::{Effect, Outlook, Phase, Spec, Tuning};
 
