@@ -1,6 +1,6 @@
 //! Runs a workload against real node processes, through the public client, and checks every record.
 //!
-//! One *coordinator* (`run`) starts the nodes, plays the `events` and writes the `report`. *Workers*, each
+//! One *coordinator* (`run`) sets the `stage`, plays the `events` and writes the `report`. *Workers*, each
 //! a process, run the `fleet`'s producers and the readers, here or on other machines. What is sent and
 //! when, the `check` of each record and each `measure` are plain logic with no I/O.
 //!
@@ -18,6 +18,7 @@ mod nodes;
 mod plan;
 mod report;
 mod run;
+mod stage;
 mod worker;
 mod workload;
 

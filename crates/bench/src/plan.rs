@@ -9,7 +9,8 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::nodes::{self, Hosting};
-use crate::run::{self, Options};
+use crate::run;
+use crate::stage::Options;
 use crate::workload::Action;
 use crate::{Report, Workload};
 

@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, block_in_place};
 use crate::clock::{MILLISECOND, Micros, SECOND, micros};
 use crate::fleet::random_for;
 use crate::link::{Cohort, Order, Role};
-use crate::run::Stage;
+use crate::stage::Stage;
 use crate::workload::{Action, Event, Target};
 use health::HealthLog;
 

@@ -13,7 +13,7 @@ use crate::events::Happening;
 use crate::link::Role;
 use crate::measure::{Kind, PhaseCounts};
 use crate::nodes::{Statement, Usage};
-use crate::run::{Stage, Tally};
+use crate::stage::{Stage, Tally};
 use crate::workload::Action;
 
 /// A stall that begins later than this after a fault was undone is not the fault's doing.

@@ -10,7 +10,7 @@ use super::Report;
 use crate::clock::{Micros, SECOND};
 use crate::measure::Kind;
 use crate::nodes::Statement;
-use crate::run::{Stage, Tally};
+use crate::stage::{Stage, Tally};
 
 const PAGE: &str = include_str!("page.html");
 

@@ -8,7 +8,7 @@ use tidelog_protocol::wire::Description;
 use super::{brief, thousands};
 use crate::clock::SECOND;
 use crate::measure::TICK;
-use crate::run::Stage;
+use crate::stage::Stage;
 
 const COLUMNS: usize = 48;
 /// By how many partitions begin within a column.

@@ -5,8 +5,8 @@ use tidelog_protocol::Partition;
 use tidelog_protocol::wire::{Reshard, ReshardOutcome};
 use tokio::task::JoinSet;
 
-use super::Stage;
 use crate::link::{Order, Role};
+use crate::stage::Stage;
 use crate::workload::History;
 
 /// So many rounds in a row without any reshard mean that none will come.

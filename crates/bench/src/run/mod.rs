@@ -1,50 +1,30 @@
 //! The coordinator: sets the stage, plays the phases, and waits until every record is accounted for.
 
-mod crew;
 mod history;
 mod search;
-mod stage;
-mod tally;
 mod watch;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidelog_protocol::HashFunction;
-use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place};
 
 pub use search::find_max_rate;
-pub use stage::Stage;
-pub use tally::Tally;
 
 use crate::check::Errors;
 use crate::clock::{Micros, SECOND};
 use crate::events;
 use crate::link::{Order, Role};
 use crate::measure::TICK;
-use crate::nodes::Hosting;
 use crate::report::{self, Report};
+use crate::stage::{self, Options, Stage};
 use crate::workload::Workload;
 
 /// How long there is after the last phase to answer and deliver everything.
 const GRACE: Micros = 60 * SECOND;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(180);
-
-/// How to run a workload.
-#[derive(Debug)]
-pub struct Options {
-    /// The `tidelog` program, for nodes and workers.
-    pub program: PathBuf,
-    pub hosting: Hosting,
-    pub workers: Option<u32>,
-    /// Where workers on other machines join. Without it they are started here.
-    pub listener: Option<TcpListener>,
-    pub dial_leaders: bool,
-    pub show_progress: bool,
-}
 
 /// Tasks that run beside the main story. The first to fail ends the run.
 type Chores = JoinSet<Result<()>>;
@@ -53,7 +33,7 @@ pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Res
     let (stage, inboxes) = Stage::set(workload.scaled(rate_scale), options).await?;
     let (mut listeners, mut watchers) = (Chores::new(), Chores::new());
     for (worker, inbox) in inboxes.into_iter().enumerate() {
-        listeners.spawn(crew::listen(stage.clone(), worker, inbox));
+        listeners.spawn(stage::listen(stage.clone(), worker, inbox));
     }
     let played = async {
         prepare(&stage, options).await?;

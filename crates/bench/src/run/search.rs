@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 
-use super::{Options, run};
+use super::run;
 use crate::report::{Report, Trial};
+use crate::stage::Options;
 use crate::workload::Workload;
 
 /// The search ends once a rate that holds and one that does not are this close.

@@ -7,9 +7,9 @@ use anyhow::Result;
 use tidelog_protocol::wire::Description;
 use tokio::task::block_in_place;
 
-use super::Stage;
 use crate::clock::{Micros, SECOND};
 use crate::link::{Order, Role};
+use crate::stage::Stage;
 use crate::workload::{Mode, Origin};
 
 const POLL: Duration = Duration::from_millis(250);

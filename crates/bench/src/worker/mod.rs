@@ -2,7 +2,6 @@
 //!
 //! It shares nothing with the others, so it takes no locks, and each has its own limit of open files.
 
-mod member;
 mod producers;
 mod readers;
 

@@ -1,5 +1,7 @@
 //! One worker's readers: who sits where, and the counting of what they are given.
 
+mod member;
+
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
@@ -7,7 +9,7 @@ use tidelog_client::Records;
 use tidelog_protocol::HashRange;
 use tokio::task::spawn_local;
 
-use super::{Worker, member};
+use super::Worker;
 use crate::check::{Extent, Trail};
 use crate::clock::{Micros, SECOND};
 use crate::link::{AuditId, News, Order};
@@ -18,7 +20,7 @@ use crate::workload::{self, Mode};
 const FORGET_AFTER: Micros = 60 * SECOND;
 
 pub struct Readers {
-    pub(super) worker: Rc<Worker>,
+    worker: Rc<Worker>,
     seats: Vec<Rc<Seat>>,
     near_seal: RefCell<NearSeal>,
     /// Rises with each delivery, even within a page, so that the audit can put them in order.
@@ -26,15 +28,15 @@ pub struct Readers {
 }
 
 /// One member's place, which outlives its deaths.
-pub struct Seat {
-    pub spec: workload::Readers,
-    pub audit: AuditId,
+struct Seat {
+    spec: workload::Readers,
+    audit: AuditId,
     /// Among all the run's readers.
-    pub number: usize,
-    pub range: HashRange,
+    number: usize,
+    range: HashRange,
     /// Records a second.
-    pub slow: Option<f64>,
-    pub trail: RefCell<Trail>,
+    slow: Option<f64>,
+    trail: RefCell<Trail>,
     tidied: Cell<Micros>,
 }
 
@@ -105,7 +107,7 @@ impl Readers {
     }
 
     /// Checks and times what a member has just been given.
-    pub fn deliver(&self, seat: &Seat, records: &Records) {
+    fn deliver(&self, seat: &Seat, records: &Records) {
         let (tick, timetable) = (&mut *self.worker.tick.borrow_mut(), self.worker.timetable.borrow());
         let (mut trail, mut near_seal) = (seat.trail.borrow_mut(), self.near_seal.borrow_mut());
         let mut now_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get());

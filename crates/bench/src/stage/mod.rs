@@ -1,7 +1,11 @@
 //! All that one run is made of, shared by the tasks that play it.
 
+mod crew;
+mod tally;
+
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -9,22 +13,37 @@ use anyhow::Result;
 use tidelog_client::{Admin, ClientOptions};
 use tidelog_protocol::wire::Description;
 use tidelog_protocol::{Autoscale, StreamSettings, Timestamp};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use super::crew::Crew;
-use super::tally::Evidence;
-use super::{Options, Tally};
+use self::crew::Crew;
+pub use self::crew::listen;
+use self::tally::Evidence;
+pub use self::tally::Tally;
 use crate::clock::{self, Clock, MILLISECOND, Micros, SECOND, Timetable};
 use crate::fleet::Shard;
 use crate::link::{Inbox, Order, Role, Share};
-use crate::nodes::{Nodes, Statement};
+use crate::nodes::{Hosting, Nodes, Statement};
 use crate::workload::Workload;
 
 /// Time for the word to get round.
 const NOTICE: Micros = 200 * MILLISECOND;
 const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
 const MAX_FAILURES: usize = 20;
+
+/// How to run a workload.
+#[derive(Debug)]
+pub struct Options {
+    /// The `tidelog` program, for nodes and workers.
+    pub program: PathBuf,
+    pub hosting: Hosting,
+    pub workers: Option<u32>,
+    /// Where workers on other machines join. Without it they are started here.
+    pub listener: Option<TcpListener>,
+    pub dial_leaders: bool,
+    pub show_progress: bool,
+}
 
 #[derive(Debug)]
 pub struct Stage {
@@ -76,7 +95,7 @@ impl Stage {
         Ok((Arc::new(stage), inboxes))
     }
 
-    pub(super) fn settings(&self, autoscaling: bool) -> StreamSettings {
+    pub fn settings(&self, autoscaling: bool) -> StreamSettings {
         let (stream, usual) = (&self.workload.stream, StreamSettings::default());
         let autoscale = stream.autoscale.filter(|_| autoscaling).map(|scale| Autoscale {
             min: scale.min,
@@ -96,7 +115,7 @@ impl Stage {
     }
 
     /// What all the workers' shares have in common.
-    pub(super) fn share(&self, options: &Options) -> Result<Share> {
+    pub fn share(&self, options: &Options) -> Result<Share> {
         Ok(Share {
             workload: serde_json::to_string(&self.workload)?,
             role: Role::Producers,
@@ -109,7 +128,7 @@ impl Stage {
     }
 
     /// Sets the first phase going, on a whole second.
-    pub(super) async fn start(&self) -> Result<()> {
+    pub async fn start(&self) -> Result<()> {
         for status in self.admin.describe(&self.stream, true).await?.partitions {
             self.tally().reshards.inherit(status.partition.id, status.partition.ending.is_none());
         }
@@ -120,13 +139,13 @@ impl Stage {
     }
 
     /// Leaves a cluster that is not ours as we found it.
-    pub(super) async fn clear(&self) {
+    pub async fn clear(&self) {
         if !self.nodes.are_ours() && self.observer.delete_stream(&self.stream).await.is_err() {
             eprintln!("the stream `{}` is left behind: `tidelog stream delete` removes it", self.stream);
         }
     }
 
-    pub(super) fn learn(&self, description: &Description) {
+    pub fn learn(&self, description: &Description) {
         let reshards = &mut self.tally().reshards;
         description
             .partitions

@@ -9,11 +9,11 @@ use rand_distr::Exp1;
 use tidelog_client::{GroupEvent, GroupOptions, ReaderOptions, Records, Start};
 use tidelog_protocol::Random;
 
-use super::readers::{Readers, Seat};
-use super::{Worker, buffer_bytes};
+use super::{Readers, Seat};
 use crate::clock::{Micros, SECOND, micros};
 use crate::fleet::random_for;
 use crate::measure::ReaderCounts;
+use crate::worker::{Worker, buffer_bytes};
 use crate::workload::{Mode, Origin};
 
 /// How often a group's member lets its trail forget the records that have been committed.
@@ -29,7 +29,7 @@ struct Member<'a> {
     random: Random,
 }
 
-pub async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
+pub(super) async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
     let worker = &*readers.worker;
     if !seat.spec.start_early() {
         let start = worker.timetable.borrow().after(seat.spec.start_at);
