@@ -11,4 +11,5 @@ one that begins a term. It matched the leader's by index and term, and was appli
 **Fix.** A reference is dropped only if its entries were. The failing seed passed with that one change. There is no scenario, since it
 needs three ops in one write and the loss of a particular earlier one.
 
-**Still uneasy.** Nothing but the reference says that an entry is hollow. A flag on the entry would turn any such slip into plain damage.
+**Afterwards.** Nothing but the reference said that an entry was hollow. Now the entry says so itself, and one that a start cannot refill
+counts as damage, whatever became of its reference.

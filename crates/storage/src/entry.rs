@@ -4,6 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, NodeId};
 
+/// Too short to be a block, so an entry that is not refilled cannot pass for a real one.
+const HOLLOW: &[u8] = b"hollow";
+
 /// One entry of a Raft log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -21,6 +24,15 @@ impl Entry {
     /// The size of its command and its block.
     pub fn bytes(&self) -> usize {
         self.command.len() + self.block.len()
+    }
+
+    /// What stands for it in the write-ahead log, once it is in its segment.
+    pub(crate) fn hollow(&self) -> Self {
+        Self { command: Bytes::new(), block: Bytes::from_static(HOLLOW), ..*self }
+    }
+
+    pub(crate) fn is_hollow(&self) -> bool {
+        self.block == HOLLOW
     }
 }
 

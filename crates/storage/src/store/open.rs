@@ -134,7 +134,7 @@ fn record_boot(
     }
     replay.pins.iter().for_each(|(subject, (write, bytes))| wal.pin(*subject, *write, *bytes));
     // The chunks that they refer to are about to be written over.
-    ops.extend(replay.references.keys().map(|id| Op::Log(*id, Box::new(replay.logs[id].image()))));
+    ops.extend(replay.placed.keys().map(|id| Op::Log(*id, Box::new(replay.logs[id].image()))));
     ops.extend(salvage.superseded.iter().copied().map(Op::Remove));
     let (batch, bytes) = wal.take_all(ops);
     wal.on_durable(bytes, writer.write(write, &batch)?);

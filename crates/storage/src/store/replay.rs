@@ -7,7 +7,6 @@ use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, marks};
 
 use super::Basics;
-use super::refill::Reference;
 use crate::log::{Content, Image};
 use crate::segment::Chunk;
 use crate::wal::{Op, Scan, Subject};
@@ -24,8 +23,8 @@ pub struct Replay {
     pub last_lost: Option<u64>,
     /// Notes that outlived the basics that they belong with.
     pub stray_notes: BTreeMap<String, Bytes>,
-    /// Where each log's hollow entries are.
-    pub references: BTreeMap<LogId, Vec<Reference>>,
+    /// The chunks that were placed and not settled, which is where the hollow entries are.
+    pub placed: BTreeMap<LogId, Vec<Chunk>>,
     /// Logs whose list of chunks has a gap. To go on would mean reading every later chunk into memory.
     cut_off: BTreeSet<LogId>,
 }
@@ -75,12 +74,7 @@ impl Replay {
                 self.pins.remove(&Subject::Log(log));
                 self.forget(log);
             }
-            // The gap may have come to light in this very write, after its hollow entries were taken.
-            Op::Placed { log, first_hollow, .. } if self.is_cut_off_before(log, first_hollow) => {}
-            Op::Placed { log, first_hollow, chunks } => {
-                let references = chunks.into_iter().map(|chunk| Reference { chunk, first_hollow });
-                self.references.entry(log).or_default().extend(references);
-            }
+            Op::Placed(log, chunks) => self.on_placed(log, chunks),
             Op::Settled { log, first, last_term, chunks } => self.settle(log, first, last_term, chunks),
             Op::Append { log, previous_term, committed, entries } => {
                 self.append(log, previous_term, committed, entries)
@@ -125,16 +119,23 @@ impl Replay {
             return;
         }
         content.settle(chunks);
-        self.references.entry(log).or_default().retain(|reference| reference.chunk.last_index > end.index);
+        self.placed.entry(log).or_default().retain(|chunk| chunk.last_index > end.index);
     }
 
-    fn is_cut_off_before(&self, log: LogId, index: u64) -> bool {
-        self.cut_off.contains(&log) && self.logs.get(&log).is_none_or(|it| it.tail.last_index() < index)
+    /// If the log has been cut off, only the chunks that begin within it can be of use.
+    fn on_placed(&mut self, log: LogId, chunks: Vec<Chunk>) {
+        let (Some(content), placed) = (self.logs.get(&log), self.placed.entry(log).or_default()) else {
+            return;
+        };
+        let is_covered = placed.last().is_some_and(|chunk| chunk.last_index >= content.tail.last_index());
+        if !(is_covered && self.cut_off.contains(&log)) {
+            placed.extend(chunks);
+        }
     }
 
     fn forget(&mut self, log: LogId) {
         self.logs.remove(&log);
-        self.references.remove(&log);
+        self.placed.remove(&log);
         self.cut_off.remove(&log);
     }
 

@@ -109,11 +109,12 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snap
 
 /// Makes hollow entries whole, and says whether any was lost.
 fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> bool {
-    replay.references.retain(|id, references| replay.logs.contains_key(id) && !references.is_empty());
+    replay.placed.retain(|id, chunks| replay.logs.contains_key(id) && !chunks.is_empty());
     let mut lost = false;
     for (id, content) in &mut replay.logs {
-        if let (LogId::Partition(partition), Some(references)) = (id, replay.references.get(id))
-            && refill(content, references, &SegmentFile::open(disk, *partition)).is_err()
+        let placed = replay.placed.get(id).map_or(&[][..], Vec::as_slice);
+        if let LogId::Partition(partition) = id
+            && refill(content, placed, &SegmentFile::open(disk, *partition)).is_err()
         {
             tracing::warn!(%partition, "its newest entries are damaged; its log must catch up");
             (content.outline.demoted, lost) = (true, true);

@@ -29,13 +29,8 @@ pub enum Op {
     Demoted(LogId, bool),
     Snapshot(LogId, StoredSnapshot),
     Remove(LogId),
-    /// This write's entries from `first_hollow` on may have only an index and a term. The rest is in these
-    /// chunks, which are synced.
-    Placed {
-        log: LogId,
-        first_hollow: u64,
-        chunks: Vec<Chunk>,
-    },
+    /// This write's hollow entries are in these chunks, which are synced.
+    Placed(LogId, Vec<Chunk>),
     /// The segment has these chunks after its `first` ones. They are synced, and their entries committed.
     Settled {
         log: LogId,
@@ -62,7 +57,7 @@ impl Op {
             Self::Log(_, image) => image.bytes(),
             Self::Append { entries, .. } => entries.iter().map(Entry::bytes).sum(),
             Self::Snapshot(_, snapshot) => snapshot.inline_bytes(),
-            Self::Placed { chunks, .. } | Self::Settled { chunks, .. } => size_of_val(&chunks[..]),
+            Self::Placed(_, chunks) | Self::Settled { chunks, .. } => size_of_val(&chunks[..]),
             Self::HardState(..) | Self::Demoted(..) | Self::Remove(_) => 0,
         }
     }

@@ -68,7 +68,7 @@ impl Queue {
             open_bytes: 0,
             closed: VecDeque::new(),
             unsynced_bytes: 0,
-            max_batch_bytes: (options.wal_bytes / 32) as usize,
+            max_batch_bytes: (options.wal_bytes / 16) as usize,
             travelled_bytes,
             pins: FastMap::default(),
             oldest_first: BTreeSet::new(),
@@ -110,18 +110,17 @@ impl Queue {
                 Op::Append { log: owner, entries, .. } if *owner == log => &mut entries[..],
                 _ => &mut [],
             });
-            let mut first = None;
-            for entry in entries.filter(|it| is_placed(LogPosition { term: it.term, index: it.index })) {
+            let before = *bytes;
+            let is_wanted = |it: &&mut Entry| it.bytes() > 0 && !it.is_hollow();
+            for entry in entries
+                .filter(is_wanted)
+                .filter(|it| is_placed(LogPosition { term: it.term, index: it.index }))
+            {
                 *bytes -= entry.bytes();
-                self.unsynced_bytes -= entry.bytes();
-                *entry = Entry { index: entry.index, term: entry.term, ..Entry::default() };
-                first = Some(entry.index.min(first.unwrap_or(u64::MAX)));
+                *entry = entry.hollow();
             }
-            batch.ops.extend(first.map(|first_hollow| Op::Placed {
-                log,
-                first_hollow,
-                chunks: chunks.to_vec(),
-            }));
+            self.unsynced_bytes -= before - *bytes;
+            batch.ops.extend((*bytes < before).then(|| Op::Placed(log, chunks.to_vec())));
         }
     }
 
