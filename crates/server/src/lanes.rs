@@ -7,8 +7,11 @@ use std::sync::{Arc, Mutex};
 use tidelog_storage::{Done, Job, Lane};
 
 use crate::mailbox::Mailbox;
+use crate::process;
 
 const CHUNK_THREADS: usize = 16;
+/// Every byte passes through the loop, so on a small machine those many threads must not take its core.
+const CHUNK_NICENESS: i32 = 10;
 const READ_THREADS: usize = 3;
 
 /// The store bounds the jobs that it has out, so these queues need no bound of their own.
@@ -24,10 +27,10 @@ impl Lanes {
     pub fn start<T>(wakes: &Mailbox<T>) -> io::Result<Self> {
         let (mailbox, done) = wakes.sibling();
         Ok(Self {
-            wal: start_lane("wal", 1, &mailbox)?,
-            chunks: start_lane("chunks", CHUNK_THREADS, &mailbox)?,
-            write: start_lane("write", 1, &mailbox)?,
-            read: start_lane("read", READ_THREADS, &mailbox)?,
+            wal: start_lane("wal", 1, 0, &mailbox)?,
+            chunks: start_lane("chunks", CHUNK_THREADS, CHUNK_NICENESS, &mailbox)?,
+            write: start_lane("write", 1, 0, &mailbox)?,
+            read: start_lane("read", READ_THREADS, 0, &mailbox)?,
             done,
         })
     }
@@ -47,13 +50,14 @@ impl Lanes {
     }
 }
 
-fn start_lane(name: &str, threads: usize, mailbox: &Mailbox<Done>) -> io::Result<Sender<Job>> {
+fn start_lane(name: &str, threads: usize, niceness: i32, mailbox: &Mailbox<Done>) -> io::Result<Sender<Job>> {
     let (sender, jobs) = mpsc::channel::<Job>();
     let jobs = Arc::new(Mutex::new(jobs));
     for _ in 0..threads {
         let (jobs, mailbox) = (jobs.clone(), mailbox.clone());
         let next_job = move || jobs.lock().ok()?.recv().ok();
         std::thread::Builder::new().name(name.into()).spawn(move || {
+            process::lower_thread_priority(niceness);
             while let Some(job) = next_job() {
                 mailbox.post(job.run());
             }

@@ -38,3 +38,10 @@ pub(crate) fn forward_signals(commands: &Mailbox<Command>) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Only Linux gives each thread a priority of its own. It is a matter of speed alone, so a refusal is ignored.
+pub(crate) fn lower_thread_priority(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(niceness);
+    }
+}

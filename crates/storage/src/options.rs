@@ -58,9 +58,9 @@ impl Options {
         entry.bytes() >= self.large_entry_bytes
     }
 
-    /// What the end of a chunk is aligned to. By default a large entry's is a page, so that a run of such
+    /// What the end of a chunk is aligned to. By default a large one's is a page, so that a run of such
     /// chunks can bypass the page cache.
-    pub(crate) fn alignment_after(&self, last: &Entry) -> u64 {
-        if self.is_large(last) { self.large_entry_bytes.div_ceil(32) as u64 } else { 1 }
+    pub(crate) fn alignment_for(&self, chunk_bytes: usize) -> u64 {
+        if chunk_bytes >= self.large_entry_bytes { self.large_entry_bytes.div_ceil(32) as u64 } else { 1 }
     }
 }

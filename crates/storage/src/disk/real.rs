@@ -96,6 +96,9 @@ impl RealDisk {
     fn write_past_cache(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
         let file = OpenOptions::new().write(true).open(self.path_of(name))?;
         system::bypass_cache(&file);
+        if bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
+            return file.write_all_at(bytes, at);
+        }
         let mut aligned = Vec::<u8>::with_capacity(PAGE_BYTES + bytes.len());
         let start = aligned.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
         aligned.resize(start, 0);

@@ -52,8 +52,11 @@ pub fn append(appending: &Appending, sync: bool, written: &mut Vec<Chunk>) -> Re
 fn write_chunks(appending: &Appending, written: &mut Vec<Chunk>) -> Result<(), WriteError> {
     let (file, mut previous, mut bytes) = (&appending.file, appending.previous, Vec::new());
     for entries in &appending.chunks {
-        bytes.reserve((entries.iter().map(Entry::bytes).sum::<usize>() * 9 / 8).saturating_sub(bytes.len()));
-        let alignment = entries.last().map_or(1, |last| appending.options.alignment_after(last));
+        let entry_bytes: usize = entries.iter().map(Entry::bytes).sum();
+        // Allocators tend to put such sizes on a page boundary, which saves the disk a copy.
+        bytes.clear();
+        bytes.reserve_exact((entry_bytes * 9 / 8).next_power_of_two());
+        let alignment = appending.options.alignment_for(entry_bytes);
         let chunk = Chunk::encode(file, previous.as_ref(), entries, alignment, &mut bytes);
         file.disk.write(file.name, chunk.region.at, &bytes)?;
         written.push(chunk);

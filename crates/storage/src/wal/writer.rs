@@ -10,7 +10,7 @@ use crate::error::WriteError;
 use crate::{Disk, FileName, Options};
 
 /// Buffers that one large write has grown beyond this are not kept.
-const KEPT_BUFFER_BYTES: usize = 8 << 20;
+const KEPT_BUFFER_BYTES: usize = 12 << 20;
 
 /// Where the next write goes if it fits.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +101,7 @@ impl Writer {
         }
 
         if self.sectors.len() < bytes + page_bytes {
-            self.sectors = vec![0; bytes.next_power_of_two() + page_bytes];
+            self.sectors = vec![0; bytes * 5 / 4 + page_bytes];
         }
         let misalignment = self.sectors.as_ptr().addr().wrapping_neg() % page_bytes;
         let out = &mut self.sectors[misalignment..][..bytes];
