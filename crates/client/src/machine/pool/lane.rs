@@ -30,6 +30,9 @@ const RECEIPT_WITHIN: Duration = Duration::from_millis(250);
 /// A busy partition is no reason to leave a home. But a home whose own queues are stuck says "busy" too.
 const BUSY_GRACE: Duration = Duration::from_millis(1500);
 
+/// One late receipt is more likely a long queue, which sending yet more would not shorten.
+const FAILURES_OF_TROUBLE: u8 = 2;
+
 /// One producer's records for one partition.
 #[derive(Debug)]
 pub(super) struct Lane<T> {
@@ -154,7 +157,15 @@ impl<T> Lane<T> {
 
     /// What it has in flight, unless it is in trouble. Then it must not take up the other lanes' room.
     pub fn flowing_bytes(&self) -> usize {
-        if self.pace == Pace::Flowing && self.backoff.failures() == 0 { self.in_flight_bytes } else { 0 }
+        if self.pace != Pace::Paused && self.backoff.failures() < FAILURES_OF_TROUBLE {
+            self.in_flight_bytes
+        } else {
+            0
+        }
+    }
+
+    pub fn owes_probe(&self) -> bool {
+        self.pace == Pace::OwesProbe
     }
 
     pub fn wants_to_send(&self) -> bool {
@@ -175,6 +186,10 @@ impl<T> Lane<T> {
         let first_seq = self.next_seq + self.cursor as u64;
         let is_probe = self.pace == Pace::OwesProbe && self.cursor > 0;
         let fresh = self.numbered == 0;
+        if fresh {
+            // The wait so far was for the pool's window, and no fault of the home node's.
+            self.progress_at = now;
+        }
         if !is_probe {
             self.load(scratch);
         }

@@ -3,7 +3,7 @@
 //! A turn touches only the lanes that need it, however many producers there are.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use tidelog_protocol::Instant;
@@ -19,7 +19,10 @@ pub(super) struct Lanes<T> {
     slots: Vec<Slot<T>>,
     free: Vec<Tag>,
     ready: VecDeque<Tag>,
+    /// Those that owe a probe, which does not wait for the pool's window.
+    probing: BTreeSet<Tag>,
     alarms: BinaryHeap<Reverse<(Instant, Tag)>>,
+    /// What is in flight in the lanes that are not in trouble.
     flowing_bytes: usize,
 }
 
@@ -36,8 +39,8 @@ struct Slot<T> {
 
 impl<T> Lanes<T> {
     pub fn new() -> Self {
-        let (slots, free, ready, alarms) = Default::default();
-        Self { slots, free, ready, alarms, flowing_bytes: 0 }
+        let (slots, free, ready, probing, alarms) = Default::default();
+        Self { slots, free, ready, probing, alarms, flowing_bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,7 +75,9 @@ impl<T> Lanes<T> {
         };
         self.flowing_bytes -= std::mem::replace(flowing_bytes, lane.flowing_bytes());
         self.flowing_bytes += *flowing_bytes;
-        if !*is_ready && lane.wants_to_send() {
+        if lane.owes_probe() {
+            self.probing.insert(tag);
+        } else if !*is_ready && lane.wants_to_send() {
             *is_ready = true;
             self.ready.push_back(tag);
         }
@@ -82,17 +87,20 @@ impl<T> Lanes<T> {
         }
     }
 
-    /// What is in flight in the lanes that are not in trouble.
-    pub fn flowing_bytes(&self) -> usize {
-        self.flowing_bytes
-    }
-
     pub fn any_ready(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.probing.is_empty()
     }
 
-    /// The next lane with something to send. They take turns.
-    pub fn next_ready(&mut self) -> Option<Tag> {
+    /// The next lane with something to send. They take turns, while no more than `window_bytes` are in flight.
+    pub fn next_ready(&mut self, window_bytes: usize) -> Option<Tag> {
+        while let Some(tag) = self.probing.pop_first() {
+            if self.slots[tag as usize].lane.as_ref().is_some_and(Lane::owes_probe) {
+                return Some(tag);
+            }
+        }
+        if self.flowing_bytes > window_bytes {
+            return None;
+        }
         loop {
             let tag = self.ready.pop_front()?;
             let slot = &mut self.slots[tag as usize];

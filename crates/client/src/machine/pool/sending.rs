@@ -56,10 +56,7 @@ impl<T> Pool<T> {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
         let mut has_room = net.backlog(home) < MAX_BACKLOG_BYTES;
-        while has_room
-            && self.lanes.flowing_bytes() <= self.window_bytes
-            && let Some(tag) = self.lanes.next_ready()
-        {
+        while has_room && let Some(tag) = self.lanes.next_ready(self.window_bytes) {
             let batch = self.next_batch(now, tag, &mut scratch);
             let conn = self.direct.conn(batch.session.partition).unwrap_or(home);
             let frame = frames.entry(conn).or_default();
