@@ -17,7 +17,7 @@ use tidelog_storage::{Glance, Scrubbed, Store};
 use crate::Options;
 
 /// Opening a file costs about as much as reading this, and a node may have thousands of tiny ones.
-const LEAST_BYTES_A_STEP: u64 = 256 << 10;
+const LEAST_BYTES_A_FILE: u64 = 256 << 10;
 /// When files are sealed faster than they are read, the rest are left to the round.
 const MAX_FRESH: usize = 256;
 
@@ -76,7 +76,7 @@ impl Scrubber {
         self.is_waiting = false;
         let mut bytes = 0;
         for untouched in glances.iter().rev().filter(|file| file.is_stamped) {
-            bytes += untouched.bytes.max(LEAST_BYTES_A_STEP);
+            bytes += untouched.bytes.max(LEAST_BYTES_A_FILE);
             if bytes > self.spot_check_bytes {
                 self.suspects.files.remove(&untouched.partition);
             }
@@ -148,7 +148,7 @@ impl Pass {
     }
 
     fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
-        self.pace.spend(now, step.bytes.max(LEAST_BYTES_A_STEP));
+        self.pace.spend(now, if step.from == 0 { step.bytes.max(LEAST_BYTES_A_FILE) } else { step.bytes });
         self.place = step.next_at.map(|at| (partition, at));
         if self.place.is_none() {
             self.files.remove(&partition);
