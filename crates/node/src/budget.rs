@@ -3,6 +3,10 @@
 //! The shares overlap, and come to about half. The rest is for caches, clients' buffers and the allocator's
 //! own slack, which under a flood is a good third of what is in use.
 
+use tidelog_storage::Options;
+
+const LEAST_WAL_BYTES: u64 = 8 << 20;
+
 /// The limits that follow from [`Config::memory_bytes`](crate::Config::memory_bytes).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget(pub usize);
@@ -39,8 +43,10 @@ impl Budget {
         self.0 * 3 / 16
     }
 
-    /// For what storage could read again.
-    pub fn for_caches(self) -> usize {
-        self.0 / 16
+    /// Shrinks storage's caches to fit, and its write-ahead log, all of which a restart may hold in memory.
+    pub fn fit(self, storage: Options) -> Options {
+        let cache_bytes = storage.cache_bytes.min(self.0 / 16);
+        let wal_bytes = storage.wal_bytes.min(LEAST_WAL_BYTES.max(self.0 as u64 / 4));
+        Options { cache_bytes, wal_bytes, ..storage }
     }
 }

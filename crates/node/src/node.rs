@@ -9,7 +9,7 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame};
 use tidelog_replica::Feeds;
-use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Options, Store};
+use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
 use crate::base::Base;
 use crate::budget::Budget;
@@ -71,8 +71,7 @@ impl Node {
         now: Now,
     ) -> Result<Self, OpenError> {
         let budget = Budget(config.memory_bytes);
-        let cache_bytes = config.storage.cache_bytes.min(budget.for_caches());
-        let mut store = Store::open(disk, Options { cache_bytes, ..config.storage }, &mut random)?;
+        let mut store = Store::open(disk, budget.fit(config.storage), &mut random)?;
         let me = Member { id: store.node(), address: config.advertise.clone() };
         let suspicion = Suspicion::at_start(&config, &mut store);
         let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;

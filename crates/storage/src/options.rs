@@ -31,7 +31,7 @@ impl Default for Options {
         Self {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
-            large_entry_bytes: 128 << 10,
+            large_entry_bytes: 64 << 10,
             wal_bytes: 128 << 20,
             cache_bytes: 32 << 20,
             inline_snapshot_bytes: 16 << 10,
@@ -61,6 +61,6 @@ impl Options {
     /// What the end of a chunk is aligned to. By default a large one's is a page, so that a run of such
     /// chunks can bypass the page cache.
     pub(crate) fn alignment_for(&self, chunk_bytes: usize) -> u64 {
-        if chunk_bytes >= self.large_entry_bytes { self.large_entry_bytes.div_ceil(32) as u64 } else { 1 }
+        if chunk_bytes >= self.large_entry_bytes { self.large_entry_bytes.div_ceil(16) as u64 } else { 1 }
     }
 }

@@ -68,7 +68,7 @@ impl Queue {
             open_bytes: 0,
             closed: VecDeque::new(),
             unsynced_bytes: 0,
-            max_batch_bytes: (options.wal_bytes / 16) as usize,
+            max_batch_bytes: (options.wal_bytes / 32) as usize,
             travelled_bytes,
             pins: FastMap::default(),
             oldest_first: BTreeSet::new(),

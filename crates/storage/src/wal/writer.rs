@@ -10,7 +10,7 @@ use crate::error::WriteError;
 use crate::{Disk, FileName, Options};
 
 /// Buffers that one large write has grown beyond this are not kept.
-const KEPT_BUFFER_BYTES: usize = 12 << 20;
+const KEPT_BUFFER_BYTES: usize = 8 << 20;
 
 /// Where the next write goes if it fits.
 #[derive(Clone, Copy, Debug)]

@@ -113,7 +113,7 @@ impl<T> Pool<T> {
             producers: Producers::new(),
             lanes: Lanes::new(),
             buffer: Buffer::new(options.buffer_bytes),
-            window_bytes: options.buffer_bytes / 4,
+            window_bytes: options.buffer_bytes / 6,
             latest_routes: RouteMap::default(),
             next_deadline: Instant::NEVER,
             stats: PoolStats::default(),
