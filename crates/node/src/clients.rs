@@ -91,6 +91,9 @@ impl Node {
                 self.dismiss(conn, "read your answers", net);
             } else {
                 net.send(conn, &frame);
+                if matches!(&frame, NodeFrame::Receipt(receipt) if receipt.verdict.is_redirect()) {
+                    net.hurry(conn);
+                }
             }
         }
         self.clients.answers = answers;

@@ -96,7 +96,7 @@ impl Node {
             },
             map,
             partitions: Partitions::default(),
-            feeds: Feeds::new(config.tuning.push_interval),
+            feeds: Feeds::default(),
             router: Router::default(),
             redirects: Redirects::default(),
             clients: Clients::default(),
@@ -126,6 +126,16 @@ impl Node {
     pub fn on_job_done(&mut self, now: Now, done: Done) -> Result<(), Fatal> {
         self.set_time(now);
         self.base.store.finish(done)
+    }
+
+    /// Sends what waits for clients and other nodes, and advances nothing. Every turn ends with this. Done
+    /// between turns, it lets relayed records reach their leaders before this node proposes its own.
+    pub fn relay(&mut self, now: Now, net: &mut dyn Network) {
+        self.set_time(now);
+        self.flush_answers(net);
+        if self.base.suspicion.may_speak(&self.base.store) {
+            self.base.links.flush(self.base.store.mark(), self.map.map(), net);
+        }
     }
 
     /// Starts handing leadership to other nodes.
@@ -292,11 +302,8 @@ impl Endpoint for Node {
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 
         self.warn_clients_if_slow();
-        self.flush_answers(net);
         self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());
-        if self.base.suspicion.may_speak(&self.base.store) {
-            self.base.links.flush(self.base.store.mark(), self.map.map(), net);
-        }
+        self.relay(now, net);
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         if !self.base.links.is_calm() || self.router.has_parked() {
             self.tick_at = self.tick_at.min(now.instant + TICK);

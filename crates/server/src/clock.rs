@@ -14,8 +14,12 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Now { instant: self.instant(), wall: Timestamp(since_epoch.as_millis() as u64) }
+        Now { instant: self.instant(), wall: Timestamp(self.wall().as_millis() as u64) }
+    }
+
+    /// The time since the Unix epoch.
+    pub fn wall(&self) -> Duration {
+        SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
     }
 
     pub fn instant(&self) -> Instant {

@@ -22,6 +22,7 @@ mod process;
 mod startup;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
@@ -43,6 +44,8 @@ pub struct Options {
     pub http: Option<Address>,
     /// Who may connect.
     pub security: Security,
+    /// The longest that a crowd of clients waits between reads. Longer saves CPU, and adds to every wait.
+    pub beat: Duration,
     /// How the node itself behaves.
     pub node: NodeConfig,
 }

@@ -41,7 +41,9 @@ impl NodeLoop {
     pub fn run(mut self) -> Result<()> {
         let (mut due, mut jobs) = (Instant(0), Vec::new());
         loop {
-            self.sockets.wait(&self.clock, due.min(self.stop_by)).context("cannot wait for sockets")?;
+            self.sockets
+                .wait(&self.clock, due.min(self.stop_by), &mut self.gate)
+                .context("cannot wait for sockets")?;
             let now = self.clock.now();
             for done in self.lanes.finished() {
                 self.gate.node.on_job_done(now, done)?;

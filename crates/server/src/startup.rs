@@ -15,7 +15,7 @@ use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
-use crate::net::{self, Keys, Limits, Resolver, Sockets};
+use crate::net::{self, Couriers, Keys, Limits, Resolver, Sockets};
 use crate::node_loop::NodeLoop;
 use crate::{NodeHandle, Options, Routes, Security, http, process};
 
@@ -30,7 +30,7 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread aborts it.
 pub fn run(options: Options, routes: Routes) -> Result<()> {
-    let Options { dir, listen, http, security, node: config } = options;
+    let Options { dir, listen, http, security, beat, node: config } = options;
     process::abort_on_panic();
     let limits = limits(process::raise_descriptor_limit(), config.memory_bytes);
     let identity = if let Security::Tls(identity) = &security { Some(identity) } else { None };
@@ -56,7 +56,14 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     tracing::info!(version, %listen, %advertise, http, tls = keys.is_some(), dir = %dir.display(), "started");
     let node_loop = NodeLoop {
         clock,
-        sockets: Sockets::new(poll, listener, Resolver::new(side, &mailbox), limits, keys)?,
+        sockets: Sockets::new(
+            poll,
+            listener,
+            (Resolver::new(side, &mailbox), Couriers::new(&mailbox)),
+            limits,
+            keys,
+            beat,
+        )?,
         lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
         commands,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),

@@ -101,6 +101,13 @@ pub enum Verdict {
     Denied(String),
 }
 
+impl Verdict {
+    /// Whether it sends the producer on to other partitions.
+    pub fn is_redirect(&self) -> bool {
+        matches!(self, Self::Sealed { .. } | Self::Bounced { .. } | Self::Forgotten { .. })
+    }
+}
+
 /// Why a record used up its number without being stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Skip {

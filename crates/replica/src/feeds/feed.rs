@@ -15,8 +15,6 @@ use super::subscriber::{Key, Subscriber};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How often a clogged connection is looked at again.
 const UNCLOG_TIME: Duration = Duration::from_millis(10);
-/// This much is pushed without waiting for the interval, since it cannot get much cheaper.
-const FULL_PUSH_BYTES: usize = 256 << 10;
 
 pub(super) struct Feed {
     subscribers: Vec<Subscriber>,
@@ -24,8 +22,6 @@ pub(super) struct Feed {
     audience: Option<RangeMap<Vec<usize>>>,
     /// The blocks committed since the last push.
     fresh: Vec<Bytes>,
-    fresh_bytes: usize,
-    pushed_at: Option<Instant>,
     /// Since when nothing more can be expected from the replica.
     stuck_since: Option<Instant>,
     pub due_at: Instant,
@@ -43,8 +39,8 @@ enum Draft {
 
 impl Feed {
     pub fn new() -> Self {
-        let (subscribers, audience, fresh, fresh_bytes, pushed_at, stuck_since) = Default::default();
-        Self { subscribers, audience, fresh, fresh_bytes, pushed_at, stuck_since, due_at: Instant::NEVER }
+        let (subscribers, audience, fresh, stuck_since) = Default::default();
+        Self { subscribers, audience, fresh, stuck_since, due_at: Instant::NEVER }
     }
 
     pub fn add(&mut self, subscriber: Subscriber) {
@@ -63,13 +59,8 @@ impl Feed {
         self.subscribers.iter_mut().find(|subscriber| subscriber.key == key)
     }
 
-    /// Returns when to push. A quiet partition pushes at once; a busy one gathers for `interval`.
-    pub fn on_committed(&mut self, now: Instant, block: Bytes, interval: Duration) -> Instant {
-        self.fresh_bytes += block.len();
+    pub fn on_committed(&mut self, block: Bytes) {
         self.fresh.push(block);
-        self.pushed_at
-            .filter(|_| self.fresh_bytes < FULL_PUSH_BYTES)
-            .map_or(now, |pushed_at| pushed_at + interval)
     }
 
     /// Sends what can be sent, and queues those who are behind in `reads`. Returns when to be called
@@ -117,6 +108,7 @@ impl Feed {
             match farewell {
                 Some(farewell) => {
                     subscriber.push(farewell, net);
+                    net.hurry(subscriber.key.0);
                     ended.push(subscriber.key);
                 }
                 None => again_at = again_at.min(give_up_at).min(subscriber.progress_due_at()),
@@ -130,7 +122,6 @@ impl Feed {
         let fresh = std::mem::take(&mut self.fresh);
         let blocks: Vec<_> = fresh.iter().filter_map(|block| Block::parse(block).ok()).collect();
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
-        (self.fresh_bytes, self.pushed_at) = (0, Some(now));
         // A replica that starts over replays blocks that it has given before.
         if !blocks.is_sorted_by(|a, b| a.end_offset() == b.first_offset) {
             return;

@@ -10,7 +10,6 @@ mod subscriber;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network};
@@ -40,8 +39,8 @@ pub enum Supply {
 }
 
 /// Every subscription on a node.
+#[derive(Default)]
 pub struct Feeds {
-    push_interval: Duration,
     feeds: FastMap<PartitionId, Feed>,
     partition_of: BTreeMap<Key, PartitionId>,
     /// When each feed that has work must be looked at.
@@ -50,12 +49,6 @@ pub struct Feeds {
 }
 
 impl Feeds {
-    /// No subscriptions yet. Each partition's tail will be pushed at most once in `push_interval`.
-    pub fn new(push_interval: Duration) -> Self {
-        let (feeds, partition_of, due) = Default::default();
-        Self { push_interval, feeds, partition_of, due, reads: Reads::new() }
-    }
-
     /// Begins a subscription.
     pub fn subscribe(&mut self, now: Instant, conn: ConnId, request: &Subscription, net: &mut dyn Network) {
         self.unsubscribe(conn, request.id);
@@ -98,8 +91,8 @@ impl Feeds {
     pub fn on_committed(&mut self, now: Instant, partition: PartitionId, block: Bytes) {
         self.reads.on_committed(now);
         if let Some(feed) = self.feeds.get_mut(&partition) {
-            let at = feed.on_committed(now, block, self.push_interval);
-            self.look_at(partition, at);
+            feed.on_committed(block);
+            self.look_at(partition, now);
         }
     }
 

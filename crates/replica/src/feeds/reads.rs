@@ -35,8 +35,8 @@ pub(super) enum Kind {
     History,
 }
 
-impl Reads {
-    pub fn new() -> Self {
+impl Default for Reads {
+    fn default() -> Self {
         let (live, history, in_flight, paced_until) = Default::default();
         Self {
             live,
@@ -46,7 +46,9 @@ impl Reads {
             paced_until,
         }
     }
+}
 
+impl Reads {
     pub fn on_committed(&mut self, now: Instant) {
         self.paced_until = now + QUIET_AFTER;
     }
@@ -93,7 +95,7 @@ mod tests {
 
     /// How many of 100,000 small reads of history are done in a second, by a disk that takes no time.
     fn history_read_in_a_second(is_taking_writes: bool) -> usize {
-        let mut reads = Reads::new();
+        let mut reads = Reads::default();
         reads.history.extend((0..100_000).map(|n| (ConnId(1), SubscriptionId(n))));
         for now in (0..1000).map(|ms| Instant(0) + Duration::from_millis(ms)) {
             if is_taking_writes {

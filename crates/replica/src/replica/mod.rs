@@ -40,19 +40,13 @@ pub struct Spec {
 pub struct Tuning {
     /// The least that is applied between two snapshots, and so about what a restart must replay.
     pub snapshot_after_bytes: u64,
-    /// The least time between two pushes to a partition's readers.
-    pub push_interval: Duration,
     /// How much of a key table is sent to a child at a time.
     pub piece_bytes: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            snapshot_after_bytes: 4 << 20,
-            push_interval: Duration::from_millis(5),
-            piece_bytes: 512 << 10,
-        }
+        Self { snapshot_after_bytes: 4 << 20, piece_bytes: 512 << 10 }
     }
 }
 

@@ -113,6 +113,10 @@ impl Endpoint for Gate {
 }
 
 impl Service for Gate {
+    fn relay(&mut self, now: Now, net: &mut dyn Network) {
+        self.node.relay(now, net);
+    }
+
     fn on_accepted(&mut self, now: Now, conn: ConnId) {
         self.node.on_accepted(now, conn);
     }

@@ -2,8 +2,10 @@
 
 use std::io;
 
+use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{CredentialId, Instant};
 
+use super::couriers::Parcel;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::transport::{ReadBuffers, Transport};
@@ -47,6 +49,14 @@ pub(super) struct Connection {
     pub hung_up: bool,
     pub in_read_queue: bool,
     pub in_write_queue: bool,
+    /// What it has to send waits for the beat.
+    pub is_held: bool,
+    /// What it has to send must not wait for the beat.
+    pub is_hurried: bool,
+    /// What a courier is sending for it. Nothing else may be written until that is back.
+    pub lent_bytes: usize,
+    /// The last of the beat's counts that it was active in.
+    pub counted_in: u32,
 }
 
 impl Connection {
@@ -62,6 +72,10 @@ impl Connection {
             hung_up: false,
             in_read_queue: false,
             in_write_queue: false,
+            is_held: false,
+            is_hurried: false,
+            lent_bytes: 0,
+            counted_in: 0,
         }
     }
 
@@ -98,9 +112,21 @@ impl Connection {
         Ok(received.bytes)
     }
 
+    /// Packs all that it has to send for a courier, if one could send it.
+    pub fn lend(&mut self, conn: ConnId) -> Option<Parcel> {
+        let socket =
+            self.transport.as_ref().filter(|_| self.writable && self.lent_bytes == 0)?.plain_socket()?;
+        let bytes = self.outbox.take()?;
+        self.lent_bytes = bytes.len();
+        Some(Parcel { conn, socket: socket.clone(), bytes })
+    }
+
     /// Writes once for each buffer, until the socket is full, and says how much it took.
     pub fn write(&mut self) -> io::Result<usize> {
-        let Some(transport) = self.transport.as_mut().filter(|_| self.writable) else { return Ok(0) };
+        let Some(transport) = self.transport.as_mut().filter(|_| self.writable && self.lent_bytes == 0)
+        else {
+            return Ok(0);
+        };
         let before = self.outbox.len();
         loop {
             let sent = transport.write(self.outbox.front())?;

@@ -5,15 +5,19 @@
 //!
 //! A turn is bounded and fair. Every node is heard in every turn. Clients share a budget in rotation, so
 //! a firehose delays a trickle by one slice, and under overload the queue forms in the clients' own
-//! sockets while replication and heartbeats go on.
+//! sockets while replication and heartbeats go on. A crowd of clients is served on a [`Beat`].
 
+mod beat;
 mod connection;
+mod couriers;
+mod crowd;
 mod delivery;
 mod door;
 mod inbox;
 mod listener;
 mod outbox;
 mod resolver;
+mod sending;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -22,6 +26,7 @@ mod transport;
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
+use std::time::Duration;
 
 use mio::{Events, Poll};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
@@ -30,11 +35,15 @@ use tidelog_protocol::{CredentialId, Instant, Now};
 
 use crate::clock::Clock;
 use crate::mailbox::MAIL;
+use beat::Beat;
+use connection::Party;
+use crowd::{CROWD, Crowd};
 use delivery::Delivery;
 use door::{DOOR, Door};
 use table::Table;
 use transport::ReadBuffers;
 
+pub(crate) use couriers::Couriers;
 pub(crate) use door::Limits;
 pub(crate) use listener::listen;
 pub(crate) use resolver::{Resolver, resolve};
@@ -44,7 +53,7 @@ const EVENTS_PER_TURN: usize = 2048;
 const NODE_SLICE_BYTES: usize = 2 << 20;
 const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
 /// What a read counts for in that budget however little it brings.
-const READ_COST_BYTES: usize = 2 << 10;
+const READ_COST_BYTES: usize = 1 << 10;
 const HANDSHAKE_STEPS_PER_TURN: usize = 8;
 const MIN_CLIENT_SLICE_BYTES: usize = 16 << 10;
 const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
@@ -62,6 +71,9 @@ pub(crate) struct Traffic {
 pub(crate) trait Service: Endpoint {
     fn on_accepted(&mut self, now: Now, conn: ConnId);
 
+    /// Passes on what is meant for other nodes, and leaves all else to the next turn.
+    fn relay(&mut self, now: Now, net: &mut dyn Network);
+
     /// From its greeting on, the client on `conn` may do only what this credential allows.
     fn restrict(&mut self, conn: ConnId, id: CredentialId);
 }
@@ -69,6 +81,11 @@ pub(crate) trait Service: Endpoint {
 pub(crate) struct Sockets {
     poll: Poll,
     events: Events,
+    crowd: Crowd,
+    beat: Beat,
+    /// Clients that will be written to on the beat.
+    held: Vec<ConnId>,
+    couriers: Couriers,
     door: Door,
     table: Table,
     buffers: ReadBuffers,
@@ -79,14 +96,20 @@ impl Sockets {
     pub fn new(
         poll: Poll,
         listener: TcpListener,
-        resolver: Resolver,
+        (resolver, couriers): (Resolver, Couriers),
         limits: Limits,
         keys: Option<Keys>,
+        longest_beat: Duration,
     ) -> io::Result<Self> {
+        let crowd = Crowd::new()?;
         Ok(Self {
             door: Door::new(listener, poll.registry(), limits)?,
-            table: Table::new(poll.registry().try_clone()?, resolver, keys),
+            table: Table::new(poll.registry().try_clone()?, crowd.registry().try_clone()?, resolver, keys),
             poll,
+            crowd,
+            beat: Beat::new(longest_beat),
+            held: Vec::new(),
+            couriers,
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
             relieved: false,
@@ -105,24 +128,47 @@ impl Sockets {
         self.table.open.len()
     }
 
-    /// Sleeps until `due`, unless a socket is ready, mail arrives or the last turn left work.
-    pub fn wait(&mut self, clock: &Clock, due: Instant) -> io::Result<()> {
-        let due = if self.table.has_work() || self.relieved { Instant(0) } else { due.min(self.door.due()) };
-        match self.poll.poll(&mut self.events, clock.until(due)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
-            result => result,
+    /// Sleeps until `due`, unless a socket is ready, mail arrives or the last turn left work. If the beat
+    /// comes first, this serves the crowd and waits for the other nodes to have done the same.
+    pub fn wait(&mut self, clock: &Clock, due: Instant, service: &mut impl Service) -> io::Result<()> {
+        self.beat.adapt(clock.instant());
+        self.crowd.set_waking(!self.beat.is_on(), self.poll.registry())?;
+        let is_busy = self.table.has_work() || self.relieved;
+        let due = if is_busy { Instant(0) } else { due.min(self.door.due()).min(self.beat.due()) };
+        if !self.held.is_empty() && self.beat.releases(clock.instant()) {
+            self.release_held()?;
         }
+        self.poll_until(if self.held.is_empty() { due } else { due.min(self.beat.write_due()) }, clock)?;
+        if self.beat.strikes(clock.instant(), clock.wall()) {
+            self.release_held()?;
+            self.crowd.drain(|event| self.table.on_event(event))?;
+            self.hear_clients(clock.now(), service);
+            service.relay(clock.now(), &mut self.table);
+            self.flush();
+            std::thread::sleep(self.beat.gathered_at() - clock.instant());
+            self.poll_until(Instant(0), clock)?;
+        }
+        Ok(())
     }
 
-    /// Hands the service this turn's share of what has arrived.
-    pub fn receive(&mut self, now: Now, service: &mut impl Service) {
+    fn poll_until(&mut self, due: Instant, clock: &Clock) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, clock.until(due)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => result?,
+        }
         for event in &self.events {
             match event.token() {
-                DOOR => self.door.on_knock(now.instant),
+                DOOR => self.door.on_knock(clock.instant()),
+                CROWD => self.crowd.drain(|event| self.table.on_event(event))?,
                 MAIL => {}
                 _ => self.table.on_event(event),
             }
         }
+        Ok(())
+    }
+
+    /// Hands the service this turn's share of what has arrived.
+    pub fn receive(&mut self, now: Now, service: &mut impl Service) {
         self.table.connect_resolved();
         self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
         self.hear_nodes(now, service);
@@ -132,11 +178,6 @@ impl Sockets {
         while let Some(conn) = self.table.failed.pop_first() {
             service.on_closed(now, conn, &mut self.table);
         }
-    }
-
-    /// Sends what the turn has produced.
-    pub fn flush(&mut self) {
-        self.relieved = self.table.flush();
     }
 
     fn hear_nodes(&mut self, now: Now, service: &mut impl Service) {
@@ -174,6 +215,9 @@ impl Sockets {
     fn hear(&mut self, now: Now, conn: ConnId, slice_bytes: usize, service: &mut impl Service) -> usize {
         let Some(connection) = self.table.open.get_mut(&conn) else { return 0 };
         let handshaking = connection.is_handshaking();
+        if connection.party == Party::Client {
+            self.beat.count(&mut connection.counted_in);
+        }
         let bytes = match connection.read(now.instant, &mut self.buffers, slice_bytes) {
             Ok(bytes) => bytes,
             Err(error) => {
@@ -190,9 +234,13 @@ impl Sockets {
         if let Err(bad) = fed {
             self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
         } else if let Some(connection) = self.table.open.get_mut(&conn) {
+            let is_new_client = party == Party::Client && connection.party != party;
             (connection.inbox, connection.party, connection.in_read_queue) = (inbox, party, false);
             if connection.readable {
                 self.table.queue_read(conn);
+            }
+            if is_new_client {
+                self.table.move_to_crowd(conn);
             }
         }
         if handshaking {

@@ -18,11 +18,9 @@ use super::resolver::Resolver;
 use super::tls::Keys;
 use super::transport::Transport;
 
-/// After a write of this size the endpoint gets another turn, as it may have been holding back.
-const RELIEF_BYTES: usize = 64 << 10;
-
 pub(super) struct Table {
     registry: Registry,
+    crowd_registry: Registry,
     resolver: Resolver,
     pub keys: Option<Keys>,
     last_id: u64,
@@ -33,16 +31,17 @@ pub(super) struct Table {
     /// Strangers' handshakes are dear, so they wait apart, and the newest goes first: in a storm, whoever
     /// has waited longest is about to give up.
     pub handshakes: VecDeque<ConnId>,
-    to_write: Vec<ConnId>,
+    pub to_write: Vec<ConnId>,
     /// Gone, and the endpoint has yet to be told.
     pub failed: BTreeSet<ConnId>,
     pub traffic: Traffic,
 }
 
 impl Table {
-    pub fn new(registry: Registry, resolver: Resolver, keys: Option<Keys>) -> Self {
+    pub fn new(registry: Registry, crowd_registry: Registry, resolver: Resolver, keys: Option<Keys>) -> Self {
         Self {
             registry,
+            crowd_registry,
             resolver,
             keys,
             last_id: 0,
@@ -80,6 +79,14 @@ impl Table {
         self.queue_read(conn);
     }
 
+    /// The connection has turned out to be a client's.
+    pub fn move_to_crowd(&mut self, conn: ConnId) {
+        let Some(transport) = self.open.get_mut(&conn).and_then(|it| it.transport.as_mut()) else { return };
+        if let Err(error) = transport.move_between(&self.registry, &self.crowd_registry, token(conn)) {
+            self.fail(conn, &error);
+        }
+    }
+
     /// Carries on with the dials whose names have been looked up.
     pub fn connect_resolved(&mut self) {
         while let Some((conn, found)) = self.resolver.next_answer() {
@@ -110,28 +117,6 @@ impl Table {
             self.to_write.push(conn);
         }
         Some(connection)
-    }
-
-    /// Writes once to each connection that has something to send. Says whether a backlog was relieved.
-    pub fn flush(&mut self) -> bool {
-        let mut relieved = false;
-        let mut to_write = std::mem::take(&mut self.to_write);
-        for conn in to_write.drain(..) {
-            let Some(connection) = self.open.get_mut(&conn) else { continue };
-            connection.in_write_queue = false;
-            match connection.write() {
-                Ok(bytes) => {
-                    self.traffic.sent_bytes += bytes as u64;
-                    relieved |= bytes >= RELIEF_BYTES;
-                    if connection.readable {
-                        self.queue_read(conn);
-                    }
-                }
-                Err(error) => self.fail(conn, &error),
-            }
-        }
-        self.to_write = to_write;
-        relieved
     }
 
     /// Closes a connection of our own accord, telling a client why.
@@ -190,6 +175,10 @@ impl Network for Table {
         if let Some(connection) = self.queue_write(conn) {
             connection.outbox.push(frame);
         }
+    }
+
+    fn hurry(&mut self, conn: ConnId) {
+        self.queue_write(conn).into_iter().for_each(|connection| connection.is_hurried = true);
     }
 
     fn backlog(&self, conn: ConnId) -> usize {

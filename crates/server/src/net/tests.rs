@@ -48,6 +48,8 @@ impl Endpoint for Echo {
 impl Service for Echo {
     fn on_accepted(&mut self, _: Now, _: ConnId) {}
 
+    fn relay(&mut self, _: Now, _: &mut dyn Network) {}
+
     fn restrict(&mut self, _: ConnId, _: CredentialId) {}
 }
 
@@ -58,11 +60,12 @@ fn serve(limits: Limits) -> (SocketAddr, Receiver<ConnId>) {
     std::thread::spawn(move || {
         let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { closed });
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let resolver =
-            Resolver::new(runtime.handle().clone(), &Mailbox::<()>::new(poll.registry()).unwrap().0);
-        let mut sockets = Sockets::new(poll, listener, resolver, limits, None).unwrap();
+        let (mailbox, _) = Mailbox::<()>::new(poll.registry()).unwrap();
+        let helpers = (Resolver::new(runtime.handle().clone(), &mailbox), Couriers::new(&mailbox));
+        let mut sockets =
+            Sockets::new(poll, listener, helpers, limits, None, Duration::from_millis(12)).unwrap();
         loop {
-            sockets.wait(&clock, Instant::NEVER).unwrap();
+            sockets.wait(&clock, Instant::NEVER, &mut echo).unwrap();
             sockets.receive(clock.now(), &mut echo);
             sockets.flush();
         }

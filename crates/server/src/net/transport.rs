@@ -1,15 +1,18 @@
 //! One socket, which never blocks, with or without TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::tls::Session;
 
 #[derive(Debug)]
 pub(super) struct Transport {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     session: Option<Box<Session>>,
 }
 
@@ -34,7 +37,7 @@ pub(super) struct Sent {
 }
 
 impl Transport {
-    /// Registers the socket once and for good. Events are edge-triggered, so an idle one brings none.
+    /// Registers the socket. Events are edge-triggered, so an idle one brings none.
     pub fn new(
         mut socket: TcpStream,
         session: Option<Session>,
@@ -43,20 +46,28 @@ impl Transport {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { socket, session: session.map(Box::new) })
+        Ok(Self { socket: Arc::new(socket), session: session.map(Box::new) })
+    }
+
+    /// Has its events go to another poll. Whatever is ready already is reported there anew.
+    pub fn move_between(&mut self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
+        // The socket itself would refuse a second registry, even after leaving the first.
+        let mut source = SourceFd(&self.socket.as_raw_fd());
+        from.deregister(&mut source)?;
+        to.register(&mut source, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     /// One system call. A read of less than `limit` has emptied the socket, which saves the second call
     /// that would only say so. The end of the stream is an error.
     pub fn read<'a>(&mut self, buffers: &'a mut ReadBuffers, limit: usize) -> io::Result<Received<'a>> {
-        let count = match self.socket.read(&mut buffers.wire[..limit]) {
+        let count = match (&*self.socket).read(&mut buffers.wire[..limit]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             result => zero_if_blocked(result)?,
         };
         let bytes = match &mut self.session {
             None => &buffers.wire[..count],
             Some(session) => {
-                session.decrypt(&buffers.wire[..count], &mut buffers.decrypted, &mut self.socket)?
+                session.decrypt(&buffers.wire[..count], &mut buffers.decrypted, &mut &*self.socket)?
             }
         };
         Ok(Received { bytes, more: count == limit })
@@ -65,10 +76,15 @@ impl Transport {
     /// One system call, or with TLS a few.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<Sent> {
         if let Some(session) = &mut self.session {
-            return session.send(bytes, &mut self.socket);
+            return session.send(bytes, &mut &*self.socket);
         }
-        let count = if bytes.is_empty() { 0 } else { zero_if_blocked(self.socket.write(bytes))? };
+        let count = if bytes.is_empty() { 0 } else { zero_if_blocked((&*self.socket).write(bytes))? };
         Ok(Sent { bytes: count, blocked: count < bytes.len() })
+    }
+
+    /// The socket, if its bytes can be written by anyone, as they are.
+    pub fn plain_socket(&self) -> Option<&Arc<TcpStream>> {
+        self.session.is_none().then_some(&self.socket)
     }
 
     /// Whether the other side has shown a node's certificate.

@@ -4,6 +4,7 @@ mod drain;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
@@ -42,6 +43,9 @@ pub struct Args {
     /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
+    /// Serve a crowd of clients in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
+    #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = humantime::parse_duration, default_value = "10ms")]
+    beat: Duration,
     /// After a restart, wait for every other replica before voting, rather than for a majority
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
@@ -84,6 +88,7 @@ pub fn run(mut args: Args) -> Result<()> {
         dir: args.dir.expect("it is required unless there is an action"),
         listen: args.listen,
         http: args.http,
+        beat: args.beat,
     };
     let routes = routes(&options)?;
     tidelog_server::run(options, routes)

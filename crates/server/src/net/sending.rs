@@ -1,0 +1,80 @@
+//! Sending what a turn has produced: to nodes at once, and to a crowd of clients on the beat.
+
+use std::io;
+
+use tidelog_protocol::net::ConnId;
+
+use super::Sockets;
+use super::connection::Party;
+use super::couriers::{MIN_ROUND, Parcel};
+
+/// This much is sent without waiting for the beat. The endpoint then gets another turn, as it may have been
+/// holding back.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
+
+impl Sockets {
+    /// Writes at most once to each connection.
+    pub fn flush(&mut self) {
+        self.relieved = false;
+        self.take_back_parcels();
+        let mut to_write = std::mem::take(&mut self.table.to_write);
+        for conn in to_write.drain(..) {
+            let Some(connection) = self.table.open.get_mut(&conn) else { continue };
+            connection.in_write_queue = false;
+            if connection.party == Party::Client {
+                self.beat.count(&mut connection.counted_in);
+                let is_hurried = std::mem::take(&mut connection.is_hurried);
+                if self.beat.is_on() && !is_hurried && connection.backlog() < LARGE_WRITE_BYTES {
+                    self.held.extend((!std::mem::replace(&mut connection.is_held, true)).then_some(conn));
+                    continue;
+                }
+            }
+            self.write(conn);
+        }
+        self.table.to_write = to_write;
+    }
+
+    fn write(&mut self, conn: ConnId) {
+        let Some(connection) = self.table.open.get_mut(&conn) else { return };
+        match connection.write() {
+            Ok(bytes) => {
+                self.table.traffic.sent_bytes += bytes as u64;
+                self.relieved |= bytes >= LARGE_WRITE_BYTES;
+                if connection.readable {
+                    self.table.queue_read(conn);
+                }
+            }
+            Err(error) => self.table.fail(conn, &error),
+        }
+    }
+
+    pub(super) fn release_held(&mut self) -> io::Result<()> {
+        let use_couriers = self.held.len() >= MIN_ROUND && self.couriers.are_available();
+        let mut parcels = Vec::new();
+        for conn in std::mem::take(&mut self.held) {
+            let Some(connection) = self.table.open.get_mut(&conn) else { continue };
+            connection.is_held = false;
+            match use_couriers.then(|| connection.lend(conn)).flatten() {
+                Some(parcel) => parcels.push(parcel),
+                None => self.write(conn),
+            }
+        }
+        self.couriers.dispatch(parcels)
+    }
+
+    fn take_back_parcels(&mut self) {
+        for Parcel { conn, bytes, .. } in self.couriers.returns() {
+            let Some(connection) = self.table.open.get_mut(&conn) else { continue };
+            self.table.traffic.sent_bytes +=
+                (std::mem::take(&mut connection.lent_bytes) - bytes.len()) as u64;
+            if !bytes.is_empty() {
+                connection.outbox.put_back(bytes);
+                // Only the loop's own write may decide that the socket is full. The event that says it has
+                // room again could have come and gone while the parcel was on its way back.
+                self.write(conn);
+            } else if connection.backlog() > 0 {
+                self.table.queue_write(conn);
+            }
+        }
+    }
+}
