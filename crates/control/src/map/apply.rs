@@ -47,7 +47,7 @@ impl Map {
         if self.founding.is_some() {
             return;
         }
-        (self.founding, self.founded_at) = (Some(founding.clone()), self.index);
+        self.founding = Some(founding.clone());
         self.voters = founding.voters.iter().map(|founder| self.roster.admit(founder).member.id).collect();
         let mut voters = self.voters.clone();
         for _ in 0..LEDGER_SHARDS {

@@ -38,7 +38,6 @@ use salvage::Forcing;
 pub struct Map {
     index: u64,
     founding: Option<Founding>,
-    founded_at: u64,
     roster: Roster,
     slow: BTreeSet<NodeId>,
     voters: Vec<NodeId>,
@@ -142,11 +141,6 @@ impl Map {
     /// The same for each shard of the consumer groups' state.
     pub fn ledgers(&self) -> &[Vec<NodeId>] {
         &self.ledgers
-    }
-
-    /// The index that made a ledger. All are made at the founding.
-    pub fn ledger_planned_at(&self, _shard: u32) -> u64 {
-        self.founded_at
     }
 
     /// The metadata group and the ledgers, each with the voters that it should have.
