@@ -1,6 +1,6 @@
 """Write to and read from tidelog. For asyncio, the same classes are in `tidelog.aio`.
 
-client = tidelog.Client("127.0.0.1:7000")
+client = tidelog.Client("127.0.0.1:7450")
 
 with client.producer("readings") as producer:
     producer.send("van-7", b"odometer=48211").result()

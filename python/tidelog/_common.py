@@ -25,7 +25,7 @@ class ClientBase:
         """
         cluster = cluster or os.environ.get("TIDELOG_CLUSTER")
         if not cluster:
-            raise ValueError('name a node, as in Client("127.0.0.1:7000"), or set TIDELOG_CLUSTER')
+            raise ValueError('name a node, as in Client("127.0.0.1:7450"), or set TIDELOG_CLUSTER')
         credentials = credentials or os.environ.get("TIDELOG_CREDENTIALS")
         self._native = _native.Client(cluster, timeout, buffer_bytes, credentials)
 

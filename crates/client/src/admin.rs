@@ -23,7 +23,7 @@ use crate::{Client, Driver, Error};
 /// use tidelog_client::Client;
 /// use tidelog_client::protocol::wire::Reshard;
 ///
-/// let admin = Client::new("127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002")?.admin();
+/// let admin = Client::new("127.0.0.1:7450,127.0.0.1:7452,127.0.0.1:7454")?.admin();
 /// admin.init().await?;
 /// admin.create_stream("readings", 16, Default::default(), Default::default()).await?;
 /// let first = admin.describe("readings", false).await?.partitions[0].partition.id;

@@ -17,7 +17,7 @@ use crate::{Client, Driver, Error};
 /// use tidelog_client::{Client, GroupEvent, GroupOptions};
 ///
 /// let options = GroupOptions { until_end: true, ..Default::default() };
-/// let mut member = Client::new("127.0.0.1:7000")?.join("readings", "billing", options).await?;
+/// let mut member = Client::new("127.0.0.1:7450")?.join("readings", "billing", options).await?;
 /// // Asking for the next event says that the last has been dealt with.
 /// while let Some(event) = member.next().await? {
 ///     if let GroupEvent::Records(records) = event {

@@ -14,7 +14,7 @@ use crate::{Client, Driver, Error, Outcome, Write};
 /// # async fn example() -> Result<(), tidelog_client::Error> {
 /// use tidelog_client::{Client, Write};
 ///
-/// let pool = Client::new("127.0.0.1:7000")?.pool::<usize>();
+/// let pool = Client::new("127.0.0.1:7450")?.pool::<usize>();
 /// let gateway = pool.open("readings");
 /// let vans = ["van-1", "van-2", "van-3"];
 /// pool.submit(vans.iter().enumerate().map(|(n, van)| (gateway, n, Write::new(van, "moving")))).await;

@@ -21,7 +21,7 @@ use crate::{Client, Driver, Error, Outcome, Reason, Write};
 /// # async fn example() -> Result<(), tidelog_client::Error> {
 /// use tidelog_client::{Client, Outcome, Write};
 ///
-/// let producer = Client::new("127.0.0.1:7000")?.producer("readings").await?;
+/// let producer = Client::new("127.0.0.1:7450")?.producer("readings").await?;
 /// let first = producer.send(Write::new("van-7", "odometer=48211")).await;
 /// let second = producer.send(Write::new("van-7", "odometer=48212")).await;
 /// assert!(matches!(first.await, Outcome::Saved { .. }));

@@ -18,7 +18,7 @@ use crate::{Client, Driver, Error};
 ///     None => Start::Earliest,
 /// };
 /// let options = ReaderOptions { start, until_end: true, ..Default::default() };
-/// let mut reader = Client::new("127.0.0.1:7000")?.reader("readings", options).await?;
+/// let mut reader = Client::new("127.0.0.1:7450")?.reader("readings", options).await?;
 /// while let Some(records) = reader.next().await? {
 ///     for saved in records.iter() {
 ///         println!("{}: {:?} is {:?}", saved.offset, saved.record.key, saved.record.value);

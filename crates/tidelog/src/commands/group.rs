@@ -82,7 +82,8 @@ fn for_scripts(group: &GroupDescription) -> Value {
 }
 
 fn print_for_people(group: &GroupDescription) -> Result<()> {
-    output::line(format_args!("{} members, about {} records behind.", group.members.len(), group.lag))?;
+    let members = output::count(group.members.len() as u64, "member");
+    output::line(format_args!("{members}, about {} behind.", output::count(group.lag, "record")))?;
     let rows = group.members.iter().map(|(member, lag)| {
         format!("{}\t{}\t{lag}\t{}", member.id, member.label.escape_debug(), output::list(&member.owned))
     });

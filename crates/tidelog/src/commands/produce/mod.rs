@@ -63,7 +63,7 @@ pub async fn run(Args { stream, deadline, session }: Args) -> Result<()> {
     if !session.json {
         let Answers { given, saved, .. } = answers;
         ensure!(saved == given, "{} of {given} lines are not known to be saved", given - saved);
-        output::line(format_args!("Saved {saved} records."))?;
+        output::line(format_args!("Saved {}.", output::count(saved, "record")))?;
     }
     Ok(())
 }
