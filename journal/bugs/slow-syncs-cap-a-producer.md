@@ -1,0 +1,22 @@
+# With very slow syncs, one producer cannot keep up (not fixed)
+
+**Seen.** The process tests were run twice on two cores. All 60 passed the first time. The second time, 1,000 other nodes were
+running on the machine, at a load average of up to 1,190. `records_flow_while_the_metadata_group_is_down` and
+`the_parents_leader_is_killed_in_mid_split` failed: writes took 10 s and 28 s to resume. In the second one's logs, a commit
+takes 0.4 to 0.8 s.
+
+**Reproduced** by delaying every sync. Both tests pass with no delay and with 150 ms. With 450 ms they take 53 s and 38 s.
+
+**No fault is needed.** One producer sent the tests' load, 2,500 records of 190 bytes a second, to one partition for 24 s:
+
+| syncs | saved | longest wait |
+|---|---|---|
+| 150 ms | 99% | 2.0 s, falling |
+| 450 ms | 69% | 6.5 s, rising |
+| 700 ms | 28% | 16.9 s, rising |
+
+At a third of that rate, with tiny records and 450 ms syncs, the longest wait was 1.4 s, and 3.7 s when the leader was killed.
+So the partition does take writes again in time, and the tests' new records wait behind a backlog.
+
+The likely cap is the producer's window, of 1 MiB for each partition: a round trip then takes about 1.4 s, and the load is
+about 0.8 MiB a second by the window's count. We did not try a larger one. The tests were not changed.
