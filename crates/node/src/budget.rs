@@ -5,13 +5,19 @@
 
 use tidelog_storage::Options;
 
+/// What does not shrink with the queues: the program, its threads and their buffers.
+const FIXED_BYTES: usize = 64 << 20;
 const LEAST_WAL_BYTES: u64 = 8 << 20;
 
 /// The limits that follow from [`Config::memory_bytes`](crate::Config::memory_bytes).
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Budget(pub usize);
+pub(crate) struct Budget(usize);
 
 impl Budget {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self(memory_bytes - FIXED_BYTES.min(memory_bytes / 2))
+    }
+
     /// With this much in all queues, leaders refuse records.
     pub fn to_lead(self) -> usize {
         self.0 / 4
@@ -45,8 +51,8 @@ impl Budget {
 
     /// Shrinks storage's caches to fit, and its write-ahead log, all of which a restart may hold in memory.
     pub fn fit(self, storage: Options) -> Options {
-        let cache_bytes = storage.cache_bytes.min(self.0 / 16);
-        let wal_bytes = storage.wal_bytes.min(LEAST_WAL_BYTES.max(self.0 as u64 / 4));
+        let cache_bytes = storage.cache_bytes.min(self.0 / 12);
+        let wal_bytes = storage.wal_bytes.min(LEAST_WAL_BYTES.max(self.0 as u64 / 3));
         Options { cache_bytes, wal_bytes, ..storage }
     }
 }

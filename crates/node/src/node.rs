@@ -70,7 +70,7 @@ impl Node {
         mut random: Random,
         now: Now,
     ) -> Result<Self, OpenError> {
-        let budget = Budget(config.memory_bytes);
+        let budget = Budget::new(config.memory_bytes);
         let mut store = Store::open(disk, budget.fit(config.storage), &mut random)?;
         let me = Member { id: store.node(), address: config.advertise.clone() };
         let suspicion = Suspicion::at_start(&config, &mut store);
