@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, IntentId, PartitionId, marks};
+use tidelog_protocol::{Instant, IntentId, NodeId, PartitionId, marks};
 
 use super::Order;
 use crate::{Applied, Change, Edit, Map, Plan, Policy, Standing};
@@ -32,6 +32,8 @@ struct Watch {
 struct Rest {
     until: Instant,
     rollbacks: u32,
+    /// Whom its leadership was last to be handed to.
+    successor: Option<NodeId>,
 }
 
 impl Agenda {
@@ -62,11 +64,24 @@ impl Agenda {
     /// Keeps the policies off a partition for a while.
     pub fn rest(&mut self, now: Instant, partition: PartitionId) {
         let rest = self.rests.entry(partition).or_default();
+        rest.successor = None;
         rest.until = now + self.policy.rest * (1 << rest.rollbacks.saturating_sub(1));
     }
 
     pub fn is_resting(&self, now: Instant, partition: PartitionId) -> bool {
         self.rests.get(&partition).is_some_and(|rest| now < rest.until)
+    }
+
+    /// A partition's leadership is being handed over.
+    pub fn hand_over(&mut self, now: Instant, partition: PartitionId, to: NodeId) {
+        self.rest(now, partition);
+        self.rests.entry(partition).or_default().successor = Some(to);
+    }
+
+    /// Who is taking the partition over. Reports would say so only after the next few ticks, each of which
+    /// would move yet more away from the same node.
+    pub fn successor(&self, now: Instant, partition: PartitionId) -> Option<NodeId> {
+        self.rests.get(&partition).filter(|rest| now < rest.until)?.successor
     }
 
     pub fn on_applied(&mut self, now: Instant, map: &Map, change: &Change, applied: &Applied) {

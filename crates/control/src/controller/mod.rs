@@ -210,7 +210,7 @@ impl Controller {
         }
         for (partition, from, to) in transfers {
             tracing::info!(%partition, %from, %to, "moving a leader");
-            agenda.rest(now.instant, partition);
+            agenda.hand_over(now.instant, partition, to);
             orders.push(Order::TransferLeader { log: LogId::Partition(partition), from, to });
         }
     }

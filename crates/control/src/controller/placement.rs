@@ -178,5 +178,10 @@ fn work(survey: &Survey, partition: PartitionId) -> f64 {
 
 /// Who leads a partition, or else who is meant to.
 fn leader(survey: &Survey, partition: &Partition) -> Option<NodeId> {
-    survey.loads.get(partition.id).and_then(|load| load.leader).or(partition.replicas.first().copied())
+    let reported = || survey.loads.get(partition.id)?.leader;
+    survey
+        .agenda
+        .successor(survey.now, partition.id)
+        .or_else(reported)
+        .or(partition.replicas.first().copied())
 }
