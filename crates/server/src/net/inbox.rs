@@ -33,6 +33,7 @@ impl Inbox {
                 continue;
             }
             let (wanted, rest) = fresh.split_at(self.missing_bytes().min(fresh.len()));
+            self.make_room(wanted.len());
             self.0.extend_from_slice(wanted);
             fresh = rest;
             if let Some(body) = frame::take(&mut &self.0[..], limit)? {
@@ -41,6 +42,13 @@ impl Inbox {
             }
         }
         Ok(())
+    }
+
+    /// Few steps, and none past the frame's end, since each leaves the allocator a buffer that it is slow to free.
+    fn make_room(&mut self, bytes: usize) {
+        if self.0.len() + bytes > self.0.capacity() {
+            self.0.reserve_exact(self.missing_bytes().min((self.0.len() + bytes) * 8));
+        }
     }
 
     /// What the frame lacks, or until its length is known, what its header lacks.
