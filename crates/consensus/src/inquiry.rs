@@ -37,8 +37,10 @@ pub enum Trust {
 pub(crate) struct Standing {
     pub term: u64,
     pub last: LogPosition,
+    /// The last entry that it knows to be committed.
+    pub committed: LogPosition,
     pub lost: Lost,
-    /// It reaches too few others or its disk has stalled, so it cannot be elected, however long its log.
+    /// It reaches too few others, or its disk is stalled or damaged, so it cannot lead, however long its log.
     pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
     pub members: (LogPosition, Membership),
@@ -123,19 +125,22 @@ impl Inquiry {
 
     /// The least log that this replica may stand with or vote for.
     ///
-    /// Without a sign of rollback, a member that is lost, stranded or removed no longer counts. Its tail may never
-    /// have been committed, and waiting for it would let one dead node stop the group.
+    /// Without a sign of rollback, the tail of a member that is lost, stranded or removed no longer counts. It may
+    /// never have been committed, and waiting for it would let one dead node stop the group. What that member knows
+    /// to be committed always counts: a majority of honest disks has it, so only a rollback can make that a wait.
     pub fn floor(&self, is_reachable: impl Fn(NodeId) -> bool) -> LogPosition {
         let could_lead = |node, answer: &Standing| {
             is_reachable(node) && self.members.1.contains(node) && !answer.is_stranded
         };
-        self.answers
-            .iter()
-            .filter(|(node, answer)| self.doubted || could_lead(**node, answer))
-            .filter(|_| marks::rule("no vote goes to a log behind the best answer"))
-            .map(|(_, answer)| answer.last)
-            .max()
-            .unwrap_or_default()
+        let demand = |(node, answer): (&NodeId, &Standing)| {
+            if self.doubted || could_lead(*node, answer) {
+                Some(answer.last)
+            } else {
+                marks::rule("a commit counts, whoever reports it").then_some(answer.committed)
+            }
+        };
+        let best = self.answers.iter().filter_map(demand).max();
+        best.filter(|_| marks::rule("no vote goes to a log behind the best answer")).unwrap_or_default()
     }
 
     /// Whether a log that ends at `last` lacks an entry that damage has taken from others, and that either was

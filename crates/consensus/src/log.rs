@@ -74,6 +74,8 @@ pub(crate) fn memberships_after(log: &Log, index: u64) -> Vec<(LogPosition, Memb
 pub(crate) struct RaftLog {
     pub log: Log,
     initial: RaftState,
+    /// Where Raft's last failed read began, unless it has since been read.
+    pub unreadable_from: Cell<Option<u64>>,
     /// Raft has asked for a snapshot, and none was on offer.
     pub snapshot_wanted: Cell<bool>,
     pub snapshot_offered: RefCell<Option<eraftpb::Snapshot>>,
@@ -90,7 +92,8 @@ impl RaftLog {
             ..Default::default()
         };
         let initial = RaftState::new(hard_state, members.conf_state());
-        Self { log, initial, snapshot_wanted: Cell::new(false), snapshot_offered: RefCell::new(None) }
+        let (unreadable_from, snapshot_wanted, snapshot_offered) = Default::default();
+        Self { log, initial, unreadable_from, snapshot_wanted, snapshot_offered }
     }
 }
 
@@ -111,8 +114,11 @@ impl raft::Storage for RaftLog {
         }
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
         // Only a lagging follower's entries come from disk. It can wait until they have been mended.
-        let entries =
-            self.log.entries(low, high, max_bytes).map_err(|_| StorageError::LogTemporarilyUnavailable)?;
+        let Ok(entries) = self.log.entries(low, high, max_bytes) else {
+            self.unreadable_from.set(Some(low));
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        };
+        self.unreadable_from.set(self.unreadable_from.get().filter(|failed| *failed != low));
         Ok(entries.into_iter().map(entry_to_library).collect())
     }
 

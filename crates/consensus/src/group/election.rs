@@ -16,6 +16,8 @@ const STAGGER: Duration = Duration::from_millis(40);
 const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
 /// An election takes a sync on the candidate and then one on each voter. Each may queue behind another.
 const SYNCS_AN_ELECTION: u32 = 4;
+/// How long a leader that has resigned over damage lets the others try, before it stands again.
+const STAND_ASIDE: Duration = Duration::from_secs(2);
 
 impl Group {
     /// Gives up on a leader that is out of reach or slow, and stands when it is this replica's turn.
@@ -28,6 +30,10 @@ impl Group {
             _ if self.is_outgoing_leader() => {}
             Some(leader) if leader == self.me && (!has_majority || self.is_in_the_way(peers)) => {
                 marks::reached("leader lost its majority");
+                // Its log is the longest, so it would win again, and be as stuck as before.
+                if has_majority && self.members.iter().any(|node| self.cannot_feed(node)) {
+                    self.stands_aside_until = now + STAND_ASIDE;
+                }
                 self.forget_leader();
             }
             Some(leader) if !reachable(leader) => self.forget_leader(),
@@ -53,7 +59,7 @@ impl Group {
             let courtesy = if self.has_just_voted() { RETRY.start } else { Duration::ZERO };
             let reluctance =
                 if around.reluctant || peers.is_slow(self.me) { RETRY.end } else { Duration::ZERO };
-            self.stand_at = now + STAGGER * ahead as u32 + courtesy + reluctance;
+            self.stand_at = now.max(self.stands_aside_until) + STAGGER * ahead as u32 + courtesy + reluctance;
         }
         if now >= self.stand_at || is_invited {
             self.invitation = None;
@@ -79,13 +85,20 @@ impl Group {
         self.members.has_majority(|node| node == self.me || peers.is_reachable(node))
     }
 
-    /// Its own majority rests on a stalled disk, and those out of its reach could make one that does not.
+    /// Its own majority rests on a follower that is stalled, or that it cannot bring up to date. With those
+    /// that are out of its reach, the others could make a majority that works.
     fn is_in_the_way(&self, peers: &dyn Peers) -> bool {
-        let can_help = |node| peers.is_reachable(node) && !peers.has_stalled(node);
-        !self.members.has_majority(|node| node == self.me || can_help(node))
-            && self
-                .members
-                .has_majority(|node| node != self.me && (can_help(node) || !peers.is_reachable(node)))
+        let is_well = |node| peers.is_reachable(node) && !peers.has_stalled(node);
+        let could_help_another = |node| node != self.me && (is_well(node) || !peers.is_reachable(node));
+        !self.members.has_majority(|node| node == self.me || (is_well(node) && !self.cannot_feed(node)))
+            && self.members.has_majority(could_help_another)
+    }
+
+    /// Whether the entries that `follower` needs next are damaged in this log.
+    fn cannot_feed(&self, follower: NodeId) -> bool {
+        let Some(unreadable) = self.raw.store().unreadable_from.get() else { return false };
+        self.raw.raft.prs().get(follower.0).is_some_and(|progress| progress.next_idx == unreadable)
+            && marks::rule("a leader that cannot read what its majority needs resigns")
     }
 
     /// Whether it has gone without a leader for longer than an election takes. The others may well have one.

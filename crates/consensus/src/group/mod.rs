@@ -59,6 +59,8 @@ pub struct Group {
     term_began: (u64, Instant),
     /// When to stand for election, if there is still no leader.
     stand_at: Instant,
+    /// It has resigned because its log is damaged, and leaves elections to the others until then.
+    stands_aside_until: Instant,
     /// The term whose leader has asked it to take over, and until when that leader will wait.
     invitation: Option<(u64, Instant)>,
     /// When to go on replaying the log, after a start.
@@ -109,6 +111,7 @@ impl Group {
             leaderless_since: around.now.instant,
             term_began: Default::default(),
             stand_at: Instant::NEVER,
+            stands_aside_until: Instant::default(),
             invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
             bytes_since_snapshot: 0,

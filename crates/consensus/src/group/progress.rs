@@ -119,6 +119,11 @@ impl Group {
         self.unsynced.front().is_some_and(|oldest| now - oldest.since >= STALL_TIME)
     }
 
+    /// Whether replay has stopped at a damaged entry.
+    pub(super) fn awaits_mending(&self, now: Instant) -> bool {
+        now < self.replay_at && self.replay_at != Instant::NEVER
+    }
+
     fn release_synced(&mut self, around: &mut Surroundings<'_>) {
         let durable = if marks::rule("only what is synced is acknowledged") {
             around.store.durable()

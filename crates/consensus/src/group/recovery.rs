@@ -56,11 +56,14 @@ impl Group {
         }
         let misses_a_member = || self.peers().any(|member| !peers.is_reachable(member));
         let is_stranded = !self.reaches_a_majority(peers)
-            || (self.is_demoted() && misses_a_member())
-            || self.has_stalled_disk(now);
+            || ((self.is_demoted() || self.awaits_mending(now)) && misses_a_member())
+            || self.has_stalled_disk(now)
+            || now < self.stands_aside_until;
+        let log = &self.raw.raft.raft_log;
         let standing = Standing {
             term: self.raw.raft.term,
             last: self.last(),
+            committed: LogPosition { term: log.term(log.committed).unwrap_or(0), index: log.committed },
             lost: self.log.lost(),
             is_stranded,
             members: self.newest_members(),

@@ -36,7 +36,7 @@ pub(super) fn demand_writes(
             world.start(node)?;
         } else if world.is_running(node) {
             marks::reached("sim: writes were demanded of a bare majority");
-            break_node(world, node, spoilt.contains(&node), random);
+            break_node(world, node, random);
         }
     }
     for late in late_writes(world, workload, random)? {
@@ -123,12 +123,11 @@ fn groups(world: &World) -> Vec<Vec<NodeId>> {
     groups
 }
 
-fn break_node(world: &mut World, node: usize, is_spoilt: bool, random: &mut Random) {
+fn break_node(world: &mut World, node: usize, random: &mut Random) {
     let host = [Host::Node(node)];
     let mut others: Vec<_> = world.nodes().map(Host::Node).filter(|other| *other != host[0]).collect();
     // A node that reaches only some of the others can keep a lead that the rest cannot use.
-    // If its log is damaged too, and it cannot reach the copy to mend from, nothing yet deposes it.
-    if random.chance(0.4) && !is_spoilt {
+    if random.chance(0.4) {
         others.retain(|_| random.random());
     }
     match random.random_range(0..7) {

@@ -183,6 +183,29 @@ fn the_only_witness_restarts_and_forgets() {
         });
 }
 
+/// Its word is the only evidence, since it has restarted and forgotten `b`'s marks.
+#[test]
+fn a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks() {
+    Scenario::of(5, 1)
+        .with_stream(|stream| stream.replicas = 5)
+        .needs("a commit counts, whoever reports it")
+        .play(|s| {
+            let [a, b, dead, c, d] = s.members(P1);
+            s.write_through(a);
+            s.kill(c);
+            s.kill(d);
+            let backup = s.back_up(b);
+            (0..2).for_each(|_| _ = s.save(Van(1)));
+            s.cut_power(a);
+            s.cut_power(dead);
+            s.restore(b, &backup, Restoration::Blocks);
+            s.cut(&[Host::Node(a)], &[Host::Node(c), Host::Node(d)]);
+            [a, b, c, d].into_iter().for_each(|node| s.start(node));
+            let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
+            s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+        });
+}
+
 #[test]
 fn an_acknowledgement_outlives_the_disk_that_it_spoke_for() {
     for arrives_first in [true, false] {

@@ -84,6 +84,19 @@ fn each_replicas_log_is_cut_in_turn() {
     });
 }
 
+#[test]
+fn a_leader_can_neither_read_nor_mend_what_its_only_follower_lacks() {
+    Scenario::of(3, 1).needs("a leader that cannot read what its majority needs resigns").play(|s| {
+        let [leader, good, laggard] = s.members(P1);
+        s.kill(laggard);
+        (0..48).for_each(|_| s.save_everywhere());
+        s.cut(&[Host::Node(leader)], &[Host::Node(good)]);
+        s.damage(leader, Some(FileName::Segment(P1)), Damage::Lose);
+        s.start(laggard);
+        s.save(Van(1));
+    });
+}
+
 /// An operator takes `healthy` as leave to put the next node at risk.
 fn expect_whole_once_healthy(s: &mut Stage) {
     s.until_healthy();
