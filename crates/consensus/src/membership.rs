@@ -2,7 +2,7 @@
 
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::NodeId;
+use tidelog_protocol::{NodeId, marks};
 
 /// The members of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,13 +36,14 @@ impl Membership {
 
     /// The next membership on the way to `wanted`, if there is a safe step to take now.
     ///
-    /// A newcomer first catches up as a learner. A lost voter then leaves before the newcomer is
-    /// promoted and a live one after, so that no step needs more nodes to be up than the last did.
+    /// A newcomer first catches up as a learner. A voter whose disk `is_gone` leaves before the newcomer is
+    /// promoted. Any other leaves after, even if it is down: it may come back, and two voters can spare nobody.
     pub(crate) fn step_towards(
         &self,
         wanted: &[NodeId],
         leader: NodeId,
         is_current: impl Fn(NodeId) -> bool,
+        is_gone: impl Fn(NodeId) -> bool,
     ) -> Option<Self> {
         let unwanted =
             || self.voters.iter().copied().filter(|voter| !wanted.contains(voter) && *voter != leader);
@@ -50,10 +51,15 @@ impl Membership {
             voters: self.voters.iter().copied().filter(|voter| *voter != leaving).collect(),
             learner: self.learner,
         };
+        let leaves_first = |voter: &NodeId| {
+            !is_current(*voter)
+                && (is_gone(*voter)
+                    || !marks::rule("a voter that may come back leaves after its replacement votes"))
+        };
         let next = match (self.learner, wanted.iter().find(|node| !self.voters.contains(node))) {
             (Some(learner), _) if !wanted.contains(&learner) => Self::of(&self.voters),
             (Some(learner), _) if !is_current(learner) => return None,
-            (Some(_), _) => match unwanted().find(|voter| !is_current(*voter)) {
+            (Some(_), _) => match unwanted().find(leaves_first) {
                 Some(lost) => without(lost),
                 None => Self { voters: self.iter().collect(), learner: None },
             },
@@ -86,27 +92,30 @@ mod tests {
     use super::*;
 
     /// The voters after each step from `1 2 3`, led by 1.
-    fn walk(wanted: [u64; 3], lost: &[u64]) -> Vec<Vec<u64>> {
+    fn walk(wanted: [u64; 3], down: &[u64], gone: &[u64]) -> Vec<Vec<u64>> {
         let start = Membership::of(&[1, 2, 3].map(NodeId));
-        let step =
-            |at: &Membership| at.step_towards(&wanted.map(NodeId), NodeId(1), |node| !lost.contains(&node.0));
+        let (is_current, is_gone) =
+            (|node: NodeId| !down.contains(&node.0), |node: NodeId| gone.contains(&node.0));
+        let step = |at: &Membership| at.step_towards(&wanted.map(NodeId), NodeId(1), is_current, is_gone);
         std::iter::successors(step(&start), step)
             .map(|at| at.voters.iter().map(|id| id.0).collect())
             .collect()
     }
 
     #[test]
-    fn a_lost_voter_leaves_before_its_replacement_votes() {
-        assert_eq!(walk([1, 2, 4], &[3]), [vec![1, 2, 3], vec![1, 2], vec![1, 2, 4]]);
+    fn a_wiped_voter_leaves_before_its_replacement_votes() {
+        assert_eq!(walk([1, 2, 4], &[3], &[3]), [vec![1, 2, 3], vec![1, 2], vec![1, 2, 4]]);
     }
 
     #[test]
-    fn a_live_voter_leaves_after_its_replacement_votes() {
-        assert_eq!(walk([1, 2, 4], &[]), [vec![1, 2, 3], vec![1, 2, 3, 4], vec![1, 2, 4]]);
+    fn any_other_voter_leaves_after_its_replacement_votes() {
+        for down in [&[][..], &[3]] {
+            assert_eq!(walk([1, 2, 4], down, &[]), [vec![1, 2, 3], vec![1, 2, 3, 4], vec![1, 2, 4]]);
+        }
     }
 
     #[test]
     fn nobody_leaves_for_a_replacement_that_never_catches_up() {
-        assert_eq!(walk([1, 2, 4], &[4]), [vec![1, 2, 3]]);
+        assert_eq!(walk([1, 2, 4], &[4], &[]), [vec![1, 2, 3]]);
     }
 }

@@ -19,13 +19,23 @@ pub(crate) struct Seat<M: StateMachine, Office> {
     office: Option<(u64, Office)>,
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
+    /// The group's voters whose machines have come back with another disk.
+    gone: Vec<NodeId>,
     snapshot_after_bytes: u64,
     ask_at: Instant,
 }
 
 impl<M: StateMachine, Office> Seat<M, Office> {
     pub fn new(id: LogId, snapshot_after_bytes: u64) -> Self {
-        Self { id, replica: None, office: None, wanted: Vec::new(), snapshot_after_bytes, ask_at: Instant(0) }
+        Self {
+            id,
+            replica: None,
+            office: None,
+            wanted: Vec::new(),
+            gone: Vec::new(),
+            snapshot_after_bytes,
+            ask_at: Instant(0),
+        }
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -45,6 +55,8 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             replica.group.peers().for_each(|peer| base.links.watch(peer));
             self.replica = Some(replica);
         }
+        let voters = self.group().into_iter().flat_map(|group| &group.members().voters);
+        self.gone = voters.copied().filter(|id| map.node(*id).is_none_or(|node| node.superseded)).collect();
     }
 
     /// Advances the replica, shows each change to `observe`, and says when it next has work.
@@ -60,7 +72,7 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             observe(state, transition, self.office.as_mut().map(|(_, office)| office))
         };
         let mut around = base.around();
-        replica.group.move_members_towards(&self.wanted, &around);
+        replica.group.move_members_towards(&self.wanted, |voter| self.gone.contains(&voter), &around);
         let applied = replica.group.applied();
         replica.advance(&mut around, &mut observe);
         if replica.group.applied() != applied && replica.group.leading_term().is_some() {

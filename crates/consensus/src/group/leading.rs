@@ -162,8 +162,14 @@ impl Group {
             && self.members.voters.iter().any(|voter| *voter != self.me && peers.is_reachable(*voter))
     }
 
-    /// Takes the next safe step, if there is one, towards having `wanted` as the voters.
-    pub fn move_members_towards(&mut self, wanted: &[NodeId], around: &Surroundings<'_>) {
+    /// Takes the next safe step, if there is one, towards having `wanted` as the voters. A voter
+    /// `is_gone` if its disk is known to be lost.
+    pub fn move_members_towards(
+        &mut self,
+        wanted: &[NodeId],
+        is_gone: impl Fn(NodeId) -> bool,
+        around: &Surroundings<'_>,
+    ) {
         if wanted.is_empty()
             || !self.can_propose()
             || self.tenure().last_change_of_members > self.applied.index
@@ -180,7 +186,7 @@ impl Group {
             return;
         }
         let is_current = |node| node == self.me || self.keeps_up(node, around.peers);
-        let next = match self.members.step_towards(wanted, self.me, is_current) {
+        let next = match self.members.step_towards(wanted, self.me, is_current, is_gone) {
             Some(next) => {
                 marks::reached("membership changed");
                 tracing::info!(log = ?self.id, members = ?next, "changing a group's members");

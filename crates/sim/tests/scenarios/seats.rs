@@ -100,6 +100,19 @@ fn a_former_voter_comes_back_with_its_logs_lost() {
 }
 
 #[test]
+fn a_voter_is_wiped_while_one_that_is_down_is_being_replaced() {
+    Scenario::of(4, 1).needs("a voter that may come back leaves after its replacement votes").play(|s| {
+        let [leader, down, wiped] = s.members(METADATA);
+        s.kill(down);
+        s.until("the voters change", |world| voters_on(world, leader) != 3);
+        s.wipe(wiped);
+        s.start(down);
+        s.start(wiped);
+        s.create("afterwards");
+    });
+}
+
+#[test]
 fn one_voter_is_wiped_while_another_drains() {
     Scenario::of(4, 1).play(|s| {
         let [_, one, other] = s.members(METADATA);
