@@ -103,10 +103,19 @@ impl Node {
 
     /// Passes another node's answer on to a client of this one.
     pub(crate) fn relay_answer(&mut self, from: NodeId, caller: Caller, frame: NodeFrame) {
-        if let NodeFrame::Receipt(Receipt { session, verdict: Verdict::Unavailable }) = &frame
+        if let NodeFrame::Receipt(Receipt { session, verdict }) = &frame
+            && matches!(verdict, Verdict::Unavailable | Verdict::Gap { .. })
             && let Standing::Open(partition) = self.map.map().standing(session.partition)
         {
-            self.base.try_another(LogId::Partition(partition.id), &partition.replicas, from);
+            let log = LogId::Partition(partition.id);
+            match verdict {
+                // A probe has found the leader. The records that it asks for must not go the way they were lost.
+                Verdict::Gap { .. } if partition.replicas.contains(&from) => {
+                    _ = self.base.leader_hints.insert(log, from)
+                }
+                Verdict::Unavailable => self.base.try_another(log, &partition.replicas, from),
+                _ => {}
+            }
         }
         self.answer(caller, frame);
     }

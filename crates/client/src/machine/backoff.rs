@@ -28,6 +28,11 @@ impl Backoff {
         self.failures
     }
 
+    /// Goes back to short waits, without counting a success.
+    pub fn relent(&mut self) {
+        self.failures = self.failures.min(1);
+    }
+
     /// Counts a success.
     pub fn reset(&mut self) {
         self.failures = 0;

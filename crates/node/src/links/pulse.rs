@@ -124,6 +124,11 @@ impl Pulse {
         self.is_wanted(now) && (self.is_awaited || !self.reachable || now < self.lively_until)
     }
 
+    /// Whether it has just shown that the link works both ways.
+    pub fn is_confirmed(&self, now: Instant) -> bool {
+        !self.is_awaited && now - self.confirmed_at < HEARING_TIME
+    }
+
     pub fn is_silent(&self, now: Instant) -> bool {
         self.is_alert(now) && now - self.confirmed_at >= SILENCE
     }

@@ -3,7 +3,7 @@
 use tidelog_control::Map;
 use tidelog_protocol::net::Network;
 
-use super::{LinkEvent, Links};
+use super::{Interest, LinkEvent, Links};
 
 impl Links {
     /// Whether [`tick`](Self::tick) can wait for a second or so.
@@ -30,7 +30,7 @@ impl Links {
             link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
             self.waiting_bytes += link.waiting_bytes();
             self.is_calm &= !link.pulse.is_alert(now) && link.waiting_bytes() == 0;
-            silent.extend(link.pulse.is_silent(now).then_some(*node));
+            silent.extend((link.pulse.reachable && link.pulse.is_silent(now)).then_some(*node));
             closing.extend(link.take_overdue_dial(now));
             if link.pulse.has_stalled(now) || link.pulse.is_idle(now) {
                 closing.extend(&link.conns);
@@ -42,9 +42,21 @@ impl Links {
             let has_work = link.owes_envelope || link.pulse.needs_ping(now) || link.should_dial(now);
             self.busy.extend(has_work.then_some(*node));
         }
+        if !silent.is_empty() {
+            self.check_for_isolation();
+        }
         silent.into_iter().for_each(|node| self.set_reachable(node, false));
         closing.into_iter().for_each(|conn| self.close(conn, net));
         self.links.retain(|_, link| !link.pulse.is_idle(now) || link.dialling.is_some());
+    }
+
+    /// A peer has fallen silent. If no other is being heard, it may be this node that is cut off. Calm links
+    /// would hide that for long, and clients would be kept waiting here, so all are checked now.
+    fn check_for_isolation(&mut self) {
+        if !self.links.values().any(|link| link.pulse.is_confirmed(self.now)) {
+            let connected: Vec<_> = self.connected().collect();
+            connected.into_iter().for_each(|node| _ = self.link(node, Interest::Message));
+        }
     }
 
     /// Takes the map's word for which nodes are slow.

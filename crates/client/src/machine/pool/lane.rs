@@ -319,6 +319,12 @@ impl<T> Lane<T> {
         unanswered
     }
 
+    /// Probes by a new way. Long waits would leave a good home only one try before it is left.
+    pub fn probe_anew(&mut self) {
+        self.backoff.relent();
+        self.probe();
+    }
+
     /// Asks what has become of the records in flight, without sending them again.
     pub fn probe(&mut self) {
         (self.pace, self.due, self.rewound_to) = (Pace::OwesProbe, Instant::NEVER, None);

@@ -135,7 +135,7 @@ impl<T> Lanes<T> {
     pub fn probe_all(&mut self) {
         for tag in 0..self.slots.len() {
             if let Some(lane) = &mut self.slots[tag].lane {
-                lane.probe();
+                lane.probe_anew();
                 self.schedule(tag as Tag);
             }
         }
