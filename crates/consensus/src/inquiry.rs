@@ -128,10 +128,9 @@ impl Inquiry {
     /// Without a sign of rollback, the tail of a member that is lost, stranded or removed no longer counts. It may
     /// never have been committed, and waiting for it would let one dead node stop the group. What that member knows
     /// to be committed always counts: a majority of honest disks has it, so only a rollback can make that a wait.
-    pub fn floor(&self, is_reachable: impl Fn(NodeId) -> bool) -> LogPosition {
-        let could_lead = |node, answer: &Standing| {
-            is_reachable(node) && self.members.1.contains(node) && !answer.is_stranded
-        };
+    pub fn floor(&self, is_able: impl Fn(NodeId) -> bool) -> LogPosition {
+        let could_lead =
+            |node, answer: &Standing| is_able(node) && self.members.1.contains(node) && !answer.is_stranded;
         let demand = |(node, answer): (&NodeId, &Standing)| {
             if self.doubted || could_lead(*node, answer) {
                 Some(answer.last)

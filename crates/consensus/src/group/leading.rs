@@ -33,6 +33,8 @@ pub(super) struct Tenure {
     nudge_at: Instant,
     /// For each follower, how far it had got at the last nudge, and for how many it has stood still.
     followers: Vec<(NodeId, u64, u32)>,
+    /// The followers whose probe has been repeated since the last nudge.
+    probed_again: Vec<NodeId>,
     handover_until: Instant,
     /// Writes get a turn between a handover that failed and the next.
     no_handover_before: Instant,
@@ -49,6 +51,7 @@ impl Tenure {
             term,
             nudge_at: Instant::NEVER,
             followers: Vec::new(),
+            probed_again: Vec::new(),
             handover_until: Instant::NEVER,
             no_handover_before: Instant::default(),
             last_change_of_members: 0,
@@ -266,9 +269,23 @@ impl Group {
         })
     }
 
+    /// Whether the answer to a heartbeat should reach Raft, which takes each as a sign that its probe was lost.
+    /// A follower that was held up gives many at once, and a probe can be as large as any append.
+    pub(super) fn heeds_heartbeat_from(&mut self, follower: NodeId) -> bool {
+        let awaits_probe = |progress: &Progress| progress.state == ProgressState::Probe && progress.paused;
+        if !self.is_leader() || !self.raw.raft.prs().get(follower.0).is_some_and(awaits_probe) {
+            return true;
+        }
+        let probed_again = &mut self.tenure().probed_again;
+        let is_first = !probed_again.contains(&follower);
+        probed_again.extend(is_first.then_some(follower));
+        is_first || !marks::rule("a probe is repeated once a nudge at most")
+    }
+
     /// Messages get lost, and a heartbeat's answer makes Raft send what is missing.
     fn nudge(&mut self, peers: &dyn Peers) {
         let Some(mut tenure) = self.tenure.take() else { return };
+        tenure.probed_again.clear();
         let mut stalled = self.raw.raft.pending_read_count() > 0;
         let mut lost_snapshots = Vec::new();
         for (follower, progress) in self.wanting(peers) {

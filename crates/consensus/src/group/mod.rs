@@ -67,7 +67,8 @@ pub struct Group {
     replay_at: Instant,
     bytes_since_snapshot: u64,
     snapshot_bytes: u64,
-    dismissed: bool,
+    /// An index at which it has been told that it is no member. Any later entry may have made it one again.
+    dismissed_at: Option<u64>,
 }
 
 impl Group {
@@ -115,7 +116,7 @@ impl Group {
             invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
             bytes_since_snapshot: 0,
-            dismissed: false,
+            dismissed_at: None,
         };
         group.start_with(trust, around.now.instant);
         group
@@ -130,7 +131,9 @@ impl Group {
         match body {
             Body::Inquire => self.on_inquire(around.now.instant, from, around.peers),
             Body::Standing(standing) => self.on_standing(from, *standing),
-            Body::Dismissed { index } => self.dismissed = index >= self.log.last_index(),
+            Body::Dismissed { index } => {
+                self.dismissed_at = Some(index).filter(|at| *at >= self.log.last_index())
+            }
             Body::StillLeading => self.on_still_leading(from, around.peers),
             Body::Resigned => self.note_not_leading(from),
             Body::Raft(term, message) => self.on_raft(from, term, message, around),
@@ -143,6 +146,7 @@ impl Group {
         }
         match &mut message {
             Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around.peers) => return,
+            Raft::HeartbeatAck { .. } if !self.heeds_heartbeat_from(from) => return,
             Raft::TakeOver if around.reluctant => return,
             Raft::TakeOver if !self.may_stand(around.peers) => {
                 return self.take_over_soon(term, around.now.instant);
@@ -234,7 +238,9 @@ impl Group {
 
     /// Whether the group has gone on without this replica, so that its log is of no use to anyone.
     pub fn is_dismissed(&self) -> bool {
-        self.dismissed && !self.is_leader()
+        let stands =
+            |index| index >= self.log.last_index() || !marks::rule("a later entry voids a dismissal");
+        self.dismissed_at.is_some_and(stands) && !self.is_leader()
     }
 
     fn last(&self) -> LogPosition {

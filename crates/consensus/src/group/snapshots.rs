@@ -51,6 +51,6 @@ impl Group {
         (self.bytes_since_snapshot, self.snapshot_bytes) = (0, image.state.len() as u64);
         (self.applied, self.members, self.restored) = (position, image.members, Some(image.state));
         (self.library_members, self.members_are_vouched_for) = (self.members.clone(), false);
-        self.dismissed = false;
+        self.dismissed_at = None;
     }
 }

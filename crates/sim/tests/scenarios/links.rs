@@ -45,6 +45,29 @@ fn restarted_voters_can_hear_a_longer_log_that_cannot_be_elected() {
 }
 
 #[test]
+fn a_lagging_follower_answers_many_heartbeats_at_once_over_a_slow_link() {
+    Scenario::of(3, 1)
+        .with_nodes(|config| config.storage = Default::default())
+        .needs("a probe is repeated once a nudge at most")
+        .play(|s| {
+            let [leader, follower, laggard] = s.members(P1);
+            s.write_through(leader);
+            s.kill(laggard);
+            (0..4).for_each(|_| _ = s.save(Reading { padding_bytes: 60_000, ..Van(1).into() }));
+            s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+            let answers = s.hold(acks(P1).from(laggard));
+            s.start(laggard);
+            s.wait(ms(200));
+            // It rejects this entry, so the probe becomes all that it lacks. Its answers to heartbeats come after.
+            s.save(Van(1));
+            s.wait(secs(2));
+            s.release(answers);
+            s.kill(follower);
+            s.save(Van(1));
+        });
+}
+
+#[test]
 fn a_reader_catches_up_over_a_slow_link() {
     Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
         for _ in 0..16 {

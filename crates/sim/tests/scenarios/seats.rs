@@ -1,5 +1,6 @@
 //! Changing the voters of the metadata group. The random search found each of these; see `journal/bugs/`.
 
+use tidelog_node::Purpose;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
@@ -64,6 +65,37 @@ fn the_voters_forget_that_a_removal_was_committed() {
         s.cut_power(leader);
         s.lift(news);
         s.create("afterwards");
+    });
+}
+
+/// Has the map give the seat of `leaver` to `heir`.
+fn swap(s: &mut Stage, leaver: usize, heir: usize) {
+    s.administer(AdminChange::Undrain(Host::Node(heir).address()));
+    drain(s, leaver);
+    let id = s.id_of(leaver);
+    s.until("its map has the other", |world| {
+        world.map_on(heir).is_some_and(|map| map.voters().iter().all(|voter| Some(*voter) != id))
+    });
+}
+
+#[test]
+fn a_voter_is_dismissed_just_as_it_is_wanted_again() {
+    Scenario::of(4, 1).needs("a later entry voids a dismissal").play(|s| {
+        let [leader, voter, _] = s.members(METADATA);
+        let dismissal = s.hold(raft_to(Purpose::Inquiry, METADATA).to(voter));
+        swap(s, voter, 3);
+        s.wait(secs(2));
+        let entries = s.hold(appends(METADATA).to(voter));
+        swap(s, 3, voter);
+        s.release(dismissal);
+        s.wait(ms(100));
+        s.lift(entries);
+        s.until("it has its seat back", |world| !has_seat(world, 3) && voters_on(world, leader) == 3);
+
+        s.hold(acks(METADATA).from(3));
+        swap(s, voter, 3);
+        s.wait(secs(1));
+        s.expect(Promise::Agreement, has_seat(s, voter), "a voter has deleted its log");
     });
 }
 

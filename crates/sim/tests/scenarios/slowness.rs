@@ -1,5 +1,7 @@
 //! One node that answers, but far too slowly.
 
+use tidelog_node::Purpose;
+
 use crate::script::*;
 
 #[test]
@@ -127,4 +129,28 @@ fn every_disk_is_slow_throughout_a_reshard() {
             s.slow_all_disks(ms(1));
         });
     }
+}
+
+#[test]
+fn restarted_voters_can_hear_a_longer_log_on_a_stalled_disk() {
+    Scenario::of(3, 1).needs("nobody waits for a stalled node to stand").play(|s| {
+        let [ahead, b, c] = s.members(P1);
+        s.write_through(ahead);
+        s.save(Van(1));
+        // Only `ahead` gets the last entry, and then it sits through an election that has no winner.
+        let entry = s.hold(appends(P1));
+        s.send(Van(1));
+        s.wait(ms(20));
+        s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
+        let votes = s.hold(raft_to(Purpose::Stand, P1).from(ahead).or(raft_to(Purpose::Vote, P1)));
+        s.wait(secs(1));
+        s.mend_all();
+        s.wait(secs(2));
+        s.stall_disk(ahead, secs(20));
+        [b, c].into_iter().for_each(|node| s.kill(node));
+        [entry, votes].into_iter().for_each(|trap| s.lift(trap));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
+        s.save(Van(2));
+    });
 }
