@@ -6,16 +6,10 @@ use tidelog_node::Node;
 use tokio::sync::oneshot;
 
 use crate::mailbox::Mailbox;
-use crate::node_loop::NodeLoop;
+use crate::node_loop::{Command, NodeLoop};
 
 /// A loop that takes longer than this to answer is still opening its folder, or is stuck.
 const PATIENCE: Duration = Duration::from_secs(3);
-
-pub(crate) enum Command {
-    /// The first hands leadership over and then stops. The second stops at once.
-    Stop,
-    Look(Box<dyn FnOnce(&NodeLoop) + Send>),
-}
 
 /// Lets HTTP routes look at the running node.
 #[derive(Clone, Debug)]
@@ -35,11 +29,5 @@ impl NodeHandle {
         let (reply, answer) = oneshot::channel();
         self.0.post(Command::Look(Box::new(move |node_loop| drop(reply.send(look(node_loop))))));
         tokio::time::timeout(PATIENCE, answer).await.ok()?.ok()
-    }
-}
-
-impl std::fmt::Debug for Command {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(if matches!(self, Self::Stop) { "Stop" } else { "Look" })
     }
 }

@@ -10,12 +10,24 @@ use tidelog_protocol::{Instant, Now};
 
 use crate::clock::Clock;
 use crate::gate::Gate;
-use crate::handle::Command;
 use crate::lanes::Lanes;
 use crate::net::Sockets;
 
 /// How long a stopping node tries to hand its leadership over.
 const HANDOVER_TIME: Duration = Duration::from_secs(3);
+
+/// What other threads send to the loop.
+pub(crate) enum Command {
+    /// The first hands leadership over and then stops. The second stops at once.
+    Stop,
+    Look(Box<dyn FnOnce(&NodeLoop) + Send>),
+}
+
+impl std::fmt::Debug for Command {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if matches!(self, Self::Stop) { "Stop" } else { "Look" })
+    }
+}
 
 pub(crate) struct NodeLoop {
     pub clock: Clock,

@@ -5,8 +5,8 @@ use std::io;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::handle::Command;
 use crate::mailbox::Mailbox;
+use crate::node_loop::Command;
 
 /// A node that had lost one thread would look alive and get nothing done. One that is dead is replaced.
 pub(crate) fn abort_on_panic() {
