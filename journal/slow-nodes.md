@@ -1,0 +1,55 @@
+# One slow node
+
+Times here are rough. The machine had a load average near 80.
+
+## The problem
+
+With all that one node sent delayed by 500 ms, live delivery p99 stayed near 520 ms for the whole fault. The controller
+did move its partitions. But a ninth of the clients had it as their home, and every write of theirs went through it. The
+audit found worse: with one leader's disk stalled for 12 s, its partition took no writes for 24 s.
+
+## Asking the slow node does not work
+
+Leadership was moved by telling the leader to hand over. That takes two of its round trips, and it gives up after 500 ms.
+A leader whose disk has stalled cannot apply a roll either. So the followers now depose it: one starts an election
+without a trial vote, if a majority that is not slow is in reach. The slow node takes no part.
+
+## Who says that a node is slow
+
+- **Each follower, by its own timings.** It would be quickest. But to a near follower a leader in a far zone always looks
+  slow, and the balancer would keep handing leadership back. Not built.
+- **The controller, on the word of the peers.** It can tell a far zone or an overloaded cluster from one bad node. It puts
+  its verdict in the map. Chosen. Its patience went from 2 s to 1 s.
+- **The node itself, for its disk alone.** It already tells its peers how long its sync has taken. Over 500 ms, and four
+  times the peer's own, is a stall. Also chosen, since a stalled metadata leader could never commit a verdict on itself.
+
+A slow node tells its clients so each second. A client moves to another home at random, and not again for 5 s, in case
+the slow node is all that it can reach. A reader asks it last for a minute.
+
+Delivery p99 in ms, for each second after the fault. Nine nodes, 64 partitions, 20,000 records a second, one run each:
+
+| fault | before | 1st | 2nd | 3rd | 4th | 5th | 6th | 7th | 8th |
+|---|---|---|---|---|---|---|---|---|---|
+| a leader, by 500 ms | 143 | 1,565 | 1,466 | 954 | 350 | 133 | 128 | 137 | 90 |
+| the metadata leader, by 500 ms | 64 | 1,466 | 1,491 | 1,434 | 954 | 444 | 37 | 200 | 20 |
+| a leader's syncs, by 200 ms | 47 | 420 | 399 | 171 | 20 | 81 | 104 | 72 | 122 |
+
+The busy machine sets the floor. The waits are back on it after 3 to 5 s.
+
+## Handovers that took 500 ms
+
+Those runs had stalls of almost exactly 500 ms, one of them before any fault. That is the time limit of a handover. A
+successor dropped the word to take over if it had a commit still to apply, and under load the two often come together.
+It now remembers the request until it is ready. Handovers that timed out in 300 simulated runs fell from 68 to 38,
+though other changes landed between the two counts.
+
+## A wrong verdict
+
+Two accusers were enough. Starting 1,000 nodes on a starved machine got a dozen shunned within 15 s, and the metadata
+group changed leader six times. Any two of a leader's 999 peers could condemn it. Now a majority of those that timed a node
+must agree, each needs three timings, and at most a third of the nodes are shunned at once.
+
+## Not done
+
+A shunned node has no traffic, so nobody can tell whether it has got better. After a minute it is given work again, and
+if it is still slow the same few seconds are lost again.
