@@ -55,9 +55,9 @@ It does not predict. A load that is mostly one key gets fewer partitions than ra
 
 In a run with faults the count went from 128 to 31 and back within 15 s. Writes had stalled, so the saved rate fell, and
 then the backlog came all at once. The patience before shrinking did not help on a falling ramp, where the count is
-already moving and follows at once. In the closed-loop test, a stall of 2 to 5 s and its backlog cost 316 to 512 reshards.
+already moving and follows at once. In the closed-loop test, a stall of 2 to 5 s and its backlog cost up to 512 reshards.
 
 A sudden fall by a quarter is now taken for a debt, which the burst pays off. We first kept the autoscaler running on the
 last good total. That still cost 62 reshards, because leaders report at different moments and so the shares swing wildly.
-Now it decides nothing until the stall is over, or has lasted 6 s. The same four cases cost 4 to 31 reshards. A real sudden
+Now it decides nothing until the stall is over, or has lasted 6 s. The test's four cases cost 4 to 31 reshards. A real sudden
 fall is followed 6 s later than before.

@@ -9,7 +9,7 @@ answering, and were still silent when the run gave up. We expected the disk or t
 had 99.7% of the nodes' time on their loops, nearly all of it listing lineage, and 0.2% reading.
 
 A narrow reader's page was 512 partitions, found by scanning all 45,000. It was answered on arrival, so a few hundred
-calls held the loop for longer than a client waits. Each client asked again, then left for another node and asked there.
+calls held the loop for longer than a client waits. A client then asks again, and soon leaves to ask another node.
 The nodes spent all their time on answers that nobody was waiting for any more.
 
 - These calls now queue, and two are answered in each turn, between the writes.
