@@ -32,6 +32,8 @@ pub(crate) struct Walk {
     stream_name: String,
     position: Position,
     feeds: BTreeMap<Leg, Feed>,
+    /// How many of them were ready, as of the last plan.
+    ready_feeds: usize,
     /// Ready feeds that have news. They take turns, so that a busy one starves no other.
     queue: VecDeque<Leg>,
     holders: Holders,
@@ -50,6 +52,7 @@ impl Walk {
             stream_name: stream.name.clone(),
             position: Position::new(stream.id, eager),
             feeds: BTreeMap::new(),
+            ready_feeds: 0,
             queue: VecDeque::new(),
             holders: Holders::default(),
             lookups: Lookups::default(),
@@ -115,7 +118,7 @@ impl Walk {
             if self.queue.is_empty() && self.must_replan {
                 self.replan();
             }
-            let (was_full, window) = (self.is_full(), self.window_bytes());
+            let (was_full, window) = (self.is_full(), self.window_bytes(true));
             let leg = self.queue.pop_front()?;
             let Some(feed) = self.feeds.get_mut(&leg) else { continue };
             let Some(page) = feed.take_page() else {
@@ -250,13 +253,16 @@ impl Walk {
         self.unlisted = ahead.unlisted;
         history.into_iter().take(history_places).chain(tails).for_each(|leg| self.add_feed(leg).ready = true);
         ahead.legs.into_iter().take(ahead_places).for_each(|leg| self.add_feed(leg).ready = false);
+        self.ready_feeds = self.feeds.values().filter(|feed| feed.ready).count();
     }
 
     fn sweep(&mut self, now: Instant, home: &mut Home, net: &mut dyn Network) -> Instant {
-        let (window, has_room, mut wake) = (self.window_bytes(), !self.is_full(), Instant::NEVER);
+        let (has_room, mut wake) = (!self.is_full(), Instant::NEVER);
+        let (ready_window, ahead_window) = (self.window_bytes(true), self.window_bytes(false));
         for (leg, feed) in &mut self.feeds {
             let Some(known) = self.position.known(leg.partition) else { continue };
             let (holders, random) = (&mut self.holders, home.random());
+            let window = if feed.ready { ready_window } else { ahead_window };
             wake = wake.min(feed.tend(known, &mut Supplies { now, holders, random, net, window, has_room }));
             if feed.ready && feed.needs_lookup && self.lookups.place(leg.range, &self.position, home) {
                 feed.needs_lookup = false;
@@ -288,9 +294,12 @@ impl Walk {
         }
     }
 
-    /// Credit is dealt out of half the buffer. The other half is for overdrafts.
-    fn window_bytes(&self) -> usize {
-        (self.buffer_bytes / 2 / self.feeds.len().max(1)).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    /// Credit is dealt evenly out of half the buffer. The feeds being delivered set the pace, so they get at
+    /// least a quarter between them. The rest is for overdrafts.
+    fn window_bytes(&self, is_ready: bool) -> usize {
+        let even = self.buffer_bytes / 2 / self.feeds.len().max(1);
+        let least = if is_ready { self.buffer_bytes / 4 / self.ready_feeds.max(1) } else { 0 };
+        even.max(least).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// A buffer that holds nothing deliverable is never full, since nothing would ever empty it.
