@@ -8,6 +8,7 @@ from .registry import CHECKS
 __all__ = ["CHECKS", "groups", "judge", "lineage", "readers", "timing", "writes"]
 
 Finding = namedtuple("Finding", "promise check breaches")
+RAN_THROUGH = "the harness runs to its end"
 
 
 def judge(history):
@@ -24,7 +25,7 @@ def judge(history):
     findings = [finding for finding in findings if finding.breaches]
     for control in history.of("control"):
         was_caught = history.log and any(finding.check == control["must_break"] for finding in findings)
-        return (
-            [] if was_caught else [Finding("harness", control["must_break"], ["it missed a breach that was certain"])]
-        )
+        findings = [finding for finding in findings if finding.promise == "control" or finding.check == RAN_THROUGH]
+        if not was_caught:
+            findings.append(Finding("harness", control["must_break"], ["it missed a breach that was certain"]))
     return findings

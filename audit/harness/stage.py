@@ -72,6 +72,11 @@ class Stage:
             self.expect("I2", not panics, "no node panics", panics)
         self.cluster.await_healthy()
         # Until a replica has made its file it has the log, which is as good. We see only files, so we wait.
+        # Those that are there already get no such grace.
+        self._look_at_files()
+        for partition, copies in self._copies.items():
+            are_alike = len(set(copies.values()) - {None}) <= 1
+            self.expect("I14", are_alike, "once it is healthy, the files that exist are alike", (partition, copies))
         within(HEALTHY_WITHIN_S, self._look_at_files, every_s=1)
         self.record.add("lineage", partitions=self._lineage)
         self.record.add("files", copies=self._copies)

@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 from harness import disks
+from harness.record import within
 from harness.resharder import open_partitions
 from harness.stage import scenario
 
@@ -106,7 +107,10 @@ def rollback_without_trace(s):
 def documented_loss(s):
     """The same without the strict setting, which the documents say loses records. The audit must notice."""
     s.resharder.stop()
-    _leave_only_an_old_disk_and_a_laggard(s, disks.restore_in_place)
+    a, _ = _leave_only_an_old_disk_and_a_laggard(s, disks.restore_in_place)
+    s.cluster.launch(a)
+    has_stopped = within(10, lambda: a.process.poll() is not None) and "has forked" in a.log.read_text()
+    s.expect("control", has_stopped, "the node that has the lost records stops, and says why")
 
 
 @scenario()

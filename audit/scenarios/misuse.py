@@ -156,10 +156,11 @@ def _misplace_nodes(s):
     _fails(s, "sharing a folder", "node", "--dir", s.cluster.nodes[0].dir, **options)
     with socket.create_server(("127.0.0.1", 7450)):
         _fails(s, "a port in use", "node", "--dir", s.folder / "data/spare", **options)
-    exposed = s.cli.call("node", "--dir", s.folder / "data/spare", "--listen", f"{CLIENTS}:7460", **options)
-    s.expect(
-        "B2", exposed.code in (1, 2) and "--insecure" in exposed.err, "beyond loopback a node needs security", exposed
-    )
+    for host in (CLIENTS, "0.0.0.0"):
+        where = ("--listen", f"{host}:7460", "--advertise", f"{CLIENTS}:7460")
+        exposed = s.cli.call("node", "--dir", s.folder / "data/spare", *where, **options)
+        is_refused = exposed.code in (1, 2) and "--insecure" in exposed.err
+        s.expect("B2", is_refused, "beyond loopback a node needs security", exposed)
     before = s.cluster.status()["id"]
     s.expect(
         "I15", s.cli.call("init").code == 0 and s.cluster.status()["id"] == before, "a second init changes nothing"

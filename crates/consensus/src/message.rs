@@ -87,7 +87,7 @@ pub(crate) enum Raft {
 /// An entry, whose index follows from its place in the message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct WireEntry {
-    term: u64,
+    pub term: u64,
     command: Bytes,
     block: Bytes,
 }

@@ -146,6 +146,7 @@ impl Group {
         }
         match &mut message {
             Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around.peers) => return,
+            Raft::Append { after, commit, entries } => self.stop_if_forked(*after, entries, *commit),
             Raft::HeartbeatAck { .. } if !self.heeds_heartbeat_from(from) => return,
             Raft::TakeOver if around.reluctant => return,
             Raft::TakeOver if !self.may_stand(around.peers) => {

@@ -5,7 +5,7 @@ use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
 use super::Group;
 use crate::inquiry::{Inquiry, Standing};
 use crate::log::memberships_after;
-use crate::message::Body;
+use crate::message::{Body, WireEntry};
 use crate::{Membership, Peers, Surroundings, Trust};
 
 impl Group {
@@ -141,6 +141,21 @@ impl Group {
                 !marks::rule("a replica acknowledges nothing until it knows the term")
             }
             _ => self.replay_at == Instant::NEVER,
+        }
+    }
+
+    /// A rollback that left no trace can lead the others to commit new entries in place of saved ones. Raft would
+    /// not notice, and this replica would go on serving records that its group disowns.
+    pub(super) fn stop_if_forked(&self, after: LogPosition, entries: &[WireEntry], commit: u64) {
+        let committed_by_both = commit.min(self.raw.raft.raft_log.committed);
+        let terms = std::iter::once(after.term).chain(entries.iter().map(|entry| entry.term));
+        for (index, term) in (after.index..=committed_by_both).zip(terms) {
+            assert!(
+                self.raw.raft.raft_log.term(index).ok().is_none_or(|ours| ours == term || ours == 0),
+                "{:?} has forked at entry {index}: another node's disk went back in time, and saved entries may now \
+                 be in this folder alone. See 'What cannot be detected' in docs/operations.md",
+                self.id
+            );
         }
     }
 
