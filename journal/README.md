@@ -20,6 +20,10 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [The metadata group waited for ever for a learner](bugs/learner-had-the-longest-log.md)
   - [A leader applied its own removal, and panicked](bugs/leader-applied-its-own-removal.md)
   - [A removed voter deleted its log while its vote was still needed](bugs/removed-voter-left-too-soon.md)
+  - [A voter deleted its log because of an old dismissal](bugs/old-dismissal-deleted-a-voters-log.md)
+  - [Replacing a voter that was down left only two](bugs/replacing-a-voter-left-only-two.md)
+  - [Two more ways in which the longest log could not lead](bugs/longest-log-could-not-lead.md)
+  - [A burst of heartbeats drew the same entries dozens of times](bugs/heartbeats-drew-the-same-entries.md)
   - [Every new voter panicked, or was never promoted](bugs/snapshot-applied-before-it-was-durable.md)
 
 ## Writing each record once

@@ -58,6 +58,10 @@ Each of these made a test fail that should not have. Each change is a weaker dem
 - **A slow consumer stayed slow**, and was blamed for it. It now speeds up when the faults end.
 - **A deleted stream's group** can be made again by a member that has not heard. Its commits are no longer checked.
 
+A second review went through the whole list. The rest of it describes faults that had not ended, or demands that nothing promises. It lifted
+one more exception, for a damaged leader (`bugs/longest-log-could-not-lead`). One excuse is still a little wide: a late write is matched to a
+newborn partition by its hash, and not by its stream as well.
+
 One change made it stricter. At first every node outside the majority was cut off from *all* others. A scripted scenario
 showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/partly-cut-off-node`).
 
@@ -66,12 +70,6 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
   can it outlive a voter whose disk goes back to before it had a seat, if the map no longer wants it there: that node
   has no log, and answers nobody. Letting it answer "I have nothing" would be unsafe, since a node that was removed says
   the same. The search keeps both cases out of its strict runs.
-- **Replacing a voter that is down passes through two voters**, for one commit. If one of those dies for good just then,
-  the group is lost, even if the first comes back. Promoting first would move the risk to the newcomer. Joint consensus
-  would close both.
-- **A leader with a damaged log, cut off from the only other good copy**, can neither mend nor bring its one lagging follower
-  up to date, and keeps the lead. Writes wait until the link is back. It showed in 1 of 8,000 seeds, and the search now
-  leaves that pair of faults out of the five seconds.
 - **A client with one seed** learns of other nodes only when it connects.
 - **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
 

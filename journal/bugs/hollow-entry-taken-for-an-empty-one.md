@@ -8,8 +8,8 @@ of the same write. Damage took an earlier write. Replay noticed the gap at an op
 and ignored everything for that log from there on. So it kept the entry and dropped the reference. A hollow entry looks like the empty
 one that begins a term. It matched the leader's by index and term, and was applied as nothing.
 
-**Fix.** A reference is dropped only if its entries were. The failing seed passed with that one change. There is no scenario, since it
-needs three ops in one write and the loss of a particular earlier one.
+**Fix.** A reference is dropped only if its entries were. The failing seed passed with that one change. It needs three ops in one write and the
+loss of a particular earlier one, so storage's test `any_one_write_is_lost` loses each write in turn. It fails on the code of before the fix.
 
 **Afterwards.** Nothing but the reference said that an entry was hollow. Now the entry says so itself, and one that a start cannot refill
 counts as damage, whatever became of its reference.

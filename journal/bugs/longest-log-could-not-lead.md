@@ -1,0 +1,31 @@
+# Two more ways in which the longest log could not lead
+
+Both were found by the random search, and follow on from [the partly cut off node](partly-cut-off-node.md).
+
+**A stalled node that had nothing to write.** Restarted voters back no log behind the best answer, unless its holder says that it cannot
+win. A holder said so once a write *of that group* had waited for a second. But the fix for [slow disks](elections-outran-slow-disks.md)
+keeps a node from standing while its disk is behind, so it wrote nothing, and said nothing. That was 6 of some 40,000 seeds. Now the
+askers go by what the link says of the node's disk. A replica whose replay waits for a damaged entry says that it cannot win, too.
+Scenario: `restarted_voters_can_hear_a_longer_log_on_a_stalled_disk`.
+
+**A leader that could not read its own log.** Its one follower lagged, the entries were damaged, and the good copy was across a cut link.
+It kept the lead, and the search had left this pair of faults out. It now resigns, and for two seconds neither stands nor is waited for.
+The exception is gone from the search. Scenario: `a_leader_can_neither_read_nor_mend_what_its_only_follower_lacks`.
+
+## Is it safe not to wait?
+A review asked that, since the design said never to vote for a log behind the best answer.
+
+- With honest disks it is plain Raft. With any sign of a rollback every answer counts, as before.
+- That leaves a rollback with no trace, and a holder that answers but cannot lead. P4 forbids waiting for its whole log, whose tail may never
+  have been committed.
+- But ignoring that holder altogether gave up more than P4 asks. It may *know* that an entry is committed, and then a majority of honest
+  disks has it, so waiting for it costs them nothing. A scenario lost a saved record in this way:
+  `a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks`.
+
+So an answer now gives the last entry known to be committed, and that counts whoever reports it. What is left is an entry whose holder had
+not yet noted the commit.
+
+## When the record is lost all the same
+The holder comes back to a group that has committed other entries in the same places. The library answers an append below its own commit
+without comparing terms, so nothing made that replica stop serving the old records. Once it ran into an unrelated assertion. It now compares
+every append with what both sides call committed, and stops with a message. The audit's `documented-loss` checks that.
