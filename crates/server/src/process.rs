@@ -5,9 +5,6 @@ use std::io;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::mailbox::Mailbox;
-use crate::node_loop::Command;
-
 /// A node that had lost one thread would look alive and get nothing done. One that is dead is replaced.
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
@@ -26,13 +23,13 @@ pub(crate) fn raise_descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
-/// Turns each SIGTERM and SIGINT into [`Command::Stop`]. It must be called inside the runtime.
-pub(crate) fn forward_signals(commands: &Mailbox<Command>) -> io::Result<()> {
+/// Calls `stop` at each SIGTERM and SIGINT. It must be called inside the runtime.
+pub(crate) fn on_stop_signals(stop: impl Fn() + Clone + Send + 'static) -> io::Result<()> {
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signals, commands) = (signal(kind)?, commands.clone());
+        let (mut signals, stop) = (signal(kind)?, stop.clone());
         tokio::spawn(async move {
             while signals.recv().await.is_some() {
-                commands.post(Command::Stop);
+                stop();
             }
         });
     }

@@ -16,7 +16,7 @@ use crate::gate::Gate;
 use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
 use crate::net::{self, Couriers, Keys, Limits, Resolver, Sockets};
-use crate::node_loop::NodeLoop;
+use crate::node_loop::{Command, NodeLoop};
 use crate::{NodeHandle, Options, Routes, Security, http, process};
 
 /// A process that has just been killed takes a moment to let go of its folder and its ports.
@@ -43,7 +43,8 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let poll = mio::Poll::new()?;
     let (mailbox, commands) = Mailbox::new(poll.registry())?;
     let side = start_side_thread()?;
-    side.block_on(async { process::forward_signals(&mailbox) })?;
+    let signalled = mailbox.clone();
+    side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
     if let Some(listener) = http_listener {
         let handle = NodeHandle(mailbox.clone());
         side.block_on(async { http::start(listener, identity, routes, handle) })?;
