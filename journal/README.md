@@ -20,11 +20,12 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [The metadata group waited for ever for a learner](bugs/learner-had-the-longest-log.md)
   - [A leader applied its own removal, and panicked](bugs/leader-applied-its-own-removal.md)
   - [A removed voter deleted its log while its vote was still needed](bugs/removed-voter-left-too-soon.md)
+  - [Every new voter panicked, or was never promoted](bugs/snapshot-applied-before-it-was-durable.md)
   - [A voter deleted its log because of an old dismissal](bugs/old-dismissal-deleted-a-voters-log.md)
-  - [Replacing a voter that was down left only two](bugs/replacing-a-voter-left-only-two.md)
+  - [Replacing a voter that was down left only two, and one of those was wiped](bugs/replacing-a-voter-left-only-two.md)
   - [Two more ways in which the longest log could not lead](bugs/longest-log-could-not-lead.md)
   - [A burst of heartbeats drew the same entries dozens of times](bugs/heartbeats-drew-the-same-entries.md)
-  - [Every new voter panicked, or was never promoted](bugs/snapshot-applied-before-it-was-durable.md)
+  - [A reshard was rolled back only because every node was slow](bugs/slow-reshard-rolled-back.md)
 
 ## Writing each record once
 
@@ -71,6 +72,16 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [One machine got two of three votes](bugs/one-machine-got-two-votes.md)
   - [A newcomer that never joined kept the cluster unhealthy](bugs/unseated-newcomer-kept-the-cluster-unhealthy.md)
 
+## Speed and scale
+
+- [One slow node](slow-nodes.md)
+- [What an idle node does](calm-links.md)
+- [Getting the map to 1,000 nodes](spreading-the-map.md)
+- [2,000 readers set off at once](many-readers-of-history.md)
+- [1,000 starved nodes take each other for dead](false-alarms.md)
+- Bugs:
+  - [With very slow syncs, one producer cannot keep up (not fixed)](bugs/slow-syncs-cap-a-producer.md)
+
 ## Other ways in
 
 - [Python polls the Rust futures itself](python-binding.md)
@@ -85,3 +96,4 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
 - Bugs:
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
+  - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
