@@ -19,6 +19,7 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [A full follower refused the only entries that could empty it](bugs/follower-full-of-uncommitted-entries.md)
   - [The metadata group waited for ever for a learner](bugs/learner-had-the-longest-log.md)
   - [A leader applied its own removal, and panicked](bugs/leader-applied-its-own-removal.md)
+  - [A former voter came back with no log, and two histories were committed](bugs/returning-voter-had-forgotten.md)
   - [A removed voter deleted its log while its vote was still needed](bugs/removed-voter-left-too-soon.md)
   - [Every new voter panicked, or was never promoted](bugs/snapshot-applied-before-it-was-durable.md)
   - [A voter deleted its log because of an old dismissal](bugs/old-dismissal-deleted-a-voters-log.md)

@@ -16,5 +16,13 @@ A client tries one node after another, and each bad one cost about a second. No 
 The same walk could also follow **one** dead leader, in 1 of 15,000 seeds. Each home that the client tried relayed to the dead node,
 and took 0.7 s to find that out, by when the client had moved on. A probe now goes to any one replica, and not to the likely leader.
 
-**Not wholly fixed.** The cost still grows with the number of lost nodes in a row. With six of eight lost, one seed in some 20,000
-still took over five seconds. Asking several at once would end that, and was not tried.
+With six of eight lost, one seed in some 20,000 still took over five seconds. Runs that were forced to eight nodes showed three more causes:
+
+- A probe found the leader, and the records that it asked for were then relayed to the dead node again. The relay now remembers who answered.
+- A lane's waits had grown to 0.7 s, so a good home got one or two tries, and a bad one was left late. They start short again at each home.
+- A node that was cut off went on believing in its calm links. It now checks them all when a peer falls silent and no other is heard.
+
+Runs that took 3.5 s or more, and were not excused, fell from 15 of 2,543 to 13 of 8,513. None of those took 4.5 s.
+
+**Not wholly fixed.** The cost still grows with the number of lost nodes in a row. Asking several at once would end that. It was not tried,
+since every stalled client of a large fleet would then dial several times as often.

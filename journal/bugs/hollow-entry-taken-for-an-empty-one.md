@@ -1,7 +1,7 @@
 # A damaged replica took a hollow entry for an empty one
 
 **Found by** the random search, in 1 of 8,000 seeds, minutes after large entries began to be written once. Two replicas had
-different records at the same committed index. It is the only bug that the search found which could have given a wrong answer.
+different records at the same committed index. It was the first bug that the search found which could have given a wrong answer.
 
 **What happened.** A large entry goes to its segment, and the write-ahead log gets only its index and term, with a reference at the end
 of the same write. Damage took an earlier write. Replay noticed the gap at an op that lay *between* a hollow entry and its reference,

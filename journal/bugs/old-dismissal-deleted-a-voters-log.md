@@ -10,4 +10,5 @@
 
 No wrong answer was given, but the system had thrown away a copy that a majority rested on.
 
-**Fix.** A dismissal is kept with its index, and is void once the log has a later entry.
+**Fix.** A dismissal is kept with its index, and is void once the log has a later entry. Since
+[the next bug](returning-voter-had-forgotten.md), giving up a seat deletes nothing.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
+use tidelog_consensus::{Group, Replicated, StateMachine, Transition, Trust};
 use tidelog_control::Map;
 use tidelog_protocol::{Instant, LogId, NodeId, marks};
 
@@ -21,6 +21,9 @@ pub(crate) struct Seat<M: StateMachine, Office> {
     wanted: Vec<NodeId>,
     /// The group's voters whose machines have come back with another disk.
     gone: Vec<NodeId>,
+    /// The group has let it go during this boot. Its log stays on disk: a lagging member may still count this
+    /// node as a voter, and if the seat came back without the log, the two would make a majority.
+    is_given_up: bool,
     snapshot_after_bytes: u64,
     ask_at: Instant,
 }
@@ -33,6 +36,7 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             office: None,
             wanted: Vec::new(),
             gone: Vec::new(),
+            is_given_up: false,
             snapshot_after_bytes,
             ask_at: Instant(0),
         }
@@ -49,8 +53,13 @@ impl<M: StateMachine, Office> Seat<M, Office> {
     /// Takes up the log if there is one on disk, or if the map wants one here.
     pub fn reconcile(&mut self, wanted: &[NodeId], map: &Map, base: &mut Base) {
         wanted.clone_into(&mut self.wanted);
-        if self.replica.is_none() && (wanted.contains(&base.me) || base.store.has_log(self.id)) {
-            let trust = base.suspicion.trust(self.id, 0, map, &mut base.store);
+        let may_be_needed = !self.is_given_up && base.store.has_log(self.id);
+        if self.replica.is_none() && (wanted.contains(&base.me) || may_be_needed) {
+            let mut trust = base.suspicion.trust(self.id, 0, map, &mut base.store);
+            // A newcomer is only a learner until it has a log. If it is told that it votes, it has forgotten one.
+            if base.store.log(self.id).last_index() == 0 && marks::rule("a seat without a log is doubted") {
+                trust = Trust::Doubted;
+            }
             let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut base.around());
             replica.group.peers().for_each(|peer| base.links.watch(peer));
             self.replica = Some(replica);
@@ -84,8 +93,7 @@ impl<M: StateMachine, Office> Seat<M, Office> {
         }
         if replica.group.is_dismissed() {
             marks::reached("gave up a seat");
-            self.replica = None;
-            base.store.remove(self.id);
+            (self.replica, self.is_given_up) = (None, true);
             return Instant::NEVER;
         }
         if self.ask_at <= base.now.instant {

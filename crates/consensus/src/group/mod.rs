@@ -237,7 +237,7 @@ impl Group {
         }
     }
 
-    /// Whether the group has gone on without this replica, so that its log is of no use to anyone.
+    /// Whether the group has gone on without this replica, so that nobody needs to hear from it.
     pub fn is_dismissed(&self) -> bool {
         let stands =
             |index| index >= self.log.last_index() || !marks::rule("a later entry voids a dismissal");

@@ -95,7 +95,54 @@ fn a_voter_is_dismissed_just_as_it_is_wanted_again() {
         s.hold(acks(METADATA).from(3));
         swap(s, voter, 3);
         s.wait(secs(1));
-        s.expect(Promise::Agreement, has_seat(s, voter), "a voter has deleted its log");
+        s.expect(Promise::Agreement, has_seat(s, voter), "a voter has given up its seat");
+    });
+}
+
+/// Node 3 votes for a while, leaves, and is given a seat again. It then hears only from a member that never
+/// learnt that it had left.
+fn return_to_a_laggard(s: &mut Stage, while_away: impl Fn(&mut Stage)) {
+    let ([leader, founder, laggard], returner) = (s.members(METADATA), 3);
+    let to_and_from = |node| raft(METADATA).to(node).or(raft(METADATA).from(node));
+    swap(s, founder, returner);
+    s.until("the founder has left", |world| !has_seat(world, founder));
+    s.wait(ms(200));
+    let lag = s.hold(to_and_from(laggard));
+    swap(s, returner, founder);
+    s.until("it has left", |world| !has_seat(world, returner));
+    while_away(s);
+    s.hold(to_and_from(returner).except(to_and_from(laggard)));
+    swap(s, founder, returner);
+
+    s.hold(to_and_from(laggard).except(to_and_from(returner)));
+    s.lift(lag);
+    s.kill(laggard);
+    s.start(laggard);
+    let leads = s.comes_true(secs(5), |world| world.leader_of(METADATA) == Some(laggard));
+    s.expect(Promise::Agreement, !leads, format_args!("n{laggard} leads without what n{leader} committed"));
+}
+
+#[test]
+fn a_former_voter_returns_to_a_member_that_lags() {
+    Scenario::of(4, 1).play(|s| {
+        return_to_a_laggard(s, |s| {
+            s.kill(3);
+            s.start(3);
+            let has_log = s.comes_true(ms(50), |world| voters_on(world, 3) > 0);
+            s.expect(Promise::Agreement, has_log, "it has forgotten what it promised as a voter");
+        });
+    });
+}
+
+#[test]
+fn the_same_with_a_disk_from_before_it_ever_voted() {
+    Scenario::of(4, 1).needs("a seat without a log is doubted").play(|s| {
+        let backup = s.back_up(3);
+        return_to_a_laggard(s, |s| {
+            s.restore(3, &backup, Restoration::Files);
+            s.start(3);
+            s.wait(secs(2));
+        });
     });
 }
 
