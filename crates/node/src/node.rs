@@ -130,11 +130,14 @@ impl Node {
 
     /// Sends what waits for clients and other nodes, and advances nothing. Every turn ends with this. Done
     /// between turns, it lets relayed records reach their leaders before this node proposes its own.
-    pub fn relay(&mut self, now: Now, net: &mut dyn Network) {
+    /// Says when more will be due.
+    pub fn relay(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
         self.flush_answers(net);
         if self.base.suspicion.may_speak(&self.base.store) {
-            self.base.links.flush(self.base.store.mark(), self.map.map(), net);
+            self.base.links.flush(self.base.store.mark(), self.map.map(), net)
+        } else {
+            Instant::NEVER
         }
     }
 
@@ -303,7 +306,7 @@ impl Endpoint for Node {
 
         self.warn_clients_if_slow();
         self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());
-        self.relay(now, net);
+        wake_at = wake_at.min(self.relay(now, net));
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         if !self.base.links.is_calm() || self.router.has_parked() {
             self.tick_at = self.tick_at.min(now.instant + TICK);

@@ -9,6 +9,7 @@ mod handshake;
 mod link;
 mod parcels;
 mod pulse;
+mod rounds;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,7 @@ use tidelog_storage::Mark;
 use self::delay::SyncTimer;
 use self::link::Link;
 use self::pulse::Interest;
+use self::rounds::Rounds;
 use crate::budget::Budget;
 use crate::message::{Envelope, PeerMessage};
 
@@ -56,6 +58,7 @@ pub(crate) struct Links {
     conns: FastMap<ConnId, Conn>,
     /// The links that have something to do in the next flush.
     busy: Vec<NodeId>,
+    rounds: Rounds,
     /// Whether no link needs to be looked at before the next of the node's chores.
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
@@ -92,6 +95,7 @@ impl Links {
             links,
             conns,
             busy,
+            rounds: Rounds::default(),
             is_calm: true,
             waiting_bytes: 0,
             budget,
@@ -179,7 +183,11 @@ impl Links {
         let before = link.outbox.len();
         link.outbox.add(&message);
         self.waiting_bytes += link.outbox.len() - before;
-        self.busy.extend((before == 0).then_some(to));
+        if !matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..)) {
+            self.busy.extend((self.busy.last() != Some(&to)).then_some(to));
+        } else if before == 0 {
+            self.rounds.add(to);
+        }
     }
 
     fn link(&mut self, node: NodeId, interest: Interest) -> &mut Link {
@@ -242,11 +250,12 @@ impl Links {
         self.events.push_back(LinkEvent::Health(node));
     }
 
-    /// Sends each peer everything that is waiting for it.
-    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) {
+    /// Sends each peer everything that is due to it, and says when more will be.
+    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) -> Instant {
         if std::mem::take(&mut self.spoke_raft) {
             self.mark = mark;
         }
+        self.rounds.release(self.now, self.links.len(), &mut self.busy);
         while let Some(node) = self.busy.pop() {
             let Some(link) = self.links.get_mut(&node) else { continue };
             let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else {
@@ -270,6 +279,7 @@ impl Links {
             (link.backlog, link.told) = (net.backlog(conn), Some((self.mark, self.now)));
             self.waiting_bytes += link.backlog;
         }
+        self.rounds.due()
     }
 
     fn address_of(&self, node: NodeId, map: &Map) -> Option<Address> {
