@@ -10,6 +10,7 @@ use tidelog_replica::{Errand, Task};
 
 use crate::Node;
 use crate::bulletin::Bulletin;
+use crate::gathering::Gatherings;
 use crate::message::PeerMessage;
 
 /// How long a new connection has to say what it is.
@@ -24,6 +25,7 @@ pub(crate) struct Clients {
     newcomers: VecDeque<(Instant, ConnId)>,
     pub bulletin: Bulletin,
     answers: Vec<(ConnId, NodeFrame)>,
+    gatherings: Gatherings,
     /// It is time to tell them, or tell them again, if this node is slow.
     pub should_be_warned: bool,
 }
@@ -60,6 +62,7 @@ impl Node {
             Ok(ClientFrame::Credit(id, bytes)) => self.feeds.credit(now, conn, id, bytes),
             Ok(ClientFrame::Unsubscribe(id)) => self.feeds.unsubscribe(conn, id),
             Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong),
+            Ok(ClientFrame::Gather(count)) => self.clients.gatherings.begin(now, conn, count),
             Err(_) => self.dismiss(conn, "that frame is not a request that this node knows", net),
         }
     }
@@ -69,7 +72,7 @@ impl Node {
         if caller.node != self.base.me {
             self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
-            self.clients.answers.push((caller.conn, frame));
+            self.clients.gatherings.add(caller.conn, frame, &mut self.clients.answers);
         }
     }
 
@@ -84,8 +87,10 @@ impl Node {
         }
     }
 
-    pub(crate) fn flush_answers(&mut self, net: &mut dyn Network) {
+    /// Sends the answers that are due, and says when more will be.
+    pub(crate) fn flush_answers(&mut self, net: &mut dyn Network) -> Instant {
         let mut answers = std::mem::take(&mut self.clients.answers);
+        let due = self.clients.gatherings.expire(self.base.now.instant, &mut answers);
         for (conn, frame) in answers.drain(..) {
             if net.backlog(conn) > MAX_BACKLOG_BYTES {
                 self.dismiss(conn, "read your answers", net);
@@ -97,6 +102,7 @@ impl Node {
             }
         }
         self.clients.answers = answers;
+        due
     }
 
     pub(crate) fn drop_mute_newcomers(&mut self, net: &mut dyn Network) {

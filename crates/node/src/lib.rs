@@ -15,6 +15,7 @@ mod clients;
 mod commit_waits;
 mod config;
 mod founding;
+mod gathering;
 mod ledgers;
 mod links;
 mod listings;

@@ -133,12 +133,11 @@ impl Node {
     /// Says when more will be due.
     pub fn relay(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
-        self.flush_answers(net);
+        let mut due = self.flush_answers(net);
         if self.base.suspicion.may_speak(&self.base.store) {
-            self.base.links.flush(self.base.store.mark(), self.map.map(), net)
-        } else {
-            Instant::NEVER
+            due = due.min(self.base.links.flush(self.base.store.mark(), self.map.map(), net));
         }
+        due
     }
 
     /// Starts handing leadership to other nodes.

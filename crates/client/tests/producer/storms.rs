@@ -22,7 +22,7 @@ struct Sent {
 /// Keys with an even number carry a `key_seq`, and now and then skip one.
 fn storm(seed: u64) -> Result<(), String> {
     let routing = if seed.is_multiple_of(4) { Routing::Direct } else { Routing::Relay };
-    let linger = Duration::from_millis(if seed.is_multiple_of(5) { 20 } else { 0 });
+    let linger = Duration::from_millis(if seed.is_multiple_of(5) { 50 } else { 0 });
     let mut world =
         World::new(seed, 1 + seed as u32 % 3, PoolOptions { routing, linger, ..PoolOptions::default() });
     let mut up_to =

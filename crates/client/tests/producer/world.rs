@@ -153,6 +153,7 @@ impl World {
             ClientFrame::Produce(batches) => {
                 return batches.into_iter().for_each(|batch| self.relay(conn, batch));
             }
+            ClientFrame::Gather(_) => return,
             ClientFrame::Ping => NodeFrame::Pong,
             ClientFrame::Call(id, request) => NodeFrame::Reply(
                 id,

@@ -120,7 +120,7 @@ impl Cluster {
                 self.served.entry((conn, id)).and_modify(|served| served.credit += i64::from(more));
             }
             ClientFrame::Unsubscribe(id) => drop(self.served.remove(&(conn, id))),
-            ClientFrame::Produce(_) => panic!("a reader has no business writing"),
+            ClientFrame::Produce(_) | ClientFrame::Gather(_) => panic!("a reader has no business writing"),
         }
     }
 

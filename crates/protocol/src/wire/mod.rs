@@ -35,6 +35,8 @@ pub enum ClientFrame {
     Unsubscribe(SubscriptionId),
     /// Asks for a [`NodeFrame::Pong`], to tell a quiet node from a lost one.
     Ping,
+    /// Asks for the next so many receipts to be sent together, if they all come soon.
+    Gather(u8),
 }
 
 /// From a node to a client.

@@ -37,7 +37,10 @@ impl<'a> Bearer<'a> {
                 let refused = self.on_partition(Right::Consume, wanted.partition).is_err();
                 refused.then_some(NodeFrame::Push(wanted.id, Push::Elsewhere))
             }
-            ClientFrame::Credit(..) | ClientFrame::Unsubscribe(_) | ClientFrame::Ping => None,
+            ClientFrame::Credit(..)
+            | ClientFrame::Unsubscribe(_)
+            | ClientFrame::Ping
+            | ClientFrame::Gather(_) => None,
         };
         let allowed = refusal.is_none().then_some(frame);
         refusals.extend(refusal);

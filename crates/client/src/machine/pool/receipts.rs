@@ -65,6 +65,8 @@ impl<T> Pool<T> {
     /// The lane's partition will never store what is left in the lane.
     fn redirect(&mut self, now: Instant, tag: Tag, routes: &Routes) {
         self.stats.redirects += 1;
+        // Its records have lingered once already.
+        self.send_at = now;
         let owner = self.lanes[tag].owner;
         self.learn(owner, routes);
         let (producer, lane) = (&mut self.producers[owner], &mut self.lanes[tag]);

@@ -20,6 +20,9 @@ const MAX_BACKLOG_BYTES: usize = 1 << 20;
 /// How soon to look again at a connection that was too far behind to be written to.
 const BACKLOG_POLL: Duration = Duration::from_millis(5);
 
+/// A pool that lingers this long has one frame in flight at a time, and can wait for all of its receipts.
+const LONG_LINGER: Duration = Duration::from_millis(50);
+
 #[derive(Default)]
 struct Frame {
     batches: Vec<Batch>,
@@ -68,6 +71,11 @@ impl<T> Pool<T> {
             }
         }
         for (conn, frame) in &mut frames {
+            if let Ok(count @ 2..) = frame.batches.len().try_into()
+                && self.linger >= LONG_LINGER
+            {
+                net.send(*conn, &ClientFrame::Gather(count));
+            }
             frame.send(*conn, net);
         }
     }
