@@ -6,7 +6,7 @@
 use tidelog_storage::Options;
 
 /// What does not shrink with the queues: the program, its threads and their buffers.
-const FIXED_BYTES: usize = 64 << 20;
+const FIXED_BYTES: usize = 80 << 20;
 const LEAST_WAL_BYTES: u64 = 8 << 20;
 
 /// The limits that follow from [`Config::memory_bytes`](crate::Config::memory_bytes).
@@ -15,7 +15,7 @@ pub(crate) struct Budget(usize);
 
 impl Budget {
     pub fn new(memory_bytes: usize) -> Self {
-        Self(memory_bytes - FIXED_BYTES.min(memory_bytes / 2))
+        Self(memory_bytes - FIXED_BYTES.min(memory_bytes * 5 / 8))
     }
 
     /// With this much in all queues, leaders refuse records.
