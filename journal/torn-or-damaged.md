@@ -42,3 +42,6 @@ which the first start had seen no damage. Garbage in unused space goes unseen un
 at that moment cannot rule out a garbled write there. That is a needless demotion, and we accept it.
 
 Both losses were narrowed later: see [a group that went on without saved records](bugs/went-on-without-saved-records.md).
+
+A second reader agreed, but found that the repaired test checked nothing at all when the first start saw no damage. It now always
+starts again. Late notice is allowed only if the victim was a write-ahead file, and then a third start must be clean.
