@@ -46,6 +46,8 @@ Each of these made a test fail that should not have. Each change is a weaker dem
   vouched for. A client needs one of its seeds. And a group that is being made or changed at that very moment can come to
   rest on nodes outside it, in which case a late write is now excused. A review found that this excused every
   write of the run. Now it is only those to that partition's hashes, and a change of voters excuses none.
+- **It was miscounted in a fourth way**, which showed once in 5,000 seeds of constant draining. Two nodes were a majority of the old three voters and
+  of the new three, but not of the four in between. Those four now count when the nodes to heal are chosen. No write is excused for it.
 - **An old producer's write waited behind its own backlog**, on a link of 500 kB/s. With over 256 KiB unanswered, only the
   new producer is held to five seconds. At first the old ones were then not tried at all. Since the review they are, and
   fail if five seconds pass without any write being answered.

@@ -119,7 +119,12 @@ fn groups(world: &World) -> Vec<Vec<NodeId>> {
         world.checker.lineage.iter().filter(|known| matches!(known.fate, Fate::Reserved | Fate::Opened));
     let mut groups: Vec<_> = alive.map(|known| known.partition.replicas.clone()).collect();
     groups.push(world.map().voters().to_vec());
-    groups.extend_from_slice(&world.checker.agreement.electorates);
+    for voters in &world.checker.agreement.electorates {
+        // On the way from old to new, a newcomer votes beside the one that it replaces.
+        let newcomers = world.map().voters().iter().filter(|wanted| !voters.contains(wanted));
+        groups.extend(newcomers.map(|newcomer| [voters.as_slice(), &[*newcomer]].concat()));
+        groups.push(voters.clone());
+    }
     groups
 }
 
