@@ -55,7 +55,7 @@ impl Group {
             self.send(leader, Body::StillLeading, peers);
         }
         let misses_a_member = || self.peers().any(|member| !peers.is_reachable(member));
-        let is_stranded = !self.reaches_a_majority(peers)
+        let is_stranded = !self.members.has_majority(|node| node == self.me || is_able(node, peers))
             || (self.is_demoted() && misses_a_member())
             || self.awaits_mending(now)
             || self.has_stalled_disk(now)
@@ -161,14 +161,16 @@ impl Group {
 
     /// Whether it may help a candidate, itself included, whose log ends at `last`.
     pub(super) fn may_back(&self, last: LogPosition, peers: &dyn Peers) -> bool {
-        // A member whose disk has stalled does not stand, and may have nothing of this group's waiting to show it.
-        let is_able = |node| {
-            peers.is_reachable(node)
-                && !(peers.has_stalled(node) && marks::rule("nobody waits for a stalled node to stand"))
-        };
         let allows = |inquiry: &Inquiry| {
-            inquiry.concluded && last >= inquiry.floor(is_able) && !inquiry.shows_loss_after(last)
+            inquiry.concluded
+                && last >= inquiry.floor(|node| is_able(node, peers))
+                && !inquiry.shows_loss_after(last)
         };
         self.inquiry.as_ref().is_none_or(allows)
     }
+}
+
+/// A member whose disk has stalled neither stands nor votes, and may have nothing of this group's waiting to show it.
+fn is_able(node: NodeId, peers: &dyn Peers) -> bool {
+    peers.is_reachable(node) && !(peers.has_stalled(node) && marks::rule("nobody waits for a stalled node"))
 }

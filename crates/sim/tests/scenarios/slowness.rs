@@ -133,7 +133,7 @@ fn every_disk_is_slow_throughout_a_reshard() {
 
 #[test]
 fn restarted_voters_can_hear_a_longer_log_on_a_stalled_disk() {
-    Scenario::of(3, 1).needs("nobody waits for a stalled node to stand").play(|s| {
+    Scenario::of(3, 1).needs("nobody waits for a stalled node").play(|s| {
         let [ahead, b, c] = s.members(P1);
         s.write_through(ahead);
         s.save(Van(1));
@@ -153,4 +153,26 @@ fn restarted_voters_can_hear_a_longer_log_on_a_stalled_disk() {
         s.write_through(b);
         s.save(Van(2));
     });
+}
+
+#[test]
+fn the_longest_log_reaches_a_majority_only_with_a_stalled_disk() {
+    Scenario::of(5, 1)
+        .with_stream(|stream| stream.replicas = 5)
+        .needs("nobody waits for a stalled node")
+        .play(|s| {
+            let [ahead, stalled, a, b, c] = s.members(P1);
+            s.write_through(ahead);
+            s.save(Van(1));
+            let entry = s.hold(appends(P1));
+            s.send(Van(1));
+            s.wait(ms(20));
+            s.stall_disk(stalled, secs(20));
+            [ahead, a, b, c].into_iter().for_each(|node| s.kill(node));
+            s.lift(entry);
+            s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
+            [ahead, a, b, c].into_iter().for_each(|node| s.start(node));
+            s.write_through(b);
+            s.save(Van(2));
+        });
 }
