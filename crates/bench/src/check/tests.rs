@@ -26,7 +26,7 @@ impl Story {
     fn new() -> Self {
         let day = include_str!("../../../../workloads/day.toml");
         let workload = crate::workload::Workload::parse(day, &["fleet.keys=1".into()]).unwrap();
-        let range = HashRange::only(KeyHash(7));
+        let range = HashRange::new(KeyHash(6), KeyHash(7)).unwrap();
         let members = std::array::from_fn(|_| Trail::new(&workload, range).in_group());
         let written = Written { sent: vec![10, 0], ..Written::default() };
         Self { stamp: Stamp::new(&workload), members, written, owed_from: Vec::new(), now_ns: 0 }
@@ -146,6 +146,18 @@ fn a_later_death_does_not_excuse_a_repeat_in_a_handover() {
     let handover = || Story::new().reads(0, 0..6).commits(0).reads(1, 4..10).commits(1);
     assert_eq!(handover().dies(0).errors(), only!(duplicated: 2));
     assert_eq!(handover().dies(1).errors(), only!(duplicated: 2));
+}
+
+#[test]
+fn a_later_death_does_not_excuse_a_range_that_was_given_up_uncommitted() {
+    let mut story = Story::new().reads(0, 0..6).reads(1, 4..10);
+    let (kept, value) = (KeyHash(6), story.value(SECOND_LANE, 0, None));
+    story = story.gets(0, Record::new(kept, KEY, &value));
+    story.written.sent[1] = 1;
+    let mut confirmed = RangeMap::default();
+    confirmed.raise(HashRange::only(kept), story.now_ns + 1);
+    story.members[0].die(&confirmed);
+    assert_eq!(story.errors(), only!(duplicated: 2));
 }
 
 #[test]

@@ -132,10 +132,12 @@ impl Trail {
         self.runs.remove(|run| run.ended_ns < idle_since_ns, take);
     }
 
-    /// The group has accepted the member's commits below these offsets.
+    /// The group has accepted the member's commits below these offsets. A commit must cover all that came
+    /// before it, so a range that was given up uncommitted is not excused by a later death.
     pub fn on_confirmed(&mut self, confirmed: &RangeMap<Offset>) {
         if let Some(uncommitted) = &mut self.uncommitted {
-            uncommitted.retain(|record| record.offset >= *confirmed.get(record.hash));
+            let last = uncommitted.iter().rposition(|record| record.offset < *confirmed.get(record.hash));
+            uncommitted.drain(..last.map_or(0, |last| last + 1));
         }
     }
 
