@@ -141,6 +141,11 @@ fn a_reader_has_seen_records_that_a_forced_seal_gives_up() {
         let second = s.send(Van(1));
         s.saved(second);
         s.delivered(consumer, second);
+        // A new producer has no such excuse.
+        s.write_through(c);
+        let third = s.send(Van(1));
+        s.saved(third);
+        s.delivered(consumer, third);
     });
 }
 
