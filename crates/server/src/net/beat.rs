@@ -117,7 +117,7 @@ mod tests {
     fn the_period_follows_the_number_of_active_clients() {
         assert_eq!(
             [8, 30, 100, 5000].map(|clients| beat_for(clients).period),
-            [0 * MS, 3 * MS, 6 * MS, 12 * MS]
+            [Duration::ZERO, 3 * MS, 6 * MS, 12 * MS]
         );
     }
 

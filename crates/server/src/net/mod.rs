@@ -133,11 +133,11 @@ impl Sockets {
     pub fn wait(&mut self, clock: &Clock, due: Instant, service: &mut impl Service) -> io::Result<()> {
         self.beat.adapt(clock.instant());
         self.crowd.set_waking(!self.beat.is_on(), self.poll.registry())?;
-        let is_busy = self.table.has_work() || self.relieved;
-        let due = if is_busy { Instant(0) } else { due.min(self.door.due()).min(self.beat.due()) };
         if !self.held.is_empty() && self.beat.releases(clock.instant()) {
             self.release_held()?;
         }
+        let is_busy = self.table.has_work() || self.relieved;
+        let due = if is_busy { Instant(0) } else { due.min(self.door.due()).min(self.beat.due()) };
         self.poll_until(if self.held.is_empty() { due } else { due.min(self.beat.write_due()) }, clock)?;
         if self.beat.strikes(clock.instant(), clock.wall()) {
             self.release_held()?;

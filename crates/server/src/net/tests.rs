@@ -8,6 +8,8 @@ use std::time::Duration;
 use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{codec, frame};
 
+use super::connection::Connection;
+use super::transport::Transport;
 use super::*;
 use crate::mailbox::Mailbox;
 
@@ -55,7 +57,10 @@ impl Service for Echo {
 
 /// Serves until the tests end. Gives its address, and the connections that it is told have closed.
 fn serve(limits: Limits) -> (SocketAddr, Receiver<ConnId>) {
-    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    serve_on(listen(([127, 0, 0, 1], 0).into()).unwrap(), limits)
+}
+
+fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<ConnId>) {
     let (address, (closed, closures)) = (listener.local_addr().unwrap(), channel());
     std::thread::spawn(move || {
         let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { closed });
@@ -113,6 +118,67 @@ fn a_firehose_is_echoed_whole_and_a_trickle_is_served_beside_it() {
         assert_eq!(read_frame(&mut trickle), b"drip");
         assert!(read_frame(&mut firehose) == body(n), "frame {n} differs");
     }
+}
+
+/// Mostly small enough for a courier, and now and then too large to wait for the beat.
+fn crowd_body(client: usize, round: usize) -> Vec<u8> {
+    let bytes = [9, 200, 3_000, 70, 24_000, 1, 11_000][(client + round) % 7];
+    let bytes = if (client + round).is_multiple_of(61) { 150_000 } else { bytes };
+    (0..bytes).map(|at| (at % 251 + client * 7 + round) as u8).collect()
+}
+
+#[test]
+fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
+    const CLIENTS: usize = 160;
+    const ROUNDS: usize = 150;
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    // Accepted sockets inherit this, so that they fill in the middle of a courier's parcel.
+    socket2::SockRef::from(&listener).set_send_buffer_size(64 << 10).unwrap();
+    let limits = Limits { connections: 1000, connections_for_clients: 1000, ..ROOMY };
+    let (address, closures) = serve_on(listener, limits);
+    let mut crowd: Vec<_> = (0..CLIENTS).map(|_| (greet(address, Role::Client).0, 0)).collect();
+    for round in 0..ROUNDS {
+        let mut leaver = greet(address, Role::Client).0;
+        leaver.write_all(&framed(b"never read")).unwrap();
+        for (client, (stream, _)) in crowd.iter_mut().enumerate() {
+            stream.write_all(&framed(&crowd_body(client, round))).unwrap();
+        }
+        drop(leaver);
+        for (client, (stream, echoed)) in crowd.iter_mut().enumerate() {
+            let is_dozing = client % 4 == 0 && (client + round) % 50 != 0 && round + 1 < ROUNDS;
+            while !is_dozing && *echoed <= round {
+                assert!(
+                    read_frame(stream) == crowd_body(client, *echoed),
+                    "{client}'s frame {echoed} differs"
+                );
+                *echoed += 1;
+            }
+        }
+    }
+    (0..ROUNDS).for_each(|_| _ = closures.recv_timeout(Duration::from_secs(60)).unwrap());
+    assert!(closures.try_recv().is_err(), "one of the crowd was closed");
+}
+
+/// A crowd seldom catches a parcel on its way, so this plays the courier.
+#[test]
+fn nothing_overtakes_a_parcel_that_is_out_or_has_come_back_half_sent() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (socket, poll) = (mio::net::TcpStream::from_std(listener.accept().unwrap().0), Poll::new().unwrap());
+    let transport = Transport::new(socket, None, poll.registry(), mio::Token(1)).unwrap();
+    let mut connection = Connection::new(Some(transport), Party::Client, Instant(0));
+
+    connection.outbox.buffer().extend(framed(b"first"));
+    let mut parcel = connection.lend(ConnId(1)).unwrap();
+    connection.outbox.buffer().extend(framed(b"second"));
+    assert!(connection.lend(ConnId(1)).is_none());
+    assert_eq!(connection.write().unwrap(), 0);
+    let unsent = parcel.bytes.split_off(3);
+    (&*parcel.socket).write_all(&parcel.bytes).unwrap();
+    connection.lent_bytes = 0;
+    connection.outbox.put_back(unsent);
+    connection.write().unwrap();
+    assert_eq!([read_frame(&mut client), read_frame(&mut client)], [&b"first"[..], b"second"]);
 }
 
 #[test]
