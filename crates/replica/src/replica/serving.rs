@@ -99,7 +99,7 @@ impl Replica {
             while self.takes_writes() && self.has_room_for_an_entry(around.store) {
                 self.propose_entry(around, effects);
                 // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
-                self.waiting.front_mut().into_iter().for_each(|(deadline, _)| *deadline = now + HOLD_TIME);
+                self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
             }
         }
         while let Some((_, errand)) = self.waiting.pop_front_if(|(since, _)| *since + HOLD_TIME <= now) {
