@@ -82,6 +82,7 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
 - [1,000 starved nodes take each other for dead](false-alarms.md)
 - Bugs:
   - [With very slow syncs, one producer cannot keep up (not fixed)](bugs/slow-syncs-cap-a-producer.md)
+  - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
 
 ## Other ways in
 
@@ -98,3 +99,4 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
+  - [What a last review found](bugs/what-a-last-review-found.md)
