@@ -19,4 +19,16 @@ At a third of that rate, with tiny records and 450 ms syncs, the longest wait wa
 So the partition does take writes again in time, and the tests' new records wait behind a backlog.
 
 The likely cap is the producer's window, of 1 MiB for each partition: a round trip then takes about 1.4 s, and the load is
-about 0.8 MiB a second by the window's count. We did not try a larger one. The tests were not changed.
+about 0.8 MiB a second by the window's count. The tests were not changed.
+
+**Two cures that failed.** We played the same load with `tidelog bench`, on a busy machine, with `slow-disk` on all nodes.
+With 450 ms syncs, a run either keeps up throughout, with waits of 1.4 s, or falls behind until waits reach 4 to 10 s.
+
+| change | runs that kept up at 450 ms | longest wait at 700 ms |
+|---|---|---|
+| none | 4 of 9 | 16 s |
+| a window of 4 MiB | 0 of 1 | 16 s |
+| a leader's queue waits 3 s, not 1 s, before it says "busy" | 4 of 8 | 15 s |
+
+So the window is not the whole cause. The longer wait also failed one of the simulator's scenarios. We kept neither.
+We have not looked at whether leaders change in the runs that fall behind.
