@@ -46,6 +46,8 @@ pub struct Options {
     pub security: Security,
     /// The longest that a crowd of clients waits between reads. Longer saves CPU, and adds to every wait.
     pub beat: Duration,
+    /// The least time between the node's turns. Where packets are dear, a few milliseconds fill them better.
+    pub pace: Duration,
     /// How the node itself behaves.
     pub node: NodeConfig,
 }

@@ -35,6 +35,8 @@ pub(crate) struct NodeLoop {
     pub lanes: Lanes,
     pub commands: Receiver<Command>,
     pub gate: Gate,
+    /// The least time from one turn to the next.
+    pub pace: Duration,
     /// `NEVER` until it is told to stop.
     pub stop_by: Instant,
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
@@ -74,6 +76,7 @@ impl NodeLoop {
                 tracing::info!(handed_over = self.node().may_stop(), "stopped");
                 return Ok(());
             }
+            std::thread::sleep(self.pace.saturating_sub(self.clock.instant() - now.instant));
         }
     }
 

@@ -30,7 +30,7 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread aborts it.
 pub fn run(options: Options, routes: Routes) -> Result<()> {
-    let Options { dir, listen, http, security, beat, node: config } = options;
+    let Options { dir, listen, http, security, beat, pace, node: config } = options;
     process::abort_on_panic();
     let limits = limits(process::raise_descriptor_limit(), config.memory_bytes);
     let identity = if let Security::Tls(identity) = &security { Some(identity) } else { None };
@@ -68,6 +68,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
         lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
         commands,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
+        pace,
         stop_by: Instant::NEVER,
         busy: Duration::ZERO,
     };

@@ -46,6 +46,9 @@ pub struct Args {
     /// Serve a crowd of clients in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
     #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = humantime::parse_duration, default_value = "10ms")]
     beat: Duration,
+    /// Work in turns at least this far apart, such as 3ms. It saves packets, and adds to each hop's wait
+    #[arg(long, env = "TIDELOG_PACE", value_name = "TIME", value_parser = units::duration)]
+    pace: Option<Duration>,
     /// After a restart, wait for every other replica before voting, rather than for a majority
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
@@ -89,6 +92,7 @@ pub fn run(mut args: Args) -> Result<()> {
         listen: args.listen,
         http: args.http,
         beat: args.beat,
+        pace: args.pace.unwrap_or_default(),
     };
     let routes = routes(&options)?;
     tidelog_server::run(options, routes)
