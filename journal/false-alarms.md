@@ -24,7 +24,8 @@ make real failures slower to notice, so we took it out.
   cluster of 1,000 recovered within seconds after all three metadata voters had been paused for 12 s.
 - **Whether it can happen on separate machines.** There a node does not lose its processor to its peers' elections.
 - **What keeps it going.** We have no profile of it. There were 0.7 and 1.1 million redirects for under 100,000 saved records, and a
-  redirect carries every route that its producer has missed, which here was thousands. That is where we would look next.
+  redirect carries every route that its producer has missed, which here was thousands. A redirect now carries only its own range's routes if more
+  than 512 are missed. Nine nodes then went to 3,900 partitions with no errors, but 1,000 nodes have not been run since.
 
 At this rate a partition takes a record a second. That is the worst case for pings: its links are always alert, and nearly always
 quiet.
