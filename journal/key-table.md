@@ -42,3 +42,17 @@ piece goes into the decider's `Seal` entry.
 Off by default. When it is on, a leader proposes `ExpireKeys(time)`, so that every replica forgets the same keys
 at the same point. It is never proposed during a reshard, because it moves every row. Rows are stamped with a
 second that never goes back, so a key that expired and began again outranks any old copy of its row.
+
+## Measured
+
+`workloads/key-table.toml` writes 12 million records over 4 million keys in 16 partitions, and then makes eight splits and eight
+merges at 50,000 records a second. One run each, on an idle machine:
+
+| | reshard pause, median | longest of 16 | reshard wait p99 | largest node |
+|---|---|---|---|---|
+| with `key_seq` | 4.2 ms | 26 ms | 29 ms | 307 MB |
+| without | 4.0 ms | 5 ms | 19 ms | 88 MB |
+
+The usual pause is 5% longer, where half was allowed. The longest is not within that. We suspect another reshard's work on the
+same loop, such as the index doubling or a snapshot of a 9 MB table, and have not confirmed it. Memory at its peak is well above
+the tables' own 60 MB a node, since parents, children, pieces and snapshots are all alive during a reshard.
