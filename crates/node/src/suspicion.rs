@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tidelog_consensus::Trust;
 use tidelog_control::Map;
-use tidelog_protocol::{LogId, NodeId, codec, marks};
+use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
 use tidelog_storage::{Mark, Store};
 
 use crate::Config;
@@ -15,6 +15,9 @@ use crate::Config;
 /// Set while the node may be missing whole logs that it once had. It outlasts a restart.
 const SUSPECT_NOTE: &str = "suspect";
 const MARKS_NOTE: &str = "marks";
+/// Earlier boots whose writes this disk is known to lack. Every log has been demoted since each of them ended.
+const LOST_BOOTS_NOTE: &str = "lost boots";
+const MAX_LOST_BOOTS: usize = 16;
 
 pub(crate) struct Suspicion {
     strict: bool,
@@ -38,14 +41,25 @@ impl Suspicion {
 
     /// Checks a mark that a peer holds of this node. Returns whether that has demoted every log.
     pub fn on_shown(&mut self, mark: Mark, store: &mut Store) -> bool {
-        let is_news = !store.has_written(mark)
-            && !self.has_demoted_all
-            && marks::rule("a peer's mark exposes an old disk");
+        if store.has_written(mark) || !marks::rule("a peer's mark exposes an old disk") {
+            return false;
+        }
+        // A peer may show a mark long after the rollback has been made good.
+        let mut lost_boots: Vec<BootId> =
+            store.note(LOST_BOOTS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default();
+        if lost_boots.contains(&mark.boot) && marks::rule("one rollback demotes only once") {
+            return false;
+        }
+        let is_news = !self.has_demoted_all;
         if is_news {
             marks::reached("a peer's mark exposed an old disk");
             tracing::warn!("a peer remembers writes that this disk lacks: catching up before voting");
             self.demote_all(store);
         }
+        // This is written after the demotions, so no disk has it without them.
+        lost_boots.insert(0, mark.boot);
+        lost_boots.truncate(MAX_LOST_BOOTS);
+        store.set_note(LOST_BOOTS_NOTE, codec::encode(&lost_boots).into());
         is_news
     }
 

@@ -122,6 +122,33 @@ fn an_exposed_disk_loses_power_before_it_has_noted_that() {
 }
 
 #[test]
+fn a_witness_comes_forward_after_the_rollback_has_been_made_good() {
+    Scenario::of(4, 1)
+        .with_stream(|stream| stream.replicas = 3)
+        .needs("one rollback demotes only once")
+        .play(|s| {
+            let [a, b, c] = s.members(P1);
+            let (witness, backup) = (s.outsider(P1), s.back_up(b));
+            s.save(Van(1));
+            s.create("more");
+            s.wait(secs(3));
+            s.kill(witness);
+            s.restore(b, &backup, Restoration::Blocks);
+            s.start(b);
+            s.wait(secs(1));
+            s.kill(b);
+            s.start(b);
+            s.wait(secs(1));
+            s.cut_power(a);
+            s.start(witness);
+            s.wait(secs(1));
+            s.kill(c);
+            s.start(c);
+            s.save(Van(1));
+        });
+}
+
+#[test]
 fn an_old_disk_has_never_heard_of_the_partition() {
     Scenario::of(3, 1).needs("a log that an old disk lacks is doubted").play(|s| {
         let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
