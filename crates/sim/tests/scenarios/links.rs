@@ -62,6 +62,7 @@ fn a_lagging_follower_answers_many_heartbeats_at_once_over_a_slow_link() {
             s.save(Van(1));
             s.wait(secs(2));
             s.release(answers);
+            s.wait(ms(100));
             s.kill(follower);
             s.save(Van(1));
         });
