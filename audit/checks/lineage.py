@@ -2,7 +2,8 @@
 
 import json
 
-from .hashing import key_hash
+from harness.hashing import key_hash
+
 from .history import by_key
 from .registry import check
 

@@ -1,6 +1,7 @@
 """What readers were given, against what the log holds in the end."""
 
-from .hashing import key_hash
+from harness.hashing import key_hash
+
 from .history import Checkpoint, Delivery, by_key
 from .registry import check
 
@@ -34,6 +35,16 @@ def readers_agree_on_each_key(h):
             start = index.get(places[0], 0)
             if places != log.get(key, [])[start : start + len(places)]:
                 yield f"{reader.name} disagrees with the log about {key}"
+
+
+@check("C1")
+def followers_skip_nothing(h):
+    """However stuck or slow, each gets the log's keys of its range from their first records, and no others."""
+    log = _places(h.log)
+    for follower in h.in_role("follower"):
+        for key, places in _places(follower.deliveries).items():
+            if not _in_range(follower, key) or places != log.get(key, [])[: len(places)]:
+                yield f"{follower.name} disagrees with the log about {key}"
 
 
 @check("P5")

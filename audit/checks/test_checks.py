@@ -3,8 +3,9 @@
 import json
 import unittest
 
+from harness.hashing import key_hash
+
 from . import CHECKS, judge
-from .hashing import key_hash
 from .history import History
 
 KEY, NUMBERED = "aaa-00000001", "seq-00000099"
@@ -77,6 +78,8 @@ def honest():
         "member reads": lines(6, "received", "m", *log()),
         "idle member reads": lines(9, "received", "i"),
         "newcomer reads": lines(6, "received", "n", *log()[1:]),
+        "follower": spawn(0, "w", "follower"),
+        "follower reads": lines(6, "received", "w", *log()[:4]),
         "second stint": spawn(7, "r2", "reader", ["--until-end"], chain="whole"),
         "second stint reads": lines(7.1, "received", "r2", *log()[1:], TOKEN),
         "final": spawn(8, "f", "reader", ["--until-end"], chain="final"),
@@ -120,6 +123,7 @@ FLAWS = {
     "acknowledged_first_comes_first": lambda e: swap(e["log"]["lines"], 1, 2),
     "numbered_readings_run_on": lambda e: e["log"]["lines"].append(log()[4]),
     "readers_agree_on_each_key": lambda e: swap(e["newcomer reads"]["lines"], 0, 1),
+    "followers_skip_nothing": lambda e: e["follower reads"]["lines"].pop(0),
     "checkpoints_cover_exactly_the_lines_above": lambda e: swap(e["first stint reads"]["lines"], 1, 2),
     "checkpoints_come_every_second_and_at_exit": late_record,
     "until_end_reaches_the_end": lambda e: e["second stint reads"]["lines"].pop(-2),

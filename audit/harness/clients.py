@@ -26,14 +26,14 @@ class Reply:
 class Cli:
     def __init__(self, program, record):
         self.program, self.record = program, record
-        self.addresses = []
+        self.addresses, self.variables = [], {}
         self._numbers = itertools.count()
 
     def argv(self, *args):
         return [self.program, *map(str, args)]
 
     def environment(self, via=None):
-        return {**os.environ, "TIDELOG_CLUSTER": via or ",".join(self.addresses)}
+        return {**os.environ, **self.variables, "TIDELOG_CLUSTER": via or ",".join(self.addresses)}
 
     def call(self, *args, via=None, stdin="", patience_s=60, json_flag=("--json",)):
         """Runs a command to its end. The code is None if it had to be killed."""
@@ -72,6 +72,10 @@ class Client:
             stderr=subprocess.PIPE,
         )
         self._listener = self._record.background(self._listen)
+
+    @property
+    def code(self):
+        return self._process.returncode
 
     def send(self, objects):
         lines = [json.dumps(each) for each in objects]

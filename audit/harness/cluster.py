@@ -16,18 +16,21 @@ HEALTHY_WITHIN_S = 30
 
 class Node:
     def __init__(self, name, folder, network):
-        self.flags = []
+        self.flags, self.security = [], ["--insecure"]
         self.host, self.enter = network.add_host()
         self.address, self.http = f"{self.host}:7450", f"{self.host}:7451"
         self.dir, self.log = folder / "data" / name, folder / f"{name}.log"
         self.process = None
 
-    def get(self, path):
+    def fetch(self, path, body=None, headers=None):
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        return direct.open(f"http://{self.http}{path}", timeout=10).read().decode()
+        request = urllib.request.Request(f"http://{self.http}{path}", body, headers or {})
+        return direct.open(request, timeout=10).read().decode()
 
     def metric(self, name):
-        return next(float(line.split()[1]) for line in self.get("/metrics").splitlines() if line.startswith(name + " "))
+        return next(
+            float(line.split()[1]) for line in self.fetch("/metrics").splitlines() if line.startswith(name + " ")
+        )
 
 
 class Cluster:
@@ -37,6 +40,14 @@ class Cluster:
         self._impaired, self._unable = set(), set()
         self.nodes = [Node(f"node-{n}", folder, self._network) for n in range(size)]
         cli.addresses = [node.address for node in self.nodes]
+
+    def secure(self):
+        secrets = self._folder / "secrets"
+        hosts = ",".join(node.host for node in self.nodes)
+        assert self._cli.call("certs", "--dir", secrets, "--hosts", hosts, json_flag=()).code == 0
+        self._cli.variables["TIDELOG_CREDENTIALS"] = str(secrets / "admin.toml")
+        for node in self.nodes:
+            node.security = ["--identity", secrets / f"node-{node.host}.toml"]
 
     def at(self, address):
         return next(node for node in self.nodes if node.address == address)
@@ -61,7 +72,7 @@ class Cluster:
             node.address,
             "--http",
             node.http,
-            "--insecure",
+            *node.security,
             "--seeds",
             ",".join(self._cli.addresses[:3]),
             *self._flags,

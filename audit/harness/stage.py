@@ -21,6 +21,7 @@ class Scenario:
     nodes: int = 5
     node_flags: tuple = ()
     stream_flags: tuple = ()
+    secured: bool = False
     prepare: Callable = None
     must_break: str = None
 
@@ -57,6 +58,8 @@ class Stage:
 
     def _found(self, scenario):
         self.cluster = Cluster(self.cli, self.folder, scenario.nodes, scenario.node_flags)
+        if scenario.secured:
+            self.cluster.secure()
         if scenario.prepare:
             scenario.prepare(self)
         self.cluster.start(*self.cluster.nodes)

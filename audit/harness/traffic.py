@@ -14,6 +14,13 @@ PATIENCE_S = 30
 LAST_HASH = 2**64 - 1
 
 
+def drain(record, producer):
+    producer.end_input()
+    if not producer.exits_within(PATIENCE_S):
+        producer.kill()
+        record.expect("I3", False, "a producer exits once its input has ended", producer.name)
+
+
 class Traffic:
     def __init__(self, cli, seed):
         self._cli, self._record, self._seed = cli, cli.record, seed
@@ -41,18 +48,12 @@ class Traffic:
         producer = self._cli.spawn("producer", "produce", STREAM, *flags, has_deadline=bool(flags))
         while not self._stop_writing.wait(TICK_S):
             producer.send([self._reading(rng, name, producer.lines_sent + n) for n in range(per_tick)])
-        self._drain(producer)
+        drain(self._record, producer)
 
     @staticmethod
     def _reading(rng, name, line):
         key = f"all-{rng.randrange(20):08}" if rng.random() < 0.2 else f"{name * 3}-{rng.randrange(200):08}"
         return {"key": key, "value": f"{name}{line}:{rng.randbytes(rng.randrange(100)).hex()}"}
-
-    def _drain(self, producer):
-        producer.end_input()
-        if not producer.exits_within(PATIENCE_S):
-            producer.kill()
-            self._record.expect("I3", False, "a producer exits once its input has ended", producer.name)
 
     def _run_gateways(self, rng):
         """Two gateways relay every reading of the same vans. Each is killed often, and its successor resends."""
@@ -68,7 +69,7 @@ class Traffic:
             for gateway in gateways:
                 gateway.relay()
         for gateway in gateways:
-            self._drain(gateway.client)
+            drain(self._record, gateway.client)
 
     def _read_in_stints(self, rng, chain, first, last):
         """One logical reader, which ends in every way and resumes from its last checkpoint."""

@@ -2,6 +2,16 @@
 
 from harness.stage import SCENARIOS
 
-from . import crashes, disks, misuse, operations, scaling
+from . import crashes, crowds, disks, kinesis, misuse, operations, scaling, settings
 
-__all__ = ["SCENARIOS", "crashes", "disks", "misuse", "operations", "scaling"]
+__all__ = [
+    "SCENARIOS",
+    "crashes",
+    "crowds",
+    "disks",
+    "kinesis",
+    "misuse",
+    "operations",
+    "scaling",
+    "settings",
+]

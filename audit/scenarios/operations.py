@@ -43,7 +43,7 @@ def rolling_restart(s):
         s.expect("O4", code == 0 and seconds < HANDOVER_S + 1, "SIGTERM ends a node after 3 s at most", (code, seconds))
         s.cluster.start(node)
         s.cluster.await_healthy()
-        s.expect("O4", node.get("/healthz") and node.get("/readyz"), "a node that has joined is ready")
+        s.expect("O4", node.fetch("/healthz") and node.fetch("/readyz"), "a node that has joined is ready")
 
 
 @scenario(nodes=3)
