@@ -4,8 +4,9 @@ Why tidelog is the way it is. An entry gives a problem, the options that were tr
 that were wrong. Each was written when its decision was made, so [the docs](../README.md#more) win where they differ.
 Most timings here were taken on a busy machine: [performance](../docs/performance.md) has the careful ones.
 
-Start with [the seal](the-seal.md), [deduplication](deduplication.md) and [the simulator](simulator.md). The worst bug
-was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
+Start with [the seal](the-seal.md), [deduplication](deduplication.md) and [the simulator](simulator.md). Among the worst bugs
+were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) and
+[a voter that had forgotten](bugs/returning-voter-had-forgotten.md).
 
 ## Resharding and consensus
 
@@ -19,7 +20,6 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [A full follower refused the only entries that could empty it](bugs/follower-full-of-uncommitted-entries.md)
   - [The metadata group waited for ever for a learner](bugs/learner-had-the-longest-log.md)
   - [A leader applied its own removal, and panicked](bugs/leader-applied-its-own-removal.md)
-  - [A former voter came back with no log, and two histories were committed](bugs/returning-voter-had-forgotten.md)
   - [A removed voter deleted its log while its vote was still needed](bugs/removed-voter-left-too-soon.md)
   - [Every new voter panicked, or was never promoted](bugs/snapshot-applied-before-it-was-durable.md)
   - [A voter deleted its log because of an old dismissal](bugs/old-dismissal-deleted-a-voters-log.md)
@@ -27,6 +27,7 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
   - [Two more ways in which the longest log could not lead](bugs/longest-log-could-not-lead.md)
   - [A burst of heartbeats drew the same entries dozens of times](bugs/heartbeats-drew-the-same-entries.md)
   - [A reshard was rolled back only because every node was slow](bugs/slow-reshard-rolled-back.md)
+  - [A former voter came back with no log, and two histories were committed](bugs/returning-voter-had-forgotten.md)
 
 ## Writing each record once
 
@@ -51,6 +52,8 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
 - [How a node lays out its disk](storage-layout.md)
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
 - [Copying and mending are one thing](mending-files.md)
+- [Writing large entries once, and the rest of the bulk path](writing-once.md)
+- [Compression: measured, and left out](compression.md)
 - Bugs:
   - [The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)
   - [A group could go on without saved records, and say nothing](bugs/went-on-without-saved-records.md)
@@ -75,14 +78,18 @@ was [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md).
 
 ## Speed and scale
 
+- [The first version](first-version.md)
+- [The beat: wait once, in the socket](the-beat.md)
+- [Connections: relay through one node](connections.md)
+- [Overload that fed itself](overload.md)
 - [One slow node](slow-nodes.md)
 - [What an idle node does](calm-links.md)
 - [Getting the map to 1,000 nodes](spreading-the-map.md)
 - [2,000 readers set off at once](many-readers-of-history.md)
 - [1,000 starved nodes take each other for dead](false-alarms.md)
 - Bugs:
-  - [With very slow syncs, one producer cannot keep up (not fixed)](bugs/slow-syncs-cap-a-producer.md)
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
+  - [With very slow syncs, one producer cannot keep up (not fixed)](bugs/slow-syncs-cap-a-producer.md)
 
 ## Other ways in
 
