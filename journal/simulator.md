@@ -72,6 +72,8 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
   can it outlive a voter whose disk goes back to before it had a seat, if the map no longer wants it there: that node
   has no log, and answers nobody. Letting it answer "I have nothing" would be unsafe, since a node that was removed says
   the same. The search keeps both cases out of its strict runs.
+- **A reader with a tiny buffer can miss the deadline**, in about 1 of 100,000 seeds. One had 4.8 kB of buffer, a round trip of 28 ms and 339
+  partitions to read. It made steady progress, at all that its buffer allows. The limit has been left as it is.
 - **A client with one seed** learns of other nodes only when it connects.
 - **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
 

@@ -13,3 +13,7 @@ Three voters cannot get there: a leader that reaches one follower has a majority
 **Fix.** A follower that turns a candidate away asks its leader whether it still leads, and forgets it if not. A
 farewell from the leader would have been one message less, but it can be lost, and then nothing repeats it. The
 question is repeated for as long as anyone is standing.
+
+**Again, with a leader that had left.** A later search found, once in some 100,000 seeds, a lagging metadata voter that kept asking a leader
+which had since given up its seat. Nobody was there to answer, so it turned the only candidate away for ever. A node with no replica now says
+that it does not lead. Scenario: `a_laggard_follows_a_leader_that_has_given_up_its_seat`.

@@ -22,6 +22,11 @@ impl Message {
         entries.iter().any(|entry| !entry.block.is_empty())
     }
 
+    /// What a node answers that has no replica of the group. The asker may still take it for the leader.
+    pub fn answer_without_replica(&self) -> Option<Self> {
+        matches!(self.0, Body::StillLeading).then_some(Self(Body::Resigned))
+    }
+
     /// What it is for.
     pub fn purpose(&self) -> Purpose {
         let Body::Raft(_, message) = &self.0 else { return Purpose::Inquiry };

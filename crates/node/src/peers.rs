@@ -52,6 +52,13 @@ impl Node {
             PeerMessage::Raft(_, message) if message.carries_records() && !self.has_room_to_follow() => {
                 marks::reached("follower had no room for records");
             }
+            PeerMessage::Raft(log @ (LogId::Metadata | LogId::Ledger(_)), message)
+                if let Some(answer) = message.answer_without_replica()
+                    && self.groups().all(|group| group.id() != log)
+                    && marks::rule("a leader that has given up its seat says so when asked") =>
+            {
+                self.base.links.post(from, PeerMessage::Raft(log, answer))
+            }
             PeerMessage::Raft(log, message) => {
                 self.with_group(log, |group, around| group.receive(from, message, around))
             }

@@ -68,6 +68,20 @@ fn the_voters_forget_that_a_removal_was_committed() {
     });
 }
 
+#[test]
+fn a_laggard_follows_a_leader_that_has_given_up_its_seat() {
+    Scenario::of(4, 1).needs("a leader that has given up its seat says so when asked").play(|s| {
+        let [leaver, _, laggard] = s.members(METADATA);
+        let lag = s.hold(raft(METADATA).to(laggard).or(raft(METADATA).from(laggard)));
+        drain(s, leaver);
+        s.until("it has left", |world| !has_seat(world, leaver));
+        let successor = s.leader(METADATA);
+        s.kill(successor);
+        s.lift(lag);
+        s.create("afterwards");
+    });
+}
+
 /// Has the map give the seat of `leaver` to `heir`.
 fn swap(s: &mut Stage, leaver: usize, heir: usize) {
     s.administer(AdminChange::Undrain(Host::Node(heir).address()));
