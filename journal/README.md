@@ -87,6 +87,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Getting the map to 1,000 nodes](spreading-the-map.md)
 - [2,000 readers set off at once](many-readers-of-history.md)
 - [1,000 starved nodes take each other for dead](false-alarms.md)
+- [On separate machines, packets are the cost](packets.md)
+- [1,000 nodes lose a zone](losing-a-zone.md)
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
   - [With very slow syncs, one producer cannot keep up (not fixed)](bugs/slow-syncs-cap-a-producer.md)
