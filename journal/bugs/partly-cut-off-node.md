@@ -26,3 +26,7 @@ This one does cost something with three replicas: in the one rollback that canno
 With five replicas the two can combine: a leader reaches only a stalled follower and one other, and so holds a majority that cannot
 commit. It now steps down, if the rest could do without it.
 And followers that are themselves marked slow now depose a leader that has stalled outright.
+
+A producer that dials leaders **directly** could stay with one that had been cut off from the rest of its group. That node kept answering
+"unavailable", so nothing timed out, and moving home changed nothing. Such an answer now sends the partition's writes through the home again.
+It showed once in 200,000 seeds. The seed passed with that change. Two tries at a scenario did not fail without it, so there is none.

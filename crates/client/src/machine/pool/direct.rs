@@ -68,6 +68,11 @@ impl Direct {
         }
     }
 
+    /// Goes back to the home for this partition. A former leader that is cut off would go on answering.
+    pub fn forget_leader(&mut self, partition: PartitionId) {
+        self.leaders.remove(&partition);
+    }
+
     /// Closes `conn` if it is one of these, and says whether it was.
     pub fn shun(&mut self, now: Instant, conn: ConnId, net: &mut dyn Network) -> bool {
         let path =

@@ -50,7 +50,10 @@ impl<T> Pool<T> {
                 self.stats.busy += 1;
                 lane.slow_down(now, self.home.random());
             }
-            Verdict::Unavailable => lane.pause(now, self.home.random()),
+            Verdict::Unavailable => {
+                self.direct.forget_leader(session.partition);
+                lane.pause(now, self.home.random());
+            }
             Verdict::StreamDeleted => {
                 let gone = Refusal::UnknownStream(self.producers[owner].name.to_string());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
