@@ -30,5 +30,5 @@ With 450 ms syncs, a run either keeps up throughout, with waits of 1.4 s, or fal
 | a window of 4 MiB | 0 of 1 | 16 s |
 | a leader's queue waits 3 s, not 1 s, before it says "busy" | 4 of 8 | 15 s |
 
-So the window is not the whole cause. The longer wait also failed one of the simulator's scenarios. We kept neither.
+So the window is not the whole cause. We kept neither.
 We have not looked at whether leaders change in the runs that fall behind.
