@@ -39,6 +39,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A new producer was told "unknown" by a node that had just started](bugs/routes-older-than-retention.md)
   - [A producer never heard of nodes that joined after it](bugs/producer-never-heard-of-new-nodes.md)
   - [A client took over five seconds to find a node that worked](bugs/client-walked-through-lost-nodes.md)
+  - [Some writes waited while a zone was cut off (not fixed)](bugs/clients-stayed-in-a-cut-off-zone.md)
 
 ## Reading
 

@@ -47,6 +47,14 @@ machines went off, then the other four, and some majorities were gone for 10 s.
 The build without the log's sync carried on through the loss of one machine. Its peers remembered writes that its disk lacked, and it
 caught up before voting, as it would with a restored disk. A test that only ever hits one node proves nothing about syncs.
 
+## Again, on the finished code
+
+Storage had changed since, so we played the same faults on 24 machines. A majority was two whole zones, switched off one straight after
+the other. As it is, it saved 2,779,940 records through 265 reshards. With buffered writes, the 8 MB log and `key_seq`, it saved 2,779,669
+through 250. Neither run had an error. The broken builds were not run again.
+
+The larger cluster did show [some writes waiting longer than is promised](bugs/clients-stayed-in-a-cut-off-zone.md).
+
 ## What it does not show
 
 These machines never tear a 4 KB block, and any sync there makes all earlier creates and renames durable. So a missing
