@@ -8,7 +8,7 @@ import subprocess
 
 from .record import within
 
-CLIENTS = "10.77.0.2"
+CLIENTS = "10.201.0.2"
 
 
 class Namespace:
@@ -41,17 +41,17 @@ class Network:
         _ip(
             self._router.enter,
             f"link add port{n} type veth peer name eth0 netns {pid}",
-            f"addr add 10.77.{n}.1/24 dev port{n}",
+            f"addr add 10.201.{n}.1/24 dev port{n}",
             f"link set port{n} up",
         )
         _ip(
             enter,
             "link set lo up",
-            f"addr add 10.77.{n}.2/24 dev eth0",
+            f"addr add 10.201.{n}.2/24 dev eth0",
             "link set eth0 up",
-            f"route add default via 10.77.{n}.1",
+            f"route add default via 10.201.{n}.1",
         )
-        self.hosts.append(f"10.77.{n}.2")
+        self.hosts.append(f"10.201.{n}.2")
         return self.hosts[-1]
 
     def drop(self, pairs):
