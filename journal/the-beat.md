@@ -55,7 +55,8 @@ Nodes whose clocks disagree by milliseconds make more and smaller entries.
 ## Wrong guesses
 
 - We expected the beat to more than halve the peak's CPU, from a send of 6 µs and 4 µs of our own work for each record.
-  They were 10 and 14. It saved about a fifth. The large gain is at night and on the ramps.
+  They were 10 and 14. It saved about a fifth on *peak*. Over whole days, in alternating runs, the peak phase cost 14% *more*
+  than the first version's, which was saturated and so batched by itself. The gain is at night and on the ramps.
 - We took the tail for the disk's. With the data in memory, p99 fell by only a tenth. It was redirects.
 - Huge pages made no difference that we could see, and cost 50 MB a node.
 - Writing at a lull looked like the natural moment. But a sync is a lull too, so it often fired early, and then everything
