@@ -12,6 +12,9 @@ use clap::Parser;
 use tidelog_sim::random::{self, Summary};
 use tidelog_sim::{Run, trace, watched};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs tidelog over a fake network and fake disks, with faults, and checks every promise.
 #[derive(Parser)]
 #[command(name = "tidelog-sim")]
