@@ -61,6 +61,8 @@ pub enum Order {
     Settle(Micros),
     /// Hand in every run. Then done.
     HandIn,
+    /// Time is up, so take for dead each group member whose lease has run out.
+    WriteOff,
 }
 
 /// A random share of the producers.

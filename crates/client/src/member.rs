@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::{Checkpoint, Offset, RangeMap, Stream};
 
+use crate::driver::now;
 use crate::machine::{GroupEvent, GroupOptions, Member, Waiting};
 use crate::{Client, Driver, Error};
 
@@ -86,6 +87,12 @@ impl GroupMember {
     pub async fn leave(self) -> Result<(), Error> {
         self.driver.with(|member, _| member.leave());
         self.committed().await
+    }
+
+    /// Whether the group has answered it so lately that it cannot have been replaced. If not, it is given no
+    /// records, and hears whether it was expelled only once the group can be reached.
+    pub fn has_lease(&self) -> bool {
+        self.driver.peek(|member| member.has_lease(now().instant))
     }
 
     /// Whether it reads just the share that is meant for it, as far as it has heard.

@@ -123,6 +123,8 @@ async fn await_deliveries(stage: &Stage, deadline: Micros) -> Result<Errors> {
         }
         stage.clock.sleep_until(stage.clock.now() + TICK).await;
     }
+    // In a cluster that has stalled it may never hear.
+    stage.crew.tell(Role::Readers, Order::WriteOff).await?;
     audit(stage).await
 }
 

@@ -128,7 +128,7 @@ fn wake<E>(mut state: MutexGuard<'_, State<E>>) {
     }
 }
 
-fn now() -> Now {
+pub(crate) fn now() -> Now {
     let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     Now { instant: Instant(0) + START.elapsed(), wall: Timestamp(wall.as_millis() as u64) }
 }

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::Rng;
@@ -16,8 +17,8 @@ use crate::measure::ReaderCounts;
 use crate::worker::{Worker, buffer_bytes};
 use crate::workload::{Mode, Origin};
 
-/// How often a group's member lets its trail forget the records that have been committed.
-const CHECK_COMMITS_EVERY: Micros = SECOND;
+/// How often a group's member notes what it has committed, and whether it has its lease.
+const TAKE_STOCK_EVERY: Duration = Duration::from_secs(1);
 
 struct Member<'a> {
     readers: &'a Readers,
@@ -91,11 +92,16 @@ impl Member<'_> {
         let options = GroupOptions { start, buffer_bytes, eager: self.seat.spec.eager, ..Default::default() };
         let group = format!("{}-{}", self.seat.spec.name, self.seat.audit.readers);
         let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
-        let (mut death, mut checked_at) = (pin!(self.death()), 0);
+        let (mut death, mut stocktaking) = (pin!(self.death()), tokio::time::interval(TAKE_STOCK_EVERY));
         loop {
             let event = tokio::select! {
                 biased;
                 () = &mut death => break,
+                _ = stocktaking.tick() => {
+                    self.seat.trail.borrow_mut().on_confirmed(&member.confirmed());
+                    self.seat.is_in_doubt.set(!member.has_lease());
+                    continue;
+                }
                 event = member.next() => event?.context("the stream has no end")?,
             };
             match event {
@@ -106,11 +112,6 @@ impl Member<'_> {
                     self.seat.trail.borrow_mut().die(&member.confirmed());
                     self.count(|counts| counts.expulsions += 1);
                 }
-            }
-            let now = self.worker.clock.now();
-            if now >= checked_at + CHECK_COMMITS_EVERY {
-                checked_at = now;
-                self.seat.trail.borrow_mut().on_confirmed(&member.confirmed());
             }
         }
         self.seat.trail.borrow_mut().die(&member.confirmed());

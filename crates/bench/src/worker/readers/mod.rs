@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tidelog_client::Records;
-use tidelog_protocol::HashRange;
+use tidelog_protocol::{HashRange, RangeMap};
 use tokio::task::spawn_local;
 
 use super::Worker;
@@ -38,6 +38,8 @@ struct Seat {
     slow: Option<f64>,
     trail: RefCell<Trail>,
     tidied: Cell<Micros>,
+    /// It is in a group and has no lease, so it may have been expelled without having heard.
+    is_in_doubt: Cell<bool>,
 }
 
 impl Readers {
@@ -60,6 +62,7 @@ impl Readers {
                 slow: spec.slow.filter(|slow| member < slow.members).map(|slow| slow.rate),
                 trail: RefCell::new(if spec.mode == Mode::Group { trail.in_group() } else { trail }),
                 tidied: Cell::default(),
+                is_in_doubt: Cell::default(),
             })
         });
         Rc::new(Self {
@@ -79,6 +82,10 @@ impl Readers {
             Order::HandIn => {
                 self.seats.iter().for_each(|seat| seat.trail.borrow_mut().end_runs(u64::MAX));
                 return Some(Vec::new());
+            }
+            Order::WriteOff => {
+                let in_doubt = self.seats.iter().filter(|seat| seat.is_in_doubt.get());
+                in_doubt.for_each(|seat| seat.trail.borrow_mut().die(&RangeMap::default()));
             }
             _ => {}
         }

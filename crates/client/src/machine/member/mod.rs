@@ -104,6 +104,11 @@ impl Member {
         self.session.as_ref().map(|session| session.confirmed.clone()).unwrap_or_default()
     }
 
+    /// Whether the group has answered it so lately that it cannot have been replaced.
+    pub fn has_lease(&self, now: Instant) -> bool {
+        self.session.as_ref().is_some_and(|session| session.membership.has_lease(now))
+    }
+
     /// Whether it reads just the share that is meant for it, as far as it has heard.
     pub fn is_settled(&self) -> bool {
         self.session.as_ref().is_some_and(|session| {
