@@ -1,13 +1,14 @@
 # Example Prometheus rules, for one cluster scraped as job="tidelog". The thresholds are starting points.
+# After a change, run `promtool test rules alerts.test.yml`.
 groups:
   - name: tidelog
     rules:
       - alert: TidelogHasNoController
-        expr: (sum(tidelog_controller) or vector(0)) == 0
+        expr: absent(tidelog_controller == 1)
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The metadata group has no leader. Records flow, but nothing is repaired or resharded.
+          summary: No node in reach leads the metadata group. Until one does, nothing is repaired or resharded.
 
       - alert: TidelogGroupsHaveNoLeader
         expr: tidelog_leaderless_groups > 0
@@ -22,6 +23,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses records. Add room or nodes, or shorten retention."
+
+      # Only the metadata group's leader has this figure. `max` keeps the alert going when the leader changes.
+      - alert: TidelogClusterIsUnhealthy
+        expr: max(tidelog_cluster_problems) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Some data lacks its full count of good replicas. `tidelog status` says which.
 
       - alert: TidelogNodeIsDown
         expr: up{job="tidelog"} == 0 or tidelog_ready == 0

@@ -46,12 +46,20 @@ pub struct Vitals {
     pub disk: tidelog_storage::Counters,
     /// Whether it is part of a cluster, has a map, and is not stopping.
     pub is_ready: bool,
-    /// Whether it leads the metadata group.
-    pub is_controller: bool,
     /// Whether its disk has no room for records.
     pub is_disk_full: bool,
+    /// Whether it leads the metadata group.
+    pub is_controller: bool,
+    /// If it does lead that group: how many things keep the cluster from being healthy.
+    pub cluster_problems: Option<usize>,
     /// How far its map has got.
     pub map_index: u64,
+    /// The open partitions in its map.
+    pub open_partitions: usize,
+    /// The reshards that its map shows to have begun, since the cluster was founded.
+    pub reshards_begun: u64,
+    /// Those of them that have no outcome yet.
+    pub pending_reshards: usize,
     /// Its replicas of partitions that are not files yet.
     pub replicas: usize,
     /// The groups that it leads.
@@ -62,6 +70,8 @@ pub struct Vitals {
     pub recovering: usize,
     /// The sealed files that it holds.
     pub sealed_files: usize,
+    /// The files that it has yet to fetch or mend.
+    pub lacking_files: usize,
     /// Its clients' connections.
     pub clients: usize,
     /// The nodes that it is connected to.
@@ -92,21 +102,31 @@ impl Node {
         self.map.map()
     }
 
-    /// How it is.
+    /// Whether it is part of a cluster, has a map, and is not stopping.
+    pub fn is_ready(&self) -> bool {
+        self.map().node(self.base.me).is_some() && !self.base.stopping
+    }
+
+    /// How it is. This looks at every group that it hosts, so do not ask at every turn.
     pub fn vitals(&self) -> Vitals {
         let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
         Vitals {
             counters: self.counters,
             disk: self.base.store.counters(),
-            is_ready: self.map().node(self.base.me).is_some() && !self.base.stopping,
-            is_controller: self.metadata.is_in_office(),
+            is_ready: self.is_ready(),
             is_disk_full: self.base.store.is_full(),
+            is_controller: self.metadata.is_in_office(),
+            cluster_problems: self.metadata.count_problems(self.base.now),
             map_index: self.map().index(),
+            open_partitions: self.map().count_open(),
+            reshards_begun: self.map().intents_begun(),
+            pending_reshards: self.map().intents().len(),
             replicas: self.partitions.active().count(),
             leading: count(|group| group.leading_term().is_some()),
             leaderless: count(|group| group.leader().is_none()),
             recovering: count(Group::is_recovering),
             sealed_files: self.base.store.sealed().count(),
+            lacking_files: self.lacking().count(),
             clients: self.clients.greeted.len(),
             peers: self.base.links.connected().count(),
             subscriptions: self.feeds.subscriptions(),

@@ -185,6 +185,11 @@ impl Controller {
         self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
     }
 
+    /// How many things keep the cluster from being healthy, by the reports that it has.
+    pub fn count_problems(&self, now: Now, map: &Map) -> usize {
+        status::problems(&Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda)).len()
+    }
+
     /// Begins the reshards that the policies want, the most urgent first.
     fn reshard(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
         let Self { policy, census, loads, agenda, random, .. } = self;

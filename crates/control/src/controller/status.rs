@@ -153,7 +153,7 @@ fn outline(map: &Map) -> ClusterStatus {
 }
 
 /// Whatever keeps some data from having its full count of good replicas.
-fn problems(survey: &Survey) -> Vec<String> {
+pub(super) fn problems(survey: &Survey) -> Vec<String> {
     let Survey { now, map, census, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     let mut problems: Vec<_> = needed.filter_map(|node| node_problem(survey, node)).collect();

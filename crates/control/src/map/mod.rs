@@ -200,6 +200,11 @@ impl Map {
         self.intents.values().map(|pending| &pending.intent)
     }
 
+    /// How many intents there have ever been, whatever became of them.
+    pub fn intents_begun(&self) -> u64 {
+        self.last_intent.0
+    }
+
     /// The pending intent that would seal `parent`.
     pub fn intent_of(&self, parent: PartitionId) -> Option<&Intent> {
         let intent = &self.pending_with(parent)?.intent;
@@ -230,6 +235,11 @@ impl Map {
     pub fn open_partitions(&self, stream: StreamId) -> impl Iterator<Item = &Partition> {
         let ids = self.streams.get(&stream).into_iter().flat_map(Lineage::open);
         ids.filter_map(|id| Some(&self.entry(id)?.partition))
+    }
+
+    /// How many open partitions there are, in all streams.
+    pub fn count_open(&self) -> usize {
+        self.lineages().map(|lineage| lineage.open().len()).sum()
     }
 
     /// The open partitions that opened after `since_epoch`. Epochs start at 1, so zero gives them all.

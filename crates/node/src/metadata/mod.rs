@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Round, StateMachine, Transition};
 use tidelog_control::{Applied, Change, Controller, Map, Order};
 use tidelog_protocol::wire::{Call, NodeFrame, Request};
-use tidelog_protocol::{Instant, LogId, Random};
+use tidelog_protocol::{Instant, LogId, Now, Random};
 use tidelog_replica::Signal;
 
 use crate::Node;
@@ -56,6 +56,12 @@ impl MetadataHost {
 
     pub fn is_in_office(&self) -> bool {
         self.seat.office().is_some()
+    }
+
+    /// How many things keep the cluster from being healthy. Only the leader can tell.
+    pub fn count_problems(&self, now: Now) -> Option<usize> {
+        let (office, replica) = self.seat.office()?;
+        Some(office.controller.count_problems(now, &replica.state().0))
     }
 }
 

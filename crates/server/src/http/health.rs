@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use tidelog_node::Node;
 
 use crate::NodeHandle;
 
@@ -17,7 +18,7 @@ pub(super) async fn alive(State(node): State<NodeHandle>) -> Answer {
 
 /// Whether clients should be sent to it.
 pub(super) async fn ready(State(node): State<NodeHandle>) -> Answer {
-    match node.look(|node| node.vitals().is_ready).await {
+    match node.look(Node::is_ready).await {
         Some(true) => FINE,
         Some(false) => {
             (StatusCode::SERVICE_UNAVAILABLE, "the node has not joined a cluster, or is stopping\n")

@@ -55,6 +55,10 @@ impl Figures {
         for (name, help, level) in self.gauges() {
             registry.register(name, help, ConstGauge::new(level as i64));
         }
+        if let Some(problems) = self.vitals.cluster_problems {
+            let help = "Reasons why the cluster is not healthy. Only the metadata group's leader has this";
+            registry.register("cluster_problems", help, ConstGauge::new(problems as i64));
+        }
         let help = "Time from a write reaching its leader here to its receipt, for each log entry";
         registry.register("commit_wait_seconds", help, self.commit_waits.clone());
         encode(&mut text, &registry).expect("a string takes any write");
@@ -71,6 +75,7 @@ impl Figures {
             ("busy_refusals", "Writes refused because a queue or the disk was full", node.busy),
             ("elections_won", "Times that this node became a partition's leader", node.elections_won),
             ("metadata_requests", "Reports and calls served for the metadata group", node.metadata_requests),
+            ("reshards", "Splits, merges and rolls begun in the whole cluster", self.vitals.reshards_begun),
             ("wal_syncs", "Synced writes to the write-ahead log", disk.wal_syncs),
             ("wal_written_bytes", "Bytes written to the write-ahead log", disk.wal_bytes),
             ("file_written_bytes", "Bytes written to any other file", disk.file_bytes),
@@ -90,8 +95,11 @@ impl Figures {
             ("controller", "Whether it leads the metadata group", vitals.is_controller.into()),
             ("disk_full", "Whether its disk has no room for records", vitals.is_disk_full.into()),
             ("map_index", "How far its copy of the cluster map has got", vitals.map_index as usize),
+            ("open_partitions", "The whole cluster's open partitions, by that map", vitals.open_partitions),
+            ("pending_reshards", "The whole cluster's unfinished reshards", vitals.pending_reshards),
             ("open_replicas", "Its replicas of partitions that are not files yet", vitals.replicas),
             ("sealed_files", "The sealed partitions that it holds", vitals.sealed_files),
+            ("lacking_files", "The files that it has yet to fetch or mend", vitals.lacking_files),
             ("leading_groups", "The Raft groups that it leads", vitals.leading),
             ("leaderless_groups", "Its Raft groups that know of no leader", vitals.leaderless),
             ("recovering_groups", "Its Raft groups that are catching up after a start", vitals.recovering),

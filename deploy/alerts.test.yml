@@ -1,0 +1,73 @@
+# Each alert must stay quiet through what heals by itself, and fire when it does not.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a restart of the controller's node raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidelog", instance="a"}', values: 1 1 0 1x30 }
+      - { series: 'tidelog_controller{instance="a"}', values: 1 1 stale 0x30 }
+      - { series: 'tidelog_controller{instance="b"}', values: 0 0 0 1x30 }
+      - { series: 'tidelog_cluster_problems{instance="b"}', values: _ _ _ 1 1 0x28 }
+      - { series: 'tidelog_leaderless_groups{instance="b"}', values: 0 0 7 0x30 }
+      - { series: 'tidelog_recovering_groups{instance="a"}', values: 0 0 _ 9 2 0x28 }
+      - { series: 'tidelog_busy_refusals_total{instance="b"}', values: 0 0 50x31 }
+      - { series: 'tidelog_loop_busy_seconds_total{instance="b"}', values: 0 20 80+20x31 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: [] }
+
+  - name: a lost majority pages, and the dead node gets a ticket
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidelog", instance="a"}', values: 1 0x9 }
+      - { series: 'tidelog_controller{instance="b"}', values: 1 0x9 }
+      - { series: 'tidelog_leaderless_groups{instance="b"}', values: 0 7x9 }
+    promql_expr_test:
+      - expr: &firing count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidelogHasNoController", severity="page"}', value: 1 }
+          - { labels: '{alertname="TidelogGroupsHaveNoLeader", severity="page"}', value: 1 }
+          - { labels: '{alertname="TidelogNodeIsDown", severity="ticket"}', value: 1 }
+
+  - name: no node answers at all
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidelog", instance="a"}', values: 0x2 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidelogHasNoController", severity="page"}', value: 1 }
+
+  - name: a repair that does not end is reported, through a change of controller
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x8 0x8 }
+      - { series: 'tidelog_controller{instance="b"}', values: 0x8 1x8 }
+      - { series: 'tidelog_cluster_problems{instance="a"}', values: 1x8 stale }
+      - { series: 'tidelog_cluster_problems{instance="b"}', values: _x9 1x8 }
+      - { series: 'tidelog_recovering_groups{instance="c"}', values: 3x17 }
+      - { series: 'tidelog_ready{instance="d"}', values: 0x17 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="TidelogClusterIsUnhealthy", severity="ticket"}', value: 1 }
+          - { labels: '{alertname="TidelogNodeIsStillRecovering", severity="ticket"}', value: 1 }
+          - { labels: '{alertname="TidelogNodeIsDown", severity="ticket"}', value: 1 }
+
+  - name: a node that is out of room and out of time
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x25 }
+      - { series: 'tidelog_disk_full{instance="a"}', values: 1x25 }
+      - { series: 'tidelog_busy_refusals_total{instance="a"}', values: 0+100x25 }
+      - { series: 'tidelog_loop_busy_seconds_total{instance="a"}', values: 0+54x25 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="TidelogDiskIsFull", severity="page"}', value: 1 }
+          - { labels: '{alertname="TidelogIsSlowingProducers", severity="ticket"}', value: 1 }
+          - { labels: '{alertname="TidelogLoopIsNearlyFull", severity="ticket"}', value: 1 }

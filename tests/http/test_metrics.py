@@ -1,0 +1,52 @@
+"""The metrics, and the alert rules and documents that name them."""
+
+import re
+import shutil
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+from nodes import Nodes
+
+TOP = Path(__file__).parents[2]
+
+
+def scrape(nodes, which=range(3)):
+    """Each metric's values on those of the nodes that have it."""
+    opener, values = urllib.request.build_opener(urllib.request.ProxyHandler({})), {}
+    for node in which:
+        page = opener.open(f"{nodes.url(node)}/metrics").read().decode()
+        for name, value in re.findall(r"^(tidelog_\w+) (\S+)$", page, re.MULTILINE):
+            values.setdefault(name, []).append(float(value))
+    return values
+
+
+def eventually(holds):
+    while not holds():
+        time.sleep(0.1)
+
+
+def test_every_metric_that_is_named_exists(nodes):
+    eventually(lambda: "tidelog_cluster_problems" in scrape(nodes))
+    served = {name.removesuffix("_count") for name in scrape(nodes)}
+    crates = {f"tidelog_{crate.name}" for crate in (TOP / "crates").iterdir()}
+    for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").glob("*.md")]:
+        assert set(re.findall(r"\btidelog_\w+", page.read_text())) - crates <= served, page
+
+
+def test_they_follow_a_split_and_a_death(tmp_path):
+    with Nodes(tmp_path) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1)
+        nodes.tidelog("partition", "split", "s", 1)
+        eventually(lambda: scrape(nodes)["tidelog_open_partitions"] == [2, 2, 2])
+        assert scrape(nodes)["tidelog_reshards_total"] == [1, 1, 1]
+        eventually(lambda: scrape(nodes).get("tidelog_cluster_problems") == [0])
+        nodes.kill(2)
+        eventually(lambda: scrape(nodes, [0, 1]).get("tidelog_cluster_problems") == [1])
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="the alert rules were not tested: install promtool")
+def test_the_alerts_fire_when_they_should():
+    subprocess.run(["promtool", "test", "rules", TOP / "deploy/alerts.test.yml"], check=True)
