@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -162,7 +162,7 @@ impl Cluster {
         self.wait_until_listening()?;
         if !self.manifest.founded {
             let init = self.command().args(["init", "--cluster", &self.seeds()]).output()?;
-            ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr).trim());
+            ensure!(init.status.success(), "{}", complaint(&init));
             self.manifest.founded = true;
             self.save()?;
         }
@@ -250,6 +250,11 @@ impl Drop for Cluster {
             let _ = self.kill_all();
         }
     }
+}
+
+/// What a command that failed gave as the reason.
+pub(crate) fn complaint(output: &Output) -> String {
+    String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ").into()
 }
 
 fn join_addresses(nodes: &[NodeSpec]) -> String {

@@ -33,6 +33,12 @@ impl NodeSpec {
         self.advertise.as_deref().unwrap_or(&self.listen)
     }
 
+    /// Where a browser finds it.
+    pub fn url(&self) -> String {
+        let is_secured = self.flags.iter().any(|flag| flag.starts_with("--identity"));
+        format!("{}://{}", if is_secured { "https" } else { "http" }, self.http)
+    }
+
     /// Where its log goes.
     pub fn log_path(&self) -> PathBuf {
         self.dir.with_extension("log")

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
-use crate::Cluster;
+use crate::cluster::{Cluster, complaint};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(200);
@@ -17,9 +17,7 @@ impl Cluster {
     /// What `tidelog status --json` prints.
     pub fn status(&self) -> Result<Value> {
         let output = self.command().args(["status", "--json"]).output()?;
-        serde_json::from_slice(&output.stdout)
-            .ok()
-            .with_context(|| String::from_utf8_lossy(&output.stderr).trim().to_owned())
+        serde_json::from_slice(&output.stdout).ok().with_context(|| complaint(&output))
     }
 
     /// Waits until all data has its full count of good replicas.

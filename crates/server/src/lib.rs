@@ -62,3 +62,10 @@ pub enum Security {
     /// Nodes with a certificate and clients with credentials, all over TLS.
     Tls(NodeIdentity),
 }
+
+impl Security {
+    /// The node's certificate and keys, if it has any.
+    pub fn identity(&self) -> Option<&NodeIdentity> {
+        if let Self::Tls(identity) = self { Some(identity) } else { None }
+    }
+}

@@ -33,7 +33,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let Options { dir, listen, http, security, beat, pace, node: config } = options;
     process::abort_on_panic();
     let limits = limits(process::raise_descriptor_limit(), config.memory_bytes);
-    let identity = if let Security::Tls(identity) = &security { Some(identity) } else { None };
+    let identity = security.identity();
     let keys = identity.map(Keys::new).transpose()?;
     let listener = claim_port(&listen, "--listen", &security)?;
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;

@@ -90,7 +90,7 @@ fn main() -> ExitCode {
     });
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     if !output::is_closed(&error) {
-        output::note(format_args!("error: {error:#}"));
+        logging::last_words(&error);
     }
     if error.is::<Usage>() { ExitCode::from(2) } else { ExitCode::FAILURE }
 }

@@ -16,6 +16,17 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
         .ok_or("give a positive time, such as 2.5, 500ms, 12h or 30d")
 }
 
+/// A wait that is added to every record's, so it must have a unit, and may be zero.
+pub fn short_wait(text: &str) -> Result<Duration, &'static str> {
+    let wait = humantime::parse_duration(text).ok();
+    wait.filter(|wait| *wait <= Duration::from_secs(1)).ok_or("give a time from 0s to 1s, such as 3ms")
+}
+
+/// A node's memory. Whoever gives `512` means something else.
+pub fn memory(text: &str) -> Result<u64, &'static str> {
+    bytes(text).ok().filter(|&bytes| bytes >= 1 << 20).ok_or("give at least 1MiB, such as 512MiB or 2GiB")
+}
+
 /// `4096`, `64MB` or `1GiB`.
 pub fn bytes(text: &str) -> Result<u64, &'static str> {
     let bytes = text.parse().ok().map(|size: ByteSize| size.as_u64());

@@ -67,7 +67,10 @@ impl Sockets {
             if let Err(error) = result {
                 tracing::debug!(%error, "a connection has failed");
                 if error.kind() == io::ErrorKind::InvalidData {
-                    let reason = format!("something that these credentials do not trust ({error})");
+                    let reason = format!(
+                        "something that these credentials do not trust ({error}): \
+                         check that it is secured, and of their cluster"
+                    );
                     shared.lock().machine.on_frame(
                         now(),
                         conn,

@@ -243,7 +243,8 @@ impl Links {
         let Some(link) = self.links.get_mut(&node).filter(|link| link.pulse.reachable != reachable) else {
             return;
         };
-        tracing::info!(peer = %node, address = ?link.address, reachable, "link changed");
+        let address = link.address.as_ref().map(Address::as_str);
+        tracing::info!(peer = %node, address, reachable, "link changed");
         link.pulse.reachable = reachable;
         self.is_calm = false;
         link.outbox.clear();

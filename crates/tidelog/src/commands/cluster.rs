@@ -107,7 +107,7 @@ fn print(cluster: &mut Cluster, json: bool) -> Result<()> {
         return output::line(json!({"cluster": cluster.addresses(), "nodes": nodes.collect::<Value>()}));
     }
     let rows = nodes.map(|(node, pid)| {
-        format!("{}\thttp://{}\t{}\t{}", node.listen, node.http, output::list(pid), node.log_path().display())
+        format!("{}\t{}\t{}\t{}", node.listen, node.url(), output::list(pid), node.log_path().display())
     });
     output::table(["NODE\tHTTP\tPID\tLOG".into()].into_iter().chain(rows))?;
     output::line(format_args!(

@@ -9,6 +9,9 @@ use tidelog_protocol::{Credential, CredentialId, Grant, Right};
 use crate::output;
 use crate::session::Session;
 
+const NOT_SECURED: &str =
+    "give an administrator's --credentials. Only a secured cluster has any: see `tidelog certs --help`";
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -32,7 +35,10 @@ enum Action {
     /// Show every credential
     List,
     /// Take a credential's rights away for good, and close its connections
-    Revoke { id: CredentialId },
+    Revoke {
+        /// As `tidelog credential list` shows it
+        id: CredentialId,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -47,14 +53,16 @@ struct Rights {
     /// The streams that it may do anything to, or '*' for all and the cluster itself
     #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
     admin: Vec<String>,
+    /// It may see `tidelog status` and /metrics, as any credential may, and nothing else
+    #[arg(long, conflicts_with_all = ["produce", "consume", "admin"])]
+    monitor: bool,
 }
 
 pub async fn run(Args { action, session }: Args) -> Result<()> {
     let client = session.client()?;
     match action {
         Action::Create { name, out, rights } => {
-            let ours =
-                client.options().credentials.as_ref().context("give an administrator's --credentials")?;
+            let ours = client.options().credentials.as_ref().context(NOT_SECURED)?;
             ensure!(!out.exists(), "{} exists already: give another --out", out.display());
             let proof = client.admin().issue_credential(&name, rights.into_grants()).await?;
             let id = proof.id;

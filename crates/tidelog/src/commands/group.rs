@@ -20,19 +20,34 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Action {
     /// Show every group, or those of one stream
-    List { stream: Option<String> },
+    List {
+        /// The stream's name
+        stream: Option<String>,
+    },
     /// Show a group's members, and about how many records it has yet to commit
-    Describe { stream: String, group: String },
+    Describe {
+        /// The stream's name
+        stream: String,
+        /// The group's name
+        group: String,
+    },
     /// Move a group that has no members, or make it there
     #[command(mut_group("Place", |place| place.required(true)))]
     Reset {
+        /// The stream's name
         stream: String,
+        /// The group's name
         group: String,
         #[command(flatten)]
         place: Place,
     },
     /// Forget a group that has no members
-    Delete { stream: String, group: String },
+    Delete {
+        /// The stream's name
+        stream: String,
+        /// The group's name
+        group: String,
+    },
 }
 
 pub async fn run(Args { action, session }: Args) -> Result<()> {

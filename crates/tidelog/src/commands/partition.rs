@@ -21,19 +21,35 @@ pub struct Args {
 enum Action {
     /// Seal a partition, and open two over its hashes
     Split {
+        /// The stream's name
         stream: String,
+        /// The partition, as `tidelog stream describe` shows it
         id: u64,
         /// The first hash of the right child, in hex [default: the middle]
         #[arg(long, value_name = "HASH")]
         at: Option<KeyHash>,
     },
     /// Seal two neighbours, and open one over their hashes
-    Merge { stream: String, id: u64, neighbour: u64 },
+    Merge {
+        /// The stream's name
+        stream: String,
+        /// The partition, as `tidelog stream describe` shows it
+        id: u64,
+        /// The partition just before or after it
+        neighbour: u64,
+    },
     /// Seal a partition, and open another over the same hashes, on the least loaded nodes
-    Roll { stream: String, id: u64 },
+    Roll {
+        /// The stream's name
+        stream: String,
+        /// The partition, as `tidelog stream describe` shows it
+        id: u64,
+    },
     /// Bring back a range whose majority is gone for good. It first says what may be lost
     ForceSeal {
+        /// The stream's name
         stream: String,
+        /// The partition, as `tidelog stream describe` shows it
         id: u64,
         /// Go ahead, although saved records may be lost
         #[arg(long)]

@@ -83,6 +83,9 @@ fn a_folder_and_a_port_serve_one_node() {
         tidelog(&format!("node --dir {} {flags}", free_dir.display())).fails(1, "already in use");
     }
     assert!(!free_dir.exists());
+    let log = tidelog(&format!("node --dir {taken_dir} --listen {free} --log-format json")).run().stderr;
+    let last_words: Value = serde_json::from_str(log.lines().last().unwrap()).unwrap();
+    assert_eq!(last_words["level"], "ERROR");
 
     let squatter = TcpListener::bind(&free).unwrap();
     let port = squatter.local_addr().unwrap().port();

@@ -195,7 +195,7 @@ fn strangers_are_turned_away() {
 #[test]
 fn http_needs_tls_and_for_all_but_health_a_credential() {
     let cluster = secured(1);
-    let (http, monitor) = (&cluster.nodes()[0].http, issue(&cluster, "monitor", "--consume none"));
+    let (http, monitor) = (&cluster.nodes()[0].http, issue(&cluster, "monitor", "--monitor"));
     let basic = |Proof { id, secret }: &Proof| {
         format!("Authorization: Basic {}\r\n", STANDARD.encode(format!("{id}:{}", secret.reveal())))
     };
@@ -208,6 +208,7 @@ fn http_needs_tls_and_for_all_but_health_a_credential() {
             .contains(" 401 ")
     );
     assert!(get("/metrics", &basic(monitor.proof())).contains("tidelog_ready 1"));
+    run_as(&cluster, "monitor", "stream list").fails(1, "lacks the right");
     cluster.tidelog(&format!("credential revoke {}", monitor.proof().id)).succeeds();
     eventually("it is refused", || get("/metrics", &basic(monitor.proof())).contains(" 401 ").then_some(()));
 }

@@ -21,6 +21,7 @@ const EXCUSE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
+    /// The stream's name
     stream: String,
     #[command(flatten)]
     place: Place,

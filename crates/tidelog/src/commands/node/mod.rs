@@ -40,15 +40,17 @@ pub struct Args {
     /// Names the nodes that may fail together. A partition's replicas go to different zones
     #[arg(long, env = "TIDELOG_ZONE")]
     zone: Option<String>,
-    /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
-    #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::bytes)]
+    /// Near this much memory, producers are slowed down. It is not a hard limit [default: 512MiB]
+    #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
     /// Serve a crowd of clients in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
-    #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = humantime::parse_duration, default_value = "10ms")]
+    #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = units::short_wait)]
+    #[arg(default_value = "10ms")]
     beat: Duration,
     /// Work in turns at least this far apart, such as 3ms. It saves packets, and adds to each hop's wait
-    #[arg(long, env = "TIDELOG_PACE", value_name = "TIME", value_parser = units::duration)]
-    pace: Option<Duration>,
+    #[arg(long, env = "TIDELOG_PACE", value_name = "TIME", value_parser = units::short_wait)]
+    #[arg(default_value = "0s")]
+    pace: Duration,
     /// After a restart, wait for every other replica before voting, rather than for a majority
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
@@ -62,7 +64,8 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
     /// What to log, such as `debug` or `info,tidelog_replica=debug`
-    #[arg(long, env = logging::FILTER_VARIABLE, value_name = "FILTER", default_value = "info")]
+    #[arg(long, env = logging::FILTER_VARIABLE, value_name = "FILTER", value_parser = logging::filter)]
+    #[arg(default_value = "info")]
     log: String,
     /// How to log
     #[arg(long, env = "TIDELOG_LOG_FORMAT", value_enum, default_value = "text")]
@@ -92,7 +95,7 @@ pub fn run(mut args: Args) -> Result<()> {
         listen: args.listen,
         http: args.http,
         beat: args.beat,
-        pace: args.pace.unwrap_or_default(),
+        pace: args.pace,
     };
     let routes = routes(&options)?;
     tidelog_server::run(options, routes)
@@ -101,7 +104,7 @@ pub fn run(mut args: Args) -> Result<()> {
 /// The services on the HTTP port are clients of the cluster like any other, which find it through this node.
 fn routes(options: &Options) -> Result<Routes> {
     let client = Client::new(options.listen.as_str())?;
-    let identity = if let Security::Tls(identity) = &options.security { Some(identity) } else { None };
+    let identity = options.security.identity();
     Ok(Routes {
         guarded: tidelog_dashboard::routes(&client, identity),
         self_guarding: tidelog_kinesis::routes(&client, identity),

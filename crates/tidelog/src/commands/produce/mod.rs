@@ -32,6 +32,7 @@ const QUEUED_BAD_LINES: usize = 4096;
     after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value."#
 )]
 pub struct Args {
+    /// The stream's name
     stream: String,
     /// Give up on a line after this long [default: keep trying]
     #[arg(long, value_name = "SECONDS", value_parser = units::duration)]

@@ -23,6 +23,7 @@ pub struct Args {
 enum Action {
     /// Make a stream
     Create {
+        /// The stream's name
         stream: String,
         /// How many equal partitions it starts with [default: the least that --autoscale allows, or 1]
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
@@ -37,21 +38,31 @@ enum Action {
     List,
     /// Show a stream's open partitions
     Describe {
+        /// The stream's name
         stream: String,
         /// Show sealed partitions too
         #[arg(long)]
         lineage: bool,
     },
     /// Show the last key_seq saved for a key
-    LastKeySeq { stream: String, key: String },
+    LastKeySeq {
+        /// The stream's name
+        stream: String,
+        /// The key
+        key: String,
+    },
     /// Change some of a stream's settings, and keep the rest
     Configure {
+        /// The stream's name
         stream: String,
         #[command(flatten)]
         settings: Settings,
     },
     /// Delete a stream and all its records, for good
-    Delete { stream: String },
+    Delete {
+        /// The stream's name
+        stream: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
