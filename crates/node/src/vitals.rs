@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_consensus::Group;
 use tidelog_control::Map;
-use tidelog_protocol::{Block, BootId, Digest, LogId, NodeId, Offset, PartitionId};
+use tidelog_protocol::{Block, BootId, Digest, NodeId, Offset, PartitionId};
 use tidelog_replica::Phase;
 
 use crate::Node;
@@ -146,10 +146,11 @@ impl Node {
 
     /// Every replica that it hosts.
     pub fn inspect(&self) -> impl Iterator<Item = ReplicaView<'_>> {
-        self.groups().map(|group| {
-            let replica =
-                if let LogId::Partition(id) = group.id() { self.partitions.replica(id) } else { None };
-            ReplicaView { group, partition: replica.map(|it| (it.phase(), it.offsets().end, it.digest())) }
-        })
+        let partitions = self.partitions.active().map(|it| ReplicaView {
+            group: &it.group,
+            partition: Some((it.phase(), it.offsets().end, it.digest())),
+        });
+        let seats = self.metadata.seat.group().into_iter().chain(self.ledgers.groups());
+        partitions.chain(seats.map(|group| ReplicaView { group, partition: None }))
     }
 }

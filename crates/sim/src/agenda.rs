@@ -1,36 +1,64 @@
 //! Things that are to happen, in order of time.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
 
 use tidelog_protocol::Instant;
 
 /// Events at the same instant keep the order in which they were added, so that runs replay.
 pub(crate) struct Agenda<T> {
-    events: BTreeMap<(Instant, u64), T>,
+    items: BinaryHeap<Item<T>>,
     added: u64,
+}
+
+/// The sooner is the greater, so that the heap gives it first.
+struct Item<T> {
+    at: Instant,
+    number: u64,
+    event: T,
 }
 
 impl<T> Default for Agenda<T> {
     fn default() -> Self {
-        Self { events: BTreeMap::new(), added: 0 }
+        Self { items: BinaryHeap::new(), added: 0 }
     }
 }
 
 impl<T> Agenda<T> {
     pub fn add(&mut self, at: Instant, event: T) {
         self.added += 1;
-        self.events.insert((at, self.added), event);
+        self.items.push(Item { at, number: self.added, event });
     }
 
     pub fn next_at(&self) -> Instant {
-        self.events.first_key_value().map_or(Instant::NEVER, |((at, _), _)| *at)
+        self.items.peek().map_or(Instant::NEVER, |item| item.at)
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&T) -> bool) {
-        self.events.retain(|_, event| is_kept(event));
+        self.items.retain(|item| is_kept(&item.event));
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        self.events.pop_first().map(|(_, event)| event)
+        self.items.pop().map(|item| item.event)
     }
 }
+
+impl<T> Ord for Item<T> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.at, other.number).cmp(&(self.at, self.number))
+    }
+}
+
+impl<T> PartialOrd for Item<T> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<T> PartialEq for Item<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl<T> Eq for Item<T> {}

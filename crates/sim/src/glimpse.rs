@@ -54,6 +54,14 @@ impl Glimpse {
             == (group.id(), group.applied(), leading_term(group), group.is_recovering(), group.is_demoted())
     }
 
+    /// The same, but taking nothing on trust.
+    pub(crate) fn shows(&self, view @ ReplicaView { group, partition }: ReplicaView<'_>) -> bool {
+        self.is_current(view)
+            && (&self.voters, self.has_settled_voters)
+                == (&group.members().voters, group.has_settled_members())
+            && self.phase.as_ref().map(|phase| (phase, self.content.0, self.content.1)) == partition
+    }
+
     /// Whether more has happened since `before` than that records were added.
     pub(crate) fn is_a_milestone(&self, before: Option<&Self>) -> bool {
         before.is_none_or(|before| {

@@ -1,5 +1,6 @@
 //! What clients sent and what they got back. The checks read nothing else of theirs.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::time::Duration;
 
@@ -17,7 +18,11 @@ impl Van {
 
     /// Where its records fall.
     pub fn hash(self) -> KeyHash {
-        HashFunction::Xxh3.hash(&self.key())
+        // The checks ask this of every write, again and again.
+        thread_local!(static KNOWN: RefCell<FastMap<Van, KeyHash>> = RefCell::default());
+        KNOWN.with_borrow_mut(|known| {
+            *known.entry(self).or_insert_with(|| HashFunction::Xxh3.hash(&self.key()))
+        })
     }
 }
 

@@ -52,3 +52,31 @@ impl fmt::Debug for Host {
         fmt::Display::fmt(self, f)
     }
 }
+
+/// Something for each machine. It is looked up a dozen times in every turn, so it is not hashed.
+#[derive(Default)]
+pub(crate) struct PerHost<T>(Vec<T>);
+
+impl<T: Default> PerHost<T> {
+    pub fn get(&self, host: Host) -> Option<&T> {
+        self.0.get(Self::slot(host))
+    }
+
+    pub fn of(&mut self, host: Host) -> &mut T {
+        let slot = Self::slot(host);
+        if slot >= self.0.len() {
+            self.0.resize_with(slot + 1, T::default);
+        }
+        &mut self.0[slot]
+    }
+
+    fn slot(host: Host) -> usize {
+        match host {
+            Host::Operator => 0,
+            Host::Node(index) => 4 * index + 1,
+            Host::Gateway(index) => 4 * index + 2,
+            Host::Consumer(index) => 4 * index + 3,
+            Host::Worker(index) => 4 * index + 4,
+        }
+    }
+}

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame};
-use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
+use tidelog_protocol::{Address, FastSet, Instant, Random, codec};
 
 use self::pipe::{Pipe, PipeId, Segment};
 use self::transit::Transit;
@@ -27,6 +27,7 @@ pub use self::weather::Weather;
 use crate::Host;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
+use crate::host::PerHost;
 
 /// Something that the network has for a process.
 pub(crate) enum Arrival {
@@ -62,7 +63,7 @@ pub(crate) struct Net {
     now: Instant,
     random: Random,
     pipes: Vec<Pipe>,
-    ports: FastMap<Host, Port>,
+    ports: PerHost<Port>,
     /// Nothing gets from the first to the second.
     cuts: FastSet<(Host, Host)>,
     snares: Vec<Snare>,
@@ -86,7 +87,7 @@ impl Net {
     }
 
     pub fn has_arrivals(&self, host: Host) -> bool {
-        self.ports.get(&host).is_some_and(|port| !port.inbox.is_empty())
+        self.ports.get(host).is_some_and(|port| !port.inbox.is_empty())
     }
 
     /// The network as the process on `host` sees it. What it writes is sent when this is dropped.
@@ -141,16 +142,16 @@ impl Net {
 
     /// The far ends of `host`'s open connections.
     pub fn peers_of(&self, host: Host) -> impl Iterator<Item = Host> {
-        let conns = self.ports.get(&host).into_iter().flat_map(|port| &port.conns);
+        let conns = self.ports.get(host).into_iter().flat_map(|port| &port.conns);
         conns.filter(|pipe| self.pipes[pipe.0].conn.is_some()).map(|pipe| self.pipes[pipe.reverse().0].from)
     }
 
     fn port(&mut self, host: Host) -> &mut Port {
-        self.ports.entry(host).or_default()
+        self.ports.of(host)
     }
 
     fn any_conn(&mut self, host: Host) -> Option<PipeId> {
-        let conns = self.ports.get(&host)?.conns.iter().copied();
+        let conns = self.ports.get(host)?.conns.iter().copied();
         self.random.any_of(conns.filter(|pipe| self.pipes[pipe.0].conn.is_some()))
     }
 
@@ -212,7 +213,7 @@ impl Sockets<'_> {
     }
 
     fn pipe(&self, conn: ConnId) -> Option<PipeId> {
-        let pipe = *self.net.ports.get(&self.host)?.conns.get(conn.0 as usize)?;
+        let pipe = *self.net.ports.get(self.host)?.conns.get(conn.0 as usize)?;
         self.net.pipes[pipe.0].conn.map(|_| pipe)
     }
 }

@@ -73,6 +73,7 @@ impl Pipe {
     /// Takes the next whole frame from the outbox, unless the window is full.
     pub fn take_frame(&mut self, window_bytes: usize) -> Option<Vec<u8>> {
         let length = u32::from_le_bytes(*self.outbox.first_chunk()?) as usize;
-        (self.unread_bytes < window_bytes).then(|| self.outbox.drain(..HEADER_BYTES + length).collect())
+        (self.unread_bytes < window_bytes)
+            .then(|| self.outbox.drain(..HEADER_BYTES + length).as_slice().to_vec())
     }
 }

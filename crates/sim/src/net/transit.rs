@@ -153,7 +153,7 @@ impl Net {
 
     fn arrive(&mut self, id: PipeId, segment: Segment) {
         let back = id.reverse();
-        let port = self.ports.entry(self.pipes[back.0].from).or_default();
+        let port = self.ports.of(self.pipes[back.0].from);
         if matches!(segment, Segment::Connect) && port.state == PortState::Listening {
             self.pipes[back.0].conn = Some(ConnId(port.conns.len() as u64));
             port.conns.push(back);

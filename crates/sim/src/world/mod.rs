@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tidelog_protocol::net::{Endpoint, Network};
-use tidelog_protocol::{FastMap, Instant, Now, Random, frame};
+use tidelog_protocol::{Instant, Now, Random, frame};
 
 pub use self::clients::Producer;
 use self::cpu::Cpu;
@@ -28,6 +28,7 @@ use crate::agenda::Agenda;
 use crate::check::{Checked, Checker};
 use crate::clients::{Client, Consumer, Gateway, Operator, Worker};
 use crate::dice::Dice;
+use crate::host::PerHost;
 use crate::net::{Arrival, Net, Sockets};
 use crate::{Host, require, trace};
 
@@ -41,7 +42,7 @@ pub struct World {
     random: Random,
     net: Net,
     turns: Agenda<Host>,
-    cpus: FastMap<Host, Cpu>,
+    cpus: PerHost<Cpu>,
     servers: Vec<Server>,
     gateways: Vec<Gateway>,
     consumers: Vec<Consumer>,
@@ -132,11 +133,11 @@ impl World {
     }
 
     fn cpu(&mut self, host: Host) -> &mut Cpu {
-        self.cpus.entry(host).or_default()
+        self.cpus.of(host)
     }
 
     fn is_due(&self, host: Host) -> bool {
-        self.cpus.get(&host).is_some_and(|cpu| cpu.turn_at == self.now && !cpu.is_paused)
+        self.cpus.get(host).is_some_and(|cpu| cpu.turn_at == self.now && !cpu.is_paused)
     }
 
     fn wake(&mut self, host: Host) {

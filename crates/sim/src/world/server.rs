@@ -1,6 +1,6 @@
 //! A machine that runs a node: its disk, and the threads that would do the node's disk work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidelog_node::{Config, Node};
@@ -81,6 +81,23 @@ impl Process {
         Ok(())
     }
 
+    /// Brings `replicas` up to date. Gives the place of each that has changed, and what it was before.
+    fn look_again(&mut self) -> Vec<(usize, Option<Glimpse>)> {
+        let room = Vec::with_capacity(self.replicas.len());
+        let (mut earlier, mut changes) =
+            (VecDeque::from(std::mem::replace(&mut self.replicas, room)), Vec::new());
+        for view in self.node.inspect() {
+            match earlier.iter().position(|it| it.log == view.group.id()).and_then(|at| earlier.remove(at)) {
+                Some(before) if before.shows(view) => self.replicas.push(before),
+                before => {
+                    changes.push((self.replicas.len(), before));
+                    self.replicas.push(Glimpse::of(view));
+                }
+            }
+        }
+        changes
+    }
+
     /// The process ends, with its jobs begun and perhaps half done.
     pub fn die(mut self, disk: &MemoryDisk, random: &mut Random) {
         disk.fail_after(random.one_of([0, 1, 1, 1, 2, 3, 4, 6]));
@@ -134,15 +151,14 @@ impl World {
         let is_unchanged =
             process.node.inspect().all(|view| earlier.next().is_some_and(|it| it.is_current(view)));
         if !is_unchanged || earlier.next().is_some() {
-            let replicas: Vec<_> = process.node.inspect().map(Glimpse::of).collect();
-            for replica in replicas.iter().filter(|replica| !process.replicas.contains(replica)) {
+            for (at, before) in process.look_again() {
+                let replica = &process.replicas[at];
                 self.checker.on_replica(process.id, replica)?;
-                if replica.is_a_milestone(process.replicas.iter().find(|before| before.log == replica.log)) {
+                if replica.is_a_milestone(before.as_ref()) {
                     tracing::debug!("{replica}");
                     self.milestone_on = Some(index);
                 }
             }
-            process.replicas = replicas;
         }
         if process.is_stopping && process.node.may_stop() {
             self.kill(index);

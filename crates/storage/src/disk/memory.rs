@@ -47,7 +47,7 @@ struct File {
     synced_len: usize,
     is_stamped: bool,
     /// What each sector that has changed since the last sync held then, by where it starts.
-    synced_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
+    synced_sectors: BTreeMap<usize, Box<[u8; SECTOR_BYTES]>>,
 }
 
 impl MemoryDisk {
@@ -325,7 +325,7 @@ impl File {
         for start in (range.start - range.start % SECTOR_BYTES..range.end).step_by(SECTOR_BYTES) {
             self.synced_sectors.entry(start).or_insert_with(|| {
                 let held = &self.bytes[start..self.bytes.len().min(start + SECTOR_BYTES)];
-                let mut sector = [0; SECTOR_BYTES];
+                let mut sector = Box::new([0; SECTOR_BYTES]);
                 sector[..held.len()].copy_from_slice(held);
                 sector
             });
@@ -343,7 +343,7 @@ impl File {
         }
         for (start, sector) in &self.synced_sectors {
             if !random.random_bool(keep_chance) {
-                self.bytes.iter_mut().skip(*start).zip(sector).for_each(|(byte, synced)| *byte = *synced);
+                self.bytes.iter_mut().skip(*start).zip(&**sector).for_each(|(byte, synced)| *byte = *synced);
             }
         }
         self.sync();
