@@ -23,6 +23,8 @@ use crate::machine::Home;
 const MAX_HISTORY_FEEDS: usize = 16;
 /// How many legs are fetched before their turn.
 const MAX_AHEAD_FEEDS: usize = 8;
+/// Each of those takes a record, however little its credit. So a small buffer can afford fewer.
+const BUFFER_BYTES_PER_AHEAD_FEED: usize = 4 << 10;
 const MIN_WINDOW_BYTES: usize = 256;
 const MAX_WINDOW_BYTES: usize = 1 << 20;
 const AT_ONCE: Instant = Instant(0);
@@ -118,7 +120,7 @@ impl Walk {
             if self.queue.is_empty() && self.must_replan {
                 self.replan();
             }
-            let (was_full, window) = (self.is_full(), self.window_bytes(true));
+            let was_full = self.is_full();
             let leg = self.queue.pop_front()?;
             let Some(feed) = self.feeds.get_mut(&leg) else { continue };
             let Some(page) = feed.take_page() else {
@@ -130,7 +132,7 @@ impl Walk {
             self.buffered_bytes -= page.bytes();
             feed.queued = false;
             enqueue(&mut self.queue, leg, feed);
-            if was_full || feed.credit_due(window).is_some() {
+            if was_full || self.feeds[&leg].credit_due(self.window_bytes(true)).is_some() {
                 self.sweep_at = AT_ONCE;
             }
             let records = self.position.deliver(leg, page);
@@ -243,8 +245,9 @@ impl Walk {
         let working = self.feeds.iter().filter(|(_, feed)| feed.ready && feed.failing_since().is_none());
         let history_places =
             MAX_HISTORY_FEEDS.saturating_sub(working.filter(|(leg, _)| is_sealed(leg)).count());
+        let affordable = (self.buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS);
         let ahead_places =
-            MAX_AHEAD_FEEDS.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
+            affordable.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
 
         let is_new = |leg: &Leg| !self.feeds.contains_key(leg);
         let (history, tails): (Vec<_>, Vec<_>) = ready.into_iter().filter(is_new).partition(is_sealed);
@@ -295,10 +298,12 @@ impl Walk {
     }
 
     /// Credit is dealt evenly out of half the buffer. The feeds being delivered set the pace, so they get at
-    /// least a quarter between them. The rest is for overdrafts.
+    /// least a quarter between them. The rest is for overdrafts, unless the application has taken all there
+    /// is. Then it is waiting for the network, and they get all the room.
     fn window_bytes(&self, is_ready: bool) -> usize {
         let even = self.buffer_bytes / 2 / self.feeds.len().max(1);
-        let least = if is_ready { self.buffer_bytes / 4 / self.ready_feeds.max(1) } else { 0 };
+        let room = if self.queue.is_empty() { self.buffer_bytes.saturating_sub(self.buffered_bytes) } else { 0 };
+        let least = if is_ready { room.max(self.buffer_bytes / 4) / self.ready_feeds.max(1) } else { 0 };
         even.max(least).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
