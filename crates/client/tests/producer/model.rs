@@ -33,6 +33,8 @@ pub struct Model {
     pub stream: Option<StreamId>,
     pub hash: HashFunction,
     pub log: Vec<Stored>,
+    /// Its verdicts name no partition to go to.
+    pub withholds_routes: bool,
     partitions: BTreeMap<PartitionId, Partition>,
     /// The first and last `key_seq` of each key.
     spans: BTreeMap<Vec<u8>, (u64, u64)>,
@@ -41,8 +43,16 @@ pub struct Model {
 
 impl Model {
     pub fn new(partitions: u32) -> Self {
-        let (hash, log, spans) = Default::default();
-        let mut model = Self { stream: None, hash, log, spans, partitions: BTreeMap::new(), next_id: 1 };
+        let (hash, log, spans, withholds_routes) = Default::default();
+        let mut model = Self {
+            stream: None,
+            hash,
+            log,
+            spans,
+            partitions: BTreeMap::new(),
+            withholds_routes,
+            next_id: 1,
+        };
         model.recreate(partitions);
         model
     }
@@ -162,6 +172,9 @@ impl Model {
     }
 
     fn routes(&self) -> Routes {
-        Routes { epoch: self.next_id, partitions: self.open() }
+        Routes {
+            epoch: self.next_id,
+            partitions: if self.withholds_routes { Vec::new() } else { self.open() },
+        }
     }
 }

@@ -273,6 +273,21 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
 }
 
 #[test]
+fn a_redirect_that_leads_nowhere_new_is_not_chased_round_and_round() {
+    let (mut world, producer) = start(1);
+    world.model.reshard(&[PartitionId(1)], vec![HashRange::ALL]);
+    world.model.withholds_routes = true;
+    let token = world.submit(producer, Write::new("van", "x"));
+    let ((), reached) = marks::watch(None, || world.run_ms(1000));
+    assert!(reached.contains_key("redirect led nowhere new"));
+    assert!(world.batches().count() < 20);
+
+    world.model.withholds_routes = false;
+    world.run_ms(5000);
+    assert!(is_saved(&world, token) && world.model.log.len() == 1);
+}
+
+#[test]
 fn revoked_credentials_end_the_wait() {
     let (mut world, producer) = start(1);
     world.unreachable.insert(PartitionId(1));

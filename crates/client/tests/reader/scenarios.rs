@@ -163,6 +163,22 @@ fn deep_lineage_is_fetched_ahead_and_leaves_a_small_checkpoint() {
 }
 
 #[test]
+fn a_reader_that_keeps_up_moves_most_of_even_a_small_buffer_in_each_round_trip() {
+    let (mut lineage, records, value_bytes, buffer_bytes) = (Lineage::new(1, 1, 64), 2000, 500, 6000);
+    for _ in 0..20 {
+        lineage.write(records / 20);
+        lineage.reshard(0, 1, 1);
+    }
+    let mut world = World::new(1, lineage);
+    world.cluster.value_bytes = value_bytes;
+    let reader = world.read(ReaderOptions { buffer_bytes, ..until_end() });
+    let round_trips = world.run_until(60_000, |world| world.app(reader).ended.is_some()) / TICK_MS;
+    assert!(world.has_read_all(reader, ALL));
+    let bytes_each = records * value_bytes / round_trips as usize;
+    assert!(bytes_each > buffer_bytes * 2 / 3, "{bytes_each} bytes in each round trip");
+}
+
+#[test]
 fn a_stuck_application_holds_no_more_than_its_buffer_however_many_partitions_it_reads() {
     let mut world = World::new(1, Lineage::new(1, 1024, 4096));
     world.cluster.value_bytes = 4000;

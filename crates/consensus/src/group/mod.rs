@@ -5,6 +5,8 @@ mod leading;
 mod progress;
 mod recovery;
 mod snapshots;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;

@@ -152,3 +152,27 @@ impl MapCopy {
         MapUpdate::Changes { after, changes: self.recent.range(first..).cloned().collect() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::SeedableRng;
+    use tidelog_protocol::Random;
+    use tidelog_storage::{MemoryDisk, Options};
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_cannot_be_read_is_replaced_so_that_later_changes_can_be() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = Store::open(disk, Options::TINY, &mut Random::seed_from_u64(1)).unwrap();
+        let (command, block) = (Bytes::from_static(&[0xff]), Bytes::new());
+        store.log(LogId::Map).append(vec![Entry { index: 1, term: TERM, command, block }]);
+
+        let mut copy = MapCopy::load(&mut store, 1 << 20);
+        assert_eq!(*copy.map(), Map::default());
+        let saved_at = copy.log.snapshot().unwrap().position.index;
+        assert!(saved_at > 1 && copy.replay(saved_at).is_some());
+    }
+}

@@ -11,6 +11,7 @@ mod coverage;
 mod crashes;
 mod cuts;
 mod damage;
+mod floods;
 mod late_signals;
 mod links;
 mod producers;

@@ -246,8 +246,7 @@ impl Walk {
         let history_places =
             MAX_HISTORY_FEEDS.saturating_sub(working.filter(|(leg, _)| is_sealed(leg)).count());
         let affordable = (self.buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS);
-        let ahead_places =
-            affordable.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
+        let ahead_places = affordable.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
 
         let is_new = |leg: &Leg| !self.feeds.contains_key(leg);
         let (history, tails): (Vec<_>, Vec<_>) = ready.into_iter().filter(is_new).partition(is_sealed);
@@ -302,7 +301,8 @@ impl Walk {
     /// is. Then it is waiting for the network, and they get all the room.
     fn window_bytes(&self, is_ready: bool) -> usize {
         let even = self.buffer_bytes / 2 / self.feeds.len().max(1);
-        let room = if self.queue.is_empty() { self.buffer_bytes.saturating_sub(self.buffered_bytes) } else { 0 };
+        let room =
+            if self.queue.is_empty() { self.buffer_bytes.saturating_sub(self.buffered_bytes) } else { 0 };
         let least = if is_ready { room.max(self.buffer_bytes / 4) / self.ready_feeds.max(1) } else { 0 };
         even.max(least).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }

@@ -1,0 +1,38 @@
+//! More than a queue can hold. The random search has too little data to fill one.
+
+use tidelog_protocol::wire::{AdminRequest, Request};
+
+use crate::script::*;
+
+#[test]
+fn more_is_written_during_an_outage_than_a_partition_can_queue() {
+    Scenario::of(3, 1).reaches("partition's queue is full").play(|s| {
+        let [leader, one, other] = s.members(P1);
+        let producers: Vec<_> = (0..48).map(|_| s.write_through(leader)).collect();
+        s.wait(ms(100));
+        [one, other].into_iter().for_each(|follower| s.kill(follower));
+        s.wait(ms(100));
+        let writes: Vec<_> = (0..)
+            .zip(producers)
+            .flat_map(|(van, it)| s.write(it, Reading { padding_bytes: 200_000, ..Van(van).into() }, None))
+            .collect();
+        s.wait(ms(300));
+        s.start(one);
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+    });
+}
+
+#[test]
+fn more_calls_come_at_once_than_the_controller_can_queue() {
+    Scenario::of(3, 1).reaches("controller's queue is full").play(|s| {
+        let leader = s.leader(METADATA);
+        s.seat_operator(Some(leader));
+        let trap = s.hold(acks(METADATA));
+        let calls: Vec<_> = (0..4200).map(|_| s.call(Request::Admin(AdminRequest::Status))).collect();
+        s.wait(ms(100));
+        s.release(trap);
+        s.wait(secs(5));
+        let are_answered = calls.iter().all(|call| s.reply(*call).is_some_and(Result::is_ok));
+        s.expect(Promise::Majority, are_answered, "a call that was dropped is not made again");
+    });
+}
