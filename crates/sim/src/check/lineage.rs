@@ -46,6 +46,10 @@ pub(crate) struct Lineage {
 impl Lineage {
     /// Some node's map has changed.
     pub fn observe(&mut self, map: &Map) -> Checked {
+        // Most often it has just caught up, and comparing is cheaper than encoding.
+        if map.index() > 0 && *map == self.map {
+            return Ok(());
+        }
         let digest = tidelog_protocol::codec::checksum(&tidelog_protocol::codec::encode(map));
         let agrees = *self.digests.entry(map.index()).or_insert(digest) == digest;
         require!(Agreement, agrees, "there are two different maps at index {}", map.index());
