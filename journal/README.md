@@ -39,7 +39,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A new producer was told "unknown" by a node that had just started](bugs/routes-older-than-retention.md)
   - [A producer never heard of nodes that joined after it](bugs/producer-never-heard-of-new-nodes.md)
   - [A client took over five seconds to find a node that worked](bugs/client-walked-through-lost-nodes.md)
-  - [Some writes waited while a zone was cut off (not fixed)](bugs/clients-stayed-in-a-cut-off-zone.md)
+  - [Clients stayed in a zone that was cut off](bugs/clients-stayed-in-a-cut-off-zone.md)
   - [Clusters that are starved of processor time stall for a minute (not fixed)](bugs/starved-clusters-stall.md)
 
 ## Reading
@@ -83,6 +83,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [The first version](first-version.md)
 - [The beat: wait once, in the socket](the-beat.md)
 - [Connections: relay through one node](connections.md)
+- [Finding a home when a zone is lost](finding-a-home.md)
 - [Overload that fed itself](overload.md)
 - [One slow node](slow-nodes.md)
 - [What an idle node does](calm-links.md)
@@ -93,7 +94,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [1,000 nodes lose a zone](losing-a-zone.md)
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
-  - [With very slow syncs, one producer cannot keep up (not fixed)](bugs/slow-syncs-cap-a-producer.md)
+  - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)
 
 ## Other ways in
 

@@ -31,5 +31,5 @@ The late stall breaks the limit of 5 s, and we have not found its cause. The mac
 loss to 1.9, and its links kept going out of reach and coming back. Repair is limited for each node, but here 25 nodes share two cores,
 and after 30 s the copying of several thousand sealed files joins the rolls. We would first try a limit on copies for the whole cluster.
 
-A home also learns that a node is dead only by waiting 700 ms for it, and a client that moves to a new home starts that over. That may
-explain the jumps.
+A home also learnt that a node was dead only by waiting 700 ms for it, and a client that moved to a new home started that over. That may
+explain the jumps. It has [since been cured](finding-a-home.md).

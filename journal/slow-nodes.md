@@ -49,7 +49,8 @@ Two accusers were enough. Starting 1,000 nodes on a starved machine got a dozen 
 group changed leader six times. Any two of a leader's 999 peers could condemn it. Now a majority of those that timed a node
 must agree, each needs three timings, and at most a third of the nodes are shunned at once.
 
-## Not done
+## A node that stays slow
 
-A shunned node has no traffic, so nobody can tell whether it has got better. After a minute it is given work again, and
-if it is still slow the same few seconds are lost again.
+A shunned node had no traffic, so nobody could tell whether it had got better. After a minute it was given work again, and the same
+few seconds were lost again. Now it keeps pinging eight peers, and tells them how long its one sync a second takes. Each verdict starts the
+minute afresh. In a cluster that is idle there is nothing to compare it with, and it is let back.

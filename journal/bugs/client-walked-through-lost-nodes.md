@@ -24,5 +24,4 @@ With six of eight lost, one seed in some 20,000 still took over five seconds. Ru
 
 Runs that took 3.5 s or more, and were not excused, fell from 15 of 2,543 to 13 of 8,513. None of those took 4.5 s.
 
-**Not wholly fixed.** The cost still grows with the number of lost nodes in a row. Asking several at once would end that. It was not tried,
-since every stalled client of a large fleet would then dial several times as often.
+The cost still grew with the number of lost nodes in a row, until clients learnt to [leave a whole zone at once](../finding-a-home.md).

@@ -1,4 +1,4 @@
-# With very slow syncs, one producer cannot keep up (not fixed)
+# With very slow syncs, one producer could not keep up
 
 **Seen.** The process tests were run twice on two cores. All 60 passed the first time. The second time, 1,000 other nodes were
 running on the machine, at a load average of up to 1,190. `records_flow_while_the_metadata_group_is_down` and
@@ -18,7 +18,7 @@ takes 0.4 to 0.8 s.
 At a third of that rate, with tiny records and 450 ms syncs, the longest wait was 1.4 s, and 3.7 s when the leader was killed.
 So the partition does take writes again in time, and the tests' new records wait behind a backlog.
 
-The likely cap is the producer's window, of 1 MiB for each partition: a round trip then takes about 1.4 s, and the load is
+Our first guess was the producer's window, of 1 MiB for each partition: a round trip then takes about 1.4 s, and the load is
 about 0.8 MiB a second by the window's count. The tests were not changed.
 
 **Two cures that failed.** We played the same load with `tidelog bench`, on a busy machine, with `slow-disk` on all nodes.
@@ -30,5 +30,31 @@ With 450 ms syncs, a run either keeps up throughout, with waits of 1.4 s, or fal
 | a window of 4 MiB | 0 of 1 | 16 s |
 | a leader's queue waits 3 s, not 1 s, before it says "busy" | 4 of 8 | 15 s |
 
-So the window is not the whole cause. We kept neither.
-We have not looked at whether leaders change in the runs that fall behind.
+So the window was not the whole cause.
+
+## Three causes
+
+Our next guess was that the producer left its home after a second without a receipt, and so missed them all. That is true, and curing it
+alone changed nothing. A trace of the receipts in the simulator showed the rest. Scenario: `a_producer_keeps_up_while_every_disk_is_slow`.
+
+1. **The leader said "busy" when it was only slow.** A large entry takes two syncs, and each may queue behind another. So the queue stood
+   still for over a second, and each "busy" halved the window. The queue now gets four of the node's own syncs, if that is longer.
+2. **The producer blamed its home.** A probe was answered only after the entries ahead of it. The leader now says at once that the probe is
+   *pending*, which proves that the way there works.
+3. **The window.** A producer with fewer than four partitions now shares 4 MiB among them. We did not raise it for all, since eight
+   producers could then overfill a partition's queue of 8 MiB.
+
+How far behind the producer is after 12 s at 0.8 MB/s, in simulated seconds, over ten seeds:
+
+| cured | 450 ms | 700 ms |
+|---|---|---|
+| none | 10 to 24 | 36 to 42 |
+| 1 | 9 to 12 | 21 to 22 |
+| 2 | 12 to 23 | 38 to 46 |
+| 3 | 3 to 21 | 40 to 50 |
+| 1 and 2 | 4 to 8 | 13 to 16 |
+| 1 and 3 | 2.0 to 3.6 | 5.7 to 8.0 |
+| 2 and 3 | 12 to 23 | 39 to 50 |
+| **all** | **2.7 to 3.6** | **2.8 to 4.9** |
+
+That is why each cure had failed by itself. What is left is two commits: a batch waits for the one before it.

@@ -1,4 +1,4 @@
-//! Telling clients when the cluster's nodes change.
+//! Telling clients of the cluster's nodes, and again when those change.
 //!
 //! A client asks for the members when it connects, and may then stay for weeks. If every node that it heard
 //! of has left by the time that its home does, it is lost. So its question stays open, and is answered again.
@@ -6,14 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::seq::{IndexedRandom, SliceRandom};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Call, NodeFrame, Response};
+use tidelog_protocol::wire::{Call, Contact, Members, NodeFrame, Response};
 use tidelog_protocol::{Instant, Member, marks};
 
 use crate::Node;
+use crate::base::Base;
 
 /// A node with many clients waits longer between two bulletins.
 const PAUSE_A_CLIENT: Duration = Duration::from_millis(1);
+const NAMED_IN_REACH: usize = 12;
+/// If it is this node that is cut off, these are the way out.
+const NAMED_OUT_OF_REACH: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Bulletin {
@@ -47,5 +52,24 @@ impl Node {
     fn name_members(&mut self, call: Call) {
         let members = Response::Members(self.some_members());
         self.answer(call.caller, NodeFrame::Reply(call.id, Ok(members)));
+    }
+
+    fn some_members(&mut self) -> Members {
+        let Base { me, links, random, .. } = &mut self.base;
+        // A node that reaches nobody says so, and does not vouch for those that it has merely not tried.
+        let is_alone = links.connected().next().is_none();
+        let is_in_reach = |node| if is_alone { node == *me } else { links.is_reachable(node) };
+        let staying = self.map.map().nodes().filter(|it| !it.superseded && !it.draining);
+        let usable = staying.filter(|it| is_alone || !links.is_slow(it.member.id));
+        let (near, far): (Vec<_>, Vec<_>) = usable.partition(|it| is_in_reach(it.member.id));
+        let mut chosen: Vec<_> = near.choose_multiple(random, NAMED_IN_REACH).collect();
+        chosen.extend(far.choose_multiple(random, NAMED_OUT_OF_REACH));
+        chosen.shuffle(random);
+        let contacts = chosen.into_iter().map(|it| Contact {
+            address: it.member.address.clone(),
+            zone: it.zone.clone(),
+            is_in_reach: is_in_reach(it.member.id),
+        });
+        Members { zone: self.config.zone.clone(), contacts: contacts.collect() }
     }
 }

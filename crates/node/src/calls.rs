@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Member, PartitionId, marks};
@@ -15,7 +14,6 @@ use crate::suspicion::registered_at;
 
 /// After this long the metadata group may be down, and old routes are better than none.
 const CATCHING_UP_TIME: Duration = Duration::from_secs(1);
-const MAX_MEMBERS: usize = 16;
 
 /// What one copy of the map makes of a question.
 pub(crate) enum Lookup {
@@ -78,20 +76,6 @@ impl Node {
 
     pub(crate) fn member(&self) -> Member {
         Member { id: self.base.me, address: self.config.advertise.clone() }
-    }
-
-    pub(crate) fn some_members(&mut self) -> Vec<Member> {
-        let links = &self.base.links;
-        // A node that reaches nobody says so, and does not name those that it has merely not tried.
-        let is_alone = links.connected().next().is_none();
-        let is_up = |node| {
-            if is_alone { node == self.base.me } else { links.is_reachable(node) && !links.is_slow(node) }
-        };
-        let usable =
-            self.map.map().nodes().filter(|it| !it.superseded && !it.draining && is_up(it.member.id));
-        let mut chosen = usable.choose_multiple(&mut self.base.random, MAX_MEMBERS);
-        rand::seq::SliceRandom::shuffle(&mut chosen[..], &mut self.base.random);
-        chosen.into_iter().map(|node| node.member.clone()).collect()
     }
 }
 

@@ -256,6 +256,7 @@ impl Node {
         peers.dedup();
         peers.into_iter().for_each(|peer| self.base.links.watch(peer));
         self.base.links.check_calm();
+        self.base.links.stay_under_observation();
         self.clients.should_be_warned = true;
         if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
             self.base.links.witnessed.retain(|node, _| self.map.map().node(*node).is_some());

@@ -57,7 +57,8 @@ impl Node {
                         let Base { me, links, random, .. } = &mut self.base;
                         let others =
                             replicas.iter().copied().filter(|node| node != me && links.is_reachable(*node));
-                        let any = others.choose(random);
+                        let prompt = others.clone().filter(|node| !links.is_overdue(*node));
+                        let any = prompt.choose(random).or_else(|| others.choose(random));
                         self.forward(any, errand);
                     }
                     None => self.forward(elsewhere(), errand),
@@ -69,12 +70,20 @@ impl Node {
     }
 
     fn submit(&mut self, errand: Errand) {
-        if errand.hops > 1
-            && self.partitions.replica(errand.partition()).is_some_and(|it| it.group.can_propose())
-        {
+        let leading = self.partitions.replica(errand.partition()).filter(|it| it.group.can_propose());
+        let entries_in_flight = leading.map(|replica| replica.group.entries_in_flight());
+        if errand.hops > 1 && leading.is_some() {
             self.base
                 .links
                 .post(errand.caller.node, PeerMessage::Leads(LogId::Partition(errand.partition())));
+        }
+        // Left in silence for as long as slow disks take, the producer would move home, and miss its receipts.
+        if let (Task::Write(batch), Some(1..)) = (&errand.task, entries_in_flight)
+            && errand.is_probe()
+            && marks::rule("a leader says that a probe is pending")
+        {
+            let receipt = Receipt { session: batch.session, verdict: Verdict::Pending };
+            self.answer(errand.caller, NodeFrame::Receipt(receipt));
         }
         let adds_records = matches!(&errand.task, Task::Write(batch) if !batch.records.is_empty());
         let refused = if adds_records && !self.has_room_to_lead() {

@@ -11,20 +11,25 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
-use tidelog_protocol::{Address, Instant, Member, Now, Random, codec, marks};
+use tidelog_protocol::wire::{
+    CallId, ClientFrame, Members, NodeFrame, Receipt, Refusal, Request, Response, Verdict,
+};
+use tidelog_protocol::{Address, Instant, Now, Random, codec, marks};
 
 use super::calls::Calls;
+use super::directory::Directory;
 use super::{Answer, Backoff, Link};
 
 /// How long a node may get nothing done before it is left, give or take a fifth.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The same for a node that says that it reaches no other. It may still lead partitions of one replica.
 const PATIENCE_WITH_A_LONER: Duration = Duration::from_millis(200);
+/// One that gets other things done is given this many times as long. The fault is likelier a partition's.
+const PATIENCE_WITH_THE_USEFUL: u32 = 2;
 /// A slow node may be the only one in reach, so it is not left oftener than this.
 const BETWEEN_ESCAPES: Duration = Duration::from_secs(5);
-/// How many nodes are remembered besides the seeds.
-const MAX_LEARNED: usize = 16;
+/// A home that has lasted this long has worked, so the failures before it say nothing any more.
+const SETTLED_AFTER: Duration = Duration::from_secs(10);
 /// This many failures in a row count as every node having failed, however many there are.
 const MAX_LAP: usize = 6;
 
@@ -34,16 +39,16 @@ const MAX_LAP: usize = 6;
 /// turn. By itself it is an [`Endpoint`] that only makes calls.
 #[derive(Debug)]
 pub struct Home {
-    seeds: Arc<[Address]>,
-    /// Other nodes, as the cluster last named them.
-    learned: Vec<Address>,
-    /// Counts through the seeds and then the learned nodes, so that each gets its turn.
-    cursor: usize,
+    directory: Directory,
     link: Option<Link>,
     dialled_at: Instant,
     has_spoken: bool,
     patience: Duration,
     is_loner: bool,
+    /// It is left as soon as it has named the other nodes once more.
+    is_leaving: bool,
+    /// When it last passed on word that records were saved.
+    useful_at: Option<Instant>,
     redial_at: Instant,
     may_escape_at: Instant,
     /// Counts the links lost since a node last spoke.
@@ -73,16 +78,15 @@ impl Home {
     /// # Panics
     /// If there are no seeds.
     pub fn new(seeds: impl Into<Arc<[Address]>>, mut random: Random) -> Self {
-        let seeds = seeds.into();
         Self {
-            cursor: random.random_range(0..seeds.len()),
-            seeds,
-            learned: Vec::new(),
+            directory: Directory::new(seeds.into()),
             link: None,
             dialled_at: Instant(0),
             has_spoken: false,
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
             is_loner: false,
+            is_leaving: false,
+            useful_at: None,
             redial_at: Instant(0),
             may_escape_at: Instant(0),
             backoff: Backoff::default(),
@@ -172,6 +176,9 @@ impl Home {
             NodeFrame::Pong => self.backoff.reset(),
             NodeFrame::Slow => self.escape(now, net),
             NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
+                if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }) = frame {
+                    self.useful_at = Some(now);
+                }
                 self.backoff.reset();
                 return Some(frame);
             }
@@ -181,11 +188,16 @@ impl Home {
 
     /// Says that something sent through this home has got nowhere `since` then. Enough of that, and it moves.
     pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
-        let has_alternative = self.seeds.len() + self.learned.len() > 1;
-        let patience = if self.is_loner { PATIENCE_WITH_A_LONER } else { self.patience };
-        if has_alternative && self.link.is_some() && now - since.max(self.dialled_at) >= patience {
+        let patience = match self.useful_at {
+            _ if self.is_loner => PATIENCE_WITH_A_LONER,
+            Some(at) if now - at < self.patience / 2 => self.patience * PATIENCE_WITH_THE_USEFUL,
+            _ => self.patience,
+        };
+        if now - since.max(self.dialled_at) >= patience && !self.is_leaving && self.directory.len() > 1 {
             marks::reached("client left a home that got nothing done");
-            self.hang_up(net);
+            // By now it knows which nodes it cannot reach, and those may be the way out.
+            self.is_leaving = true;
+            self.ask_for_members(net);
         }
     }
 
@@ -222,37 +234,43 @@ impl Home {
         }
     }
 
-    fn learn(&mut self, members: Vec<Member>, net: &mut dyn Network) {
-        self.is_loner = members.len() <= 1;
-        let Some(drawn) = members.first() else { return };
-        let must_move = self.discovery == Discovery::Spread && !self.seeds.contains(&drawn.address);
-        self.discovery = Discovery::Remember;
-        let others = members.into_iter().map(|member| member.address).filter(|at| !self.seeds.contains(at));
-        let news: Vec<_> = others.filter(|at| !self.learned.contains(at)).collect();
-        self.learned.extend(news);
-        self.learned.drain(..self.learned.len().saturating_sub(MAX_LEARNED));
-        if must_move {
+    fn learn(&mut self, members: Members, net: &mut dyn Network) {
+        let mut in_reach = members.contacts.iter().filter(|contact| contact.is_in_reach);
+        let drawn = in_reach.next().cloned();
+        self.is_loner = in_reach.next().is_none();
+        self.directory.learn(members);
+        if let Some(drawn) = drawn
+            && std::mem::replace(&mut self.discovery, Discovery::Remember) == Discovery::Spread
+            && !self.directory.is_seed(&drawn.address)
+        {
             self.hang_up(net);
-            self.cursor = self.seeds.len() + self.random.random_range(0..self.learned.len());
+            self.directory.appoint(drawn);
+        } else if self.is_leaving {
+            self.hang_up(net);
+        }
+    }
+
+    fn ask_for_members(&mut self, net: &mut dyn Network) {
+        if let Some(conn) = self.conn().filter(|_| self.discovery != Discovery::Off) {
+            let id = *self.members_call.insert(self.calls.fresh_id());
+            net.send(conn, &ClientFrame::Call(id, Request::Members));
         }
     }
 
     fn dial(&mut self, now: Instant, net: &mut dyn Network) {
-        self.cursor %= self.seeds.len() + self.learned.len();
-        let address =
-            self.seeds.get(self.cursor).unwrap_or_else(|| &self.learned[self.cursor - self.seeds.len()]);
+        if now - self.dialled_at >= SETTLED_AFTER {
+            self.directory.begin_lap();
+        }
+        let address = &self.directory.next(&mut self.random);
         // Until every node has failed, it is likelier that some are down than that the network is slow.
-        let laps =
-            usize::from(self.backoff.failures()) / (self.seeds.len() + self.learned.len()).min(MAX_LAP);
+        let laps = usize::from(self.backoff.failures()) / self.directory.len().min(MAX_LAP);
         let mut link = Link::dial_urgently(address, net).after_failures(laps as u8);
         if self.backoff.failures() > 0 {
             link.doubt();
         }
-        if self.discovery != Discovery::Off {
-            let id = *self.members_call.insert(self.calls.fresh_id());
-            net.send(link.conn(), &ClientFrame::Call(id, Request::Members));
-        }
         (self.link, self.dialled_at, self.has_spoken, self.is_loner) = (Some(link), now, false, false);
+        (self.is_leaving, self.useful_at) = (false, None);
+        self.ask_for_members(net);
         self.calls.start_over();
     }
 
@@ -265,21 +283,18 @@ impl Home {
         self.redial_at = now.max(self.dialled_at + self.backoff.next(&mut self.random));
     }
 
-    /// Leaves a slow node for any other. All its clients do, so they must not all choose the next.
     fn escape(&mut self, now: Instant, net: &mut dyn Network) {
-        let others = self.seeds.len() + self.learned.len() - 1;
-        if others > 0 && now >= self.may_escape_at {
+        if now >= self.may_escape_at && self.directory.len() > 1 {
             marks::reached("client left a slow home");
             self.may_escape_at = now + BETWEEN_ESCAPES;
             self.hang_up(net);
-            self.cursor += self.random.random_range(0..others);
+            self.directory.begin_lap();
         }
     }
 
     fn hang_up(&mut self, net: &mut dyn Network) {
         if let Some(link) = self.link.take() {
             net.close(link.conn());
-            self.cursor += 1;
         }
     }
 }

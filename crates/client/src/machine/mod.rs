@@ -5,6 +5,7 @@
 
 mod backoff;
 mod calls;
+mod directory;
 mod founding;
 mod home;
 mod link;

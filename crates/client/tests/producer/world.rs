@@ -10,7 +10,9 @@ use rand::{Rng, SeedableRng};
 use tidelog_client::machine::{Home, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::wire::{Batch, ClientFrame, Greeting, NodeFrame, Receipt, Request, Response, Verdict};
+use tidelog_protocol::wire::{
+    Batch, ClientFrame, Contact, Greeting, Members, NodeFrame, Receipt, Request, Response, Verdict,
+};
 use tidelog_protocol::{Address, Instant, Member, NodeId, Now, PartitionId, Random, codec, frame};
 
 use crate::model::Model;
@@ -158,7 +160,17 @@ impl World {
             ClientFrame::Call(id, request) => NodeFrame::Reply(
                 id,
                 match request {
-                    Request::Members => Ok(Response::Members((0..NODES.len()).map(member).collect())),
+                    Request::Members => {
+                        let contact = |at| Contact {
+                            address: member(at).address,
+                            zone: String::new(),
+                            is_in_reach: true,
+                        };
+                        Ok(Response::Members(Members {
+                            zone: String::new(),
+                            contacts: (0..NODES.len()).map(contact).collect(),
+                        }))
+                    }
                     Request::Locate(node) => Ok(Response::Locate(member(node.0 as usize - 1))),
                     Request::Resolve(name) => self.model.resolve(&name),
                     other => panic!("a pool has no business with {other:?}"),

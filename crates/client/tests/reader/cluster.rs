@@ -7,8 +7,8 @@ use rand::{Rng, SeedableRng};
 use tidelog_groups::{Command, Coordinator, Ledger, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    Call, Caller, ClientFrame, GroupRequest, NodeFrame, Push, Refusal, Request, Response, Shards,
-    Subscription, SubscriptionId,
+    Call, Caller, ClientFrame, Contact, GroupRequest, Members, NodeFrame, Push, Refusal, Request, Response,
+    Shards, Subscription, SubscriptionId,
 };
 use tidelog_protocol::{BootId, Instant, NodeId, PageWriter, Random, Record, Stream, Timestamp};
 
@@ -145,7 +145,17 @@ impl Cluster {
     fn answer(&mut self, request: Request) -> Result<Response, Refusal> {
         let epoch = self.lineage.epoch.saturating_sub(self.random.random_range(0..=self.staleness));
         Ok(match request {
-            Request::Members => Response::Members((1..=NODES).map(NodeId).map(member).collect()),
+            Request::Members => {
+                let contact = |id| Contact {
+                    address: member(NodeId(id)).address,
+                    zone: String::new(),
+                    is_in_reach: true,
+                };
+                Response::Members(Members {
+                    zone: String::new(),
+                    contacts: (1..=NODES).map(contact).collect(),
+                })
+            }
             _ if self.stream_deleted => return Err(Refusal::UnknownStream("readings".into())),
             Request::Resolve(name) | Request::ResolveAfresh(name) => {
                 let (hash, created_at, settings) = Default::default();

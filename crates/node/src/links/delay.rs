@@ -22,6 +22,8 @@ const STALLED_SYNC: Duration = Duration::from_millis(500);
 const STALLED_FOR: Duration = Duration::from_secs(1);
 /// A sync that ended longer ago than this says nothing of the disk now.
 const SYNC_MEMORY: Duration = Duration::from_millis(500);
+/// A node that is shunned syncs only once a second, to save its peers' marks.
+const SYNC_MEMORY_WHEN_SHUNNED: Duration = Duration::from_millis(1500);
 
 /// The measurements of one link.
 #[derive(Default)]
@@ -54,10 +56,10 @@ impl Delay {
         }
     }
 
-    /// The least delay since the last call.
-    pub fn take(&mut self) -> Option<Duration> {
+    /// The least delay since the last call. A peer that is shunned has no work, and gives few timings.
+    pub fn take(&mut self, is_shunned: bool) -> Option<Duration> {
         let timings = std::mem::take(&mut self.timings);
-        self.least.take().filter(|_| timings >= ENOUGH_TIMINGS)
+        self.least.take().filter(|_| is_shunned || timings >= ENOUGH_TIMINGS)
     }
 
     /// Compares the peer's disk with this node's own. Returns whether the verdict has changed.
@@ -97,8 +99,9 @@ impl SyncTimer {
         }
     }
 
-    pub(super) fn sync_time(&self, now: Instant) -> Duration {
-        if now - self.ended_at < SYNC_MEMORY { self.last_known(now) } else { self.waited(now) }
+    pub(super) fn sync_time(&self, now: Instant, is_shunned: bool) -> Duration {
+        let memory = if is_shunned { SYNC_MEMORY_WHEN_SHUNNED } else { SYNC_MEMORY };
+        if now - self.ended_at < memory { self.last_known(now) } else { self.waited(now) }
     }
 
     /// The same, however long ago the last sync was.

@@ -118,6 +118,12 @@ impl Links {
         self.links.get(&node).is_none_or(|link| link.pulse.reachable)
     }
 
+    /// Whether `node` has owed an answer for a while. That is too little to give up on it, but another is
+    /// the better bet.
+    pub fn is_overdue(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.pulse.is_overdue(self.now))
+    }
+
     pub fn is_connected(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(Link::is_connected)
     }
@@ -134,9 +140,10 @@ impl Links {
 
     /// The peers that have been much slower than the others ever since the last call, and the others.
     pub fn take_verdicts(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
-        delay::outliers(
-            self.links.iter_mut().filter_map(|(node, link)| Some((link.delay.take()?, *node))).collect(),
-        )
+        let links = self.links.iter_mut();
+        let delays =
+            links.filter_map(|(node, link)| Some((link.delay.take(self.shunned.contains(node))?, *node)));
+        delay::outliers(delays.collect())
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -267,13 +274,14 @@ impl Links {
             if !(ping | std::mem::take(&mut link.owes_envelope)) && link.outbox.is_empty() {
                 continue;
             }
+            let sync_time = self.syncs.sync_time(self.now, self.shunned.contains(&self.me.id));
             let envelope = Envelope {
                 mark: self.mark,
                 to,
                 hears_you: link.pulse.hears_it(self.now),
                 ping,
                 map_index: map.index(),
-                timing: link.delay.timing_to_send(self.now, self.syncs.sync_time(self.now)),
+                timing: link.delay.timing_to_send(self.now, sync_time),
             };
             self.waiting_bytes -= link.waiting_bytes();
             link.outbox.send(envelope, conn, net);

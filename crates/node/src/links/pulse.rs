@@ -18,6 +18,8 @@ const PING_AFTER: Duration = Duration::from_millis(150);
 const CHECK_AFTER: Duration = Duration::from_secs(2);
 /// How long after its last frame a peer is still told that it is heard.
 const HEARING_TIME: Duration = Duration::from_millis(600);
+/// How long an answer may take before other peers are preferred. A producer's first probe comes just after.
+const OVERDUE: Duration = Duration::from_millis(240);
 /// How long an alert link may go without word that the peer hears us before it counts as out of reach.
 const SILENCE: Duration = Duration::from_millis(700);
 /// How long a dial may take, or a connection stay silent. TCP's own retries back off much further.
@@ -127,6 +129,10 @@ impl Pulse {
     /// Whether it has just shown that the link works both ways.
     pub fn is_confirmed(&self, now: Instant) -> bool {
         !self.is_awaited && now - self.confirmed_at < HEARING_TIME
+    }
+
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.is_awaited && now - self.confirmed_at >= OVERDUE
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {

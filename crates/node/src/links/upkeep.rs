@@ -1,9 +1,13 @@
 //! Looking over all the links, as time passes and as the map changes.
 
 use tidelog_control::Map;
+use tidelog_protocol::marks;
 use tidelog_protocol::net::Network;
 
 use super::{Interest, LinkEvent, Links};
+
+/// How many peers a shunned node keeps talking to.
+const OBSERVERS: usize = 8;
 
 impl Links {
     /// Whether [`tick`](Self::tick) can wait for a second or so.
@@ -56,6 +60,15 @@ impl Links {
         if !self.links.values().any(|link| link.pulse.is_confirmed(self.now)) {
             let connected: Vec<_> = self.connected().collect();
             connected.into_iter().for_each(|node| _ = self.link(node, Interest::Message));
+        }
+    }
+
+    /// A shunned node has no work to be judged by. So it keeps a few peers timing it, and stays shunned for
+    /// as long as it is slow.
+    pub fn stay_under_observation(&mut self) {
+        if self.shunned.contains(&self.me.id) && marks::rule("a shunned node goes on being timed") {
+            let observers: Vec<_> = self.connected().take(OBSERVERS).collect();
+            observers.into_iter().for_each(|node| _ = self.link(node, Interest::Raft));
         }
     }
 

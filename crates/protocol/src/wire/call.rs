@@ -7,7 +7,7 @@ use super::{
     AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, HistoryPage, LineagePage, Routes,
 };
 use crate::net::ConnId;
-use crate::{BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
+use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
 
 /// Chosen by the client. It repeats only when the same question is asked again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,8 +36,8 @@ pub struct Call {
 /// A question. Each is safe to ask twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Some of the nodes that are up, in random order, for a client to spread its connections over. It is
-    /// answered again whenever nodes have come or gone, for as long as the connection lasts.
+    /// Some of the nodes, for a client to spread its connections over, and to turn to if its home fails. It
+    /// is answered again whenever nodes have come or gone, for as long as the connection lasts.
     Members,
     /// Where one node is.
     Locate(NodeId),
@@ -82,11 +82,31 @@ pub enum Request {
     },
 }
 
+/// One node's view of some of the cluster's nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// The zone of the node that is speaking.
+    pub zone: String,
+    /// In random order. It may be among them itself.
+    pub contacts: Vec<Contact>,
+}
+
+/// A node that a client could connect to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// Where it is.
+    pub address: Address,
+    /// Its zone.
+    pub zone: String,
+    /// If not, either it is down, or the node that names it is cut off.
+    pub is_in_reach: bool,
+}
+
 /// An answer. Each variant goes with the request of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     /// The nodes.
-    Members(Vec<Member>),
+    Members(Members),
     /// The node.
     Locate(Member),
     /// The stream and its routes.

@@ -99,6 +99,8 @@ pub enum Verdict {
     Invalid(String),
     /// The client's credentials do not allow it, and none of it was stored.
     Denied(String),
+    /// The probe has reached the leader, and will be answered after the entries that are ahead of it.
+    Pending,
 }
 
 impl Verdict {

@@ -83,6 +83,8 @@ pub struct Replica {
     /// Errands, and since when each has waited.
     waiting: VecDeque<(Instant, Errand)>,
     waiting_bytes: usize,
+    /// How long they may.
+    hold_time: Duration,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
 }
@@ -100,6 +102,7 @@ impl Replica {
             lead: None,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            hold_time: serving::HOLD_TIME,
             published: None,
         }
     }
@@ -185,7 +188,7 @@ impl Replica {
 
     /// When [`advance`](Self::advance) next has work, if nothing else happens.
     pub fn wake_at(&self) -> Instant {
-        let errands = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + serving::HOLD_TIME);
+        let errands = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
         self.group.wake_at().min(errands).min(resharding)
     }

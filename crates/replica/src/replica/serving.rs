@@ -12,6 +12,9 @@ use crate::{Effect, Errand, Phase, Question, Task};
 
 /// How long an errand waits for an election or a reshard before it is turned away.
 pub(super) const HOLD_TIME: Duration = Duration::from_millis(1000);
+/// A large entry takes two syncs, and each may queue behind another. A queue that stands still for no longer
+/// than that shows a slow disk, and no overload.
+const SYNCS_A_COMMIT: u32 = 4;
 /// How much may wait for one partition before producers are told to slow down.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// An entry takes no more batches once it is this large.
@@ -102,7 +105,11 @@ impl Replica {
                 self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
             }
         }
-        while let Some((_, errand)) = self.waiting.pop_front_if(|(since, _)| *since + HOLD_TIME <= now) {
+        self.hold_time = HOLD_TIME;
+        if self.takes_writes() && marks::rule("a queue is given time for its syncs") {
+            self.hold_time = HOLD_TIME.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
+        }
+        while let Some((_, errand)) = self.waiting.pop_front_if(|(since, _)| *since + self.hold_time <= now) {
             marks::reached("errand waited too long");
             self.waiting_bytes -= errand.bytes();
             let answer = if self.takes_writes() { errand.busy() } else { errand.unavailable() };

@@ -12,7 +12,8 @@ mod transit;
 mod traps;
 mod weather;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
@@ -60,6 +61,8 @@ pub(crate) struct Net {
     pub weather: Weather,
     /// Sums up everything that was sent, and when. Two runs of a seed must agree on it.
     pub fingerprint: u64,
+    /// What is added to the journey of all that a host sends.
+    pub handicaps: BTreeMap<Host, Duration>,
     now: Instant,
     random: Random,
     pipes: Vec<Pipe>,
@@ -74,8 +77,8 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(weather: Weather, random: Random) -> Self {
-        let (fingerprint, now, pipes, ports, cuts, snares, agenda, to_wake) = Default::default();
-        Self { weather, fingerprint, now, random, pipes, ports, cuts, snares, agenda, to_wake }
+        let (fingerprint, handicaps, now, pipes, ports, cuts, snares, agenda, to_wake) = Default::default();
+        Self { weather, fingerprint, handicaps, now, random, pipes, ports, cuts, snares, agenda, to_wake }
     }
 
     pub fn set_time(&mut self, now: Instant) {

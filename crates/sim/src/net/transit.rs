@@ -40,6 +40,7 @@ impl Net {
     /// From now on frames arrive once and in order. Those that were being held back are lost.
     pub fn calm(&mut self) {
         self.weather = self.weather.calmed();
+        self.handicaps.clear();
         self.agenda.retain(|event| !matches!(event, Transit::Straggler(..)));
     }
 
@@ -80,7 +81,8 @@ impl Net {
             return;
         }
         let bytes = if let Segment::Frame(frame) = &segment { frame.len() } else { 0 };
-        let unhindered = self.now + self.weather.delay(&mut self.random);
+        let handicap = self.handicaps.get(&pipe.from).copied().unwrap_or_default();
+        let unhindered = self.now + handicap + self.weather.delay(&mut self.random);
         let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
         pipe.in_flight.push_back((unhindered.max(behind) + self.weather.time_to_send(bytes), segment));
         pipe.unread_bytes += bytes;

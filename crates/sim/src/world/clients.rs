@@ -28,9 +28,11 @@ pub struct Producer {
 impl World {
     /// A connection to any node, or to one alone.
     pub(super) fn home(&mut self, pinned: Option<usize>) -> Home {
-        let seeds: Vec<_> = (0..self.servers.len()).map(|node| Host::Node(node).address()).collect();
+        let is_seed =
+            |node: &usize| self.setup.client_seeds.is_empty() || self.setup.client_seeds.contains(node);
+        let seeds: Vec<_> = self.nodes().filter(is_seed).map(|node| Host::Node(node).address()).collect();
         match pinned {
-            Some(node) => Home::pinned(seeds[node].clone(), self.random.fork()),
+            Some(node) => Home::pinned(Host::Node(node).address(), self.random.fork()),
             None => Home::new(seeds, self.random.fork()),
         }
     }

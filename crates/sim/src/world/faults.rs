@@ -185,6 +185,18 @@ impl World {
         self.net.weather = weather;
     }
 
+    /// All that a node sends from now on takes this much longer.
+    pub fn slow_sending(&mut self, node: usize, extra: Duration) {
+        tracing::info!("all that n{node} sends is {extra:?} late");
+        self.net.handicaps.insert(Host::Node(node), extra);
+    }
+
+    /// Each of a node's disk jobs from now on takes this much longer.
+    pub fn slow_disk(&mut self, node: usize, extra: Duration) {
+        tracing::info!("n{node}'s disk takes {extra:?} more");
+        self.servers[node].disk_handicap = extra;
+    }
+
     /// No disk job ends for this long. Zero ends a stall.
     pub fn stall_disk(&mut self, node: usize, duration: Duration) {
         tracing::info!("n{node}'s disk stalls for {duration:?}");
@@ -213,8 +225,9 @@ impl World {
         server.disk.set_capacity(Some(server.disk.used_bytes() + free_bytes));
     }
 
-    /// Ends a stall, a lack of room and a failure to sync. The last takes a reboot.
+    /// Ends a stall, slowness, a lack of room and a failure to sync. The last takes a reboot.
     pub fn repair_disk(&mut self, node: usize) {
+        self.servers[node].disk_handicap = Duration::ZERO;
         if self.servers[node].stalled_until > self.now {
             self.stall_disk(node, Duration::ZERO);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_node::{Config, Node};
 use tidelog_protocol::net::Endpoint;
@@ -22,6 +23,8 @@ pub(super) struct Server {
     pub process: Option<Process>,
     /// No job ends before this.
     pub stalled_until: Instant,
+    /// What is added to each job.
+    pub disk_handicap: Duration,
     /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
     pub is_disk_failing: bool,
     /// The node may not start, but must not stop.
@@ -44,8 +47,18 @@ pub(super) struct Process {
 
 impl Server {
     pub fn new(config: Config) -> Self {
-        let (disk, process, stalled_until, is_disk_failing, is_disk_full, is_scrapped) = Default::default();
-        Self { config, disk, process, stalled_until, is_disk_failing, is_disk_full, is_scrapped }
+        let (disk, process, stalled_until, disk_handicap, is_disk_failing, is_disk_full, is_scrapped) =
+            Default::default();
+        Self {
+            config,
+            disk,
+            process,
+            stalled_until,
+            disk_handicap,
+            is_disk_failing,
+            is_disk_full,
+            is_scrapped,
+        }
     }
 
     /// What was not synced is lost or torn.
@@ -134,7 +147,11 @@ impl World {
         }
         let wake_at = process.node.turn(moment.local, &mut sockets);
         drop(sockets);
-        process.begin_jobs(moment.real, self.setup.disk_speed, &mut self.random);
+        process.begin_jobs(
+            moment.real,
+            self.setup.disk_speed.slower_by(server.disk_handicap),
+            &mut self.random,
+        );
         let next_job = process.jobs.next_at().max(server.stalled_until);
         self.wake_at(host, if self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;

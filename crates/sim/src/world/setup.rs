@@ -21,6 +21,8 @@ pub struct Setup {
     pub reaction_time: Duration,
     /// Nodes are dealt out over this many zones.
     pub zones: usize,
+    /// The nodes that clients are given as seeds. If this is empty, they are given all.
+    pub client_seeds: Vec<usize>,
     /// What every node is started with, its address, seeds and zone aside.
     pub config: Config,
 }
@@ -35,6 +37,10 @@ pub struct DiskSpeed {
 }
 
 impl DiskSpeed {
+    pub(super) fn slower_by(self, extra: Duration) -> Self {
+        Self { fastest: self.fastest + extra, slowest: self.slowest + extra }
+    }
+
     pub(super) fn draw(self, random: &mut Random) -> Duration {
         random.span(self.fastest, self.slowest)
     }
@@ -48,6 +54,7 @@ impl Default for Setup {
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },
             reaction_time: Duration::from_micros(50),
             zones: 1,
+            client_seeds: Vec::new(),
             config: Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) },
         }
     }
@@ -92,6 +99,7 @@ impl Setup {
             },
             reaction_time: random.span(Duration::from_micros(10), ms(2)),
             zones: random.random_range(1..=3),
+            client_seeds: Vec::new(),
             config,
         }
     }

@@ -21,3 +21,4 @@ mod sealing;
 mod seats;
 mod slowness;
 mod writes;
+mod zones;

@@ -176,3 +176,77 @@ fn the_longest_log_reaches_a_majority_only_with_a_stalled_disk() {
             s.save(Van(2));
         });
 }
+
+fn nine_nodes_with_a_short_quarantine() -> Scenario {
+    Scenario::of(9, 8).in_zones(3).with_nodes(|config| {
+        config.storage = Default::default();
+        config.control.quarantine = secs(6);
+    })
+}
+
+/// Five seconds after the leader of `group` is slowed, nobody notices it, for as long as it stays slow.
+fn is_spared_while_slow(s: &mut Stage, group: LogId, slow_down: fn(&mut Stage, usize)) {
+    let mut fleet = Fleet::start(s, 9, 2);
+    s.add_worker(STREAM, Default::default());
+    s.wait(secs(1));
+    let (slow, began) = (s.leader(group), s.now());
+    slow_down(s, slow);
+    while s.now() - began < secs(15) {
+        let wait = fleet.round(s);
+        let (since, vitals) = (s.now() - began, s.node(slow).unwrap().vitals());
+        let is_spared = wait < ms(50) && vitals.leading == 0 && vitals.subscriptions == 0;
+        let complaint = format_args!("after {since:?} a round takes {wait:?}, and it has {vitals:?}");
+        s.expect(Promise::Recovery, since < secs(5) || is_spared, complaint);
+        s.wait(ms(80));
+    }
+    s.calm();
+    let is_back = s.comes_true(secs(10), |world| world.map().slow().is_empty());
+    s.expect(Promise::Recovery, is_back, "it is still shunned, though it has got better");
+}
+
+#[test]
+fn all_that_one_node_sends_is_late() {
+    for group in [P1.into(), METADATA, LogId::Ledger(0)] {
+        nine_nodes_with_a_short_quarantine()
+            .variant(format!("the leader of {group:?}"))
+            .play(|s| is_spared_while_slow(s, group, |s, node| s.slow_sending(node, ms(500))));
+    }
+}
+
+#[test]
+fn one_nodes_syncs_are_slow() {
+    let play = |scenario: Scenario, group: LogId| {
+        let scenario = scenario.variant(format!("the leader of {group:?}"));
+        scenario.play(|s| is_spared_while_slow(s, group, |s, node| s.slow_disk(node, ms(200))));
+    };
+    play(nine_nodes_with_a_short_quarantine().needs("a shunned node goes on being timed"), P1.into());
+    play(nine_nodes_with_a_short_quarantine(), METADATA);
+}
+
+/// Found on real processes: `journal/bugs/slow-syncs-cap-a-producer.md`.
+#[test]
+fn a_producer_keeps_up_while_every_disk_is_slow() {
+    for sync_ms in [450, 700] {
+        let mut scenario = Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default());
+        if sync_ms == 700 {
+            scenario = scenario
+                .needs("a queue is given time for its syncs")
+                .needs("a leader says that a probe is pending");
+        }
+        scenario.variant(format!("{sync_ms} ms")).play(|s| {
+            s.save(Van(1));
+            s.slow_all_disks(ms(sync_ms));
+            let mut writes = Vec::new();
+            for van in 0..600 {
+                writes.push(s.send(Reading { padding_bytes: 16_000, ..Van(van).into() }));
+                s.wait(ms(20));
+            }
+            let began = s.now();
+            s.comes_true(secs(50), |world| world.unanswered().next().is_none());
+            let wait = s.now() - began;
+            // A batch waits for the one before it, and each commit may take four syncs.
+            s.expect(Promise::Recovery, wait < ms(8 * sync_ms), format_args!("it is {wait:?} behind"));
+            s.slow_all_disks(ms(1));
+        });
+    }
+}

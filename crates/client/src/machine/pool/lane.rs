@@ -22,7 +22,6 @@ use super::pending::{Buffer, Pending};
 use crate::machine::Backoff;
 use crate::{Outcome, Reason};
 
-const MAX_WINDOW_BYTES: usize = 1 << 20;
 const MIN_WINDOW_BYTES: usize = 8 << 10;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// The time allowed for a receipt, on top of the backoff, before a probe is sent.
@@ -55,6 +54,8 @@ pub(super) struct Lane<T> {
     small_batch_ends: [u64; 2],
     in_flight_bytes: usize,
     window_bytes: usize,
+    /// The window of a lane that has not been told to slow down.
+    full_window_bytes: usize,
     pace: Pace,
     backoff: Backoff,
     /// When a pause ends, or a receipt is overdue.
@@ -103,6 +104,7 @@ impl<T> Lane<T> {
         partition: PartitionId,
         id: ProducerId,
         next_seq: u64,
+        window_bytes: usize,
     ) -> Self {
         Self {
             owner,
@@ -117,7 +119,8 @@ impl<T> Lane<T> {
             rewound_to: None,
             small_batch_ends: [0; 2],
             in_flight_bytes: 0,
-            window_bytes: MAX_WINDOW_BYTES,
+            window_bytes,
+            full_window_bytes: window_bytes,
             pace: Pace::Flowing,
             backoff: Backoff::default(),
             due: Instant::NEVER,
@@ -152,7 +155,11 @@ impl<T> Lane<T> {
 
     /// Since when it has had cause to blame the home node.
     pub fn stalled_since(&self) -> Instant {
-        if self.window_bytes < MAX_WINDOW_BYTES { self.progress_at + BUSY_GRACE } else { self.progress_at }
+        if self.is_slowed_down() { self.progress_at + BUSY_GRACE } else { self.progress_at }
+    }
+
+    fn is_slowed_down(&self) -> bool {
+        self.window_bytes < self.full_window_bytes
     }
 
     /// What it has in flight, unless it is in trouble. Then it must not take up the other lanes' room.
@@ -229,7 +236,7 @@ impl<T> Lane<T> {
                 self.cursor -= 1;
                 self.in_flight_bytes -= record.weight;
             }
-            self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + record.weight / 4);
+            self.window_bytes = self.full_window_bytes.min(self.window_bytes + record.weight / 4);
             let place = placement.of(self.next_seq);
             (self.next_seq, self.numbered) = (self.next_seq + 1, self.numbered - 1);
             self.settle(record, place, buffer);
@@ -273,6 +280,11 @@ impl<T> Lane<T> {
         let earlier =
             self.queue.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
         self.queue.insert(self.numbered + earlier, record);
+    }
+
+    /// The way to the leader works, so the wait is no fault of the home node's.
+    pub fn on_pending(&mut self, now: Instant) {
+        self.progress_at = now;
     }
 
     /// The leader lacks `expected_seq`, so it and all after it must be sent again.
@@ -321,7 +333,9 @@ impl<T> Lane<T> {
 
     /// Probes by a new way. Long waits would leave a good home only one try before it is left.
     pub fn probe_anew(&mut self) {
-        self.backoff.relent();
+        if !self.is_slowed_down() {
+            self.backoff.relent();
+        }
         self.probe();
     }
 

@@ -75,13 +75,13 @@ impl<T> Producer<T> {
             marks::reached("producer held a key that is in doubt elsewhere");
             return self.held.push(record);
         }
-        let (owner, partition) = (self.handle, target.route(record.hash));
+        let (owner, partition, window_bytes) = (self.handle, target.route(record.hash), target.window_bytes);
         let tag = self.sessions.activate(partition, |resting| {
             // A session that was forgotten starts again from 0, which under its old id would be a repeat.
             let (id, next_seq) = resting.unwrap_or_else(|| (ProducerId::random(random), 0));
             let next_seq =
                 if marks::rule("a producer never reuses a number under one id") { next_seq } else { 0 };
-            lanes.insert(Lane::new(now, owner, partition, id, next_seq))
+            lanes.insert(Lane::new(now, owner, partition, id, next_seq, window_bytes))
         });
         lanes[tag].push(record);
         lanes.schedule(tag);

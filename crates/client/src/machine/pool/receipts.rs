@@ -25,6 +25,7 @@ impl<T> Pool<T> {
                     self.producers.mark_for_reroute(owner);
                 }
             }
+            Verdict::Pending => lane.on_pending(now),
             Verdict::Gap { expected_seq } => lane.rewind(expected_seq),
             Verdict::Sealed { next_seq, routes } => {
                 if next_seq > lane.next_seq() {

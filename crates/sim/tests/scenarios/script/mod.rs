@@ -10,6 +10,7 @@
 //! ```
 
 mod clients;
+mod fleet;
 mod mail;
 mod reshards;
 mod scenario;
@@ -21,6 +22,7 @@ use tidelog_protocol::PartitionId;
 pub use tidelog_protocol::{HashRange, LogId};
 pub use tidelog_sim::{Answer, Host, Promise, Reading, Restoration, Van, World, ms, secs};
 
+pub use self::fleet::Fleet;
 pub use self::mail::*;
 pub use self::reshards::Step;
 pub use self::scenario::Scenario;

@@ -6,6 +6,7 @@ use tidelog_protocol::StreamSettings;
 use tidelog_sim::{Promise, Run, Setup, Violation, trace, watched};
 
 use super::Stage;
+use super::stage::FOUNDERS;
 
 /// How many seeds a script must pass on. The seed decides placement, and timing to the microsecond.
 const TAKES: usize = 3;
@@ -54,6 +55,12 @@ impl Scenario {
     /// Changes what every node is started with.
     pub fn with_nodes(mut self, change: impl FnOnce(&mut tidelog_node::Config)) -> Self {
         change(&mut self.setup.config);
+        self
+    }
+
+    /// Deals the nodes out over this many zones. Clients are given only the founders as seeds.
+    pub fn in_zones(mut self, zones: usize) -> Self {
+        (self.setup.zones, self.setup.client_seeds) = (zones, (0..FOUNDERS).collect());
         self
     }
 

@@ -14,7 +14,7 @@ use super::{STREAM, Scenario};
 
 /// The time that P4 allows for getting over a fault.
 pub(super) const PATIENCE: Duration = secs(5);
-const FOUNDERS: usize = 3;
+pub(super) const FOUNDERS: usize = 3;
 
 /// A [`World`] whose faults can be used as they are, and whose failures end the script.
 pub struct Stage {

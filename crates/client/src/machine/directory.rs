@@ -1,0 +1,115 @@
+//! The nodes that a client knows of, and which of them to try next.
+//!
+//! Nodes fail together: a zone loses power, or a rack is cut off. Trying neighbour after neighbour would take
+//! as long as the zone is large. So each try is as unlike the last ones as can be. It is in another zone, and
+//! every second time it is a node that the last home could not reach, in case that home is the one cut off.
+//!
+//! The tries since things last went well make a *lap*, in which no node is tried twice.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidelog_protocol::wire::{Contact, Members};
+use tidelog_protocol::{Address, Random};
+
+/// How many nodes are remembered besides the seeds.
+const MAX_CONTACTS: usize = 16;
+/// After this many tries the seeds get theirs, however many other nodes have been named.
+const CONTACTS_A_LAP: usize = MAX_CONTACTS;
+const LONGEST_LAP: usize = 2 * CONTACTS_A_LAP;
+
+#[derive(Debug)]
+pub(super) struct Directory {
+    seeds: Arc<[Address]>,
+    /// The latest to be named come first.
+    contacts: Vec<Contact>,
+    /// How many of them were in the last answer. The rest may have gone, or become slow.
+    last_named: usize,
+    /// The last is the present home.
+    lap: Vec<Try>,
+    appointed: Option<Try>,
+}
+
+#[derive(Debug)]
+struct Try {
+    address: Address,
+    /// A seed's is not known until it answers.
+    zone: Option<String>,
+}
+
+impl Directory {
+    pub fn new(seeds: Arc<[Address]>) -> Self {
+        assert!(!seeds.is_empty(), "a client needs at least one seed");
+        Self { seeds, contacts: Vec::new(), last_named: 0, lap: Vec::new(), appointed: None }
+    }
+
+    /// How many nodes there are to choose from.
+    pub fn len(&self) -> usize {
+        self.seeds.len() + self.contacts.iter().filter(|it| !self.is_seed(&it.address)).count()
+    }
+
+    pub fn is_seed(&self, address: &Address) -> bool {
+        self.seeds.contains(address)
+    }
+
+    /// Takes in what the present home says. Those that it does not name are kept while there is room.
+    pub fn learn(&mut self, Members { zone, mut contacts }: Members) {
+        if let Some(home) = self.lap.last_mut() {
+            home.zone = Some(zone);
+        }
+        self.contacts.retain(|old| contacts.iter().all(|new| new.address != old.address));
+        self.last_named = contacts.len();
+        contacts.append(&mut self.contacts);
+        contacts.truncate(MAX_CONTACTS);
+        self.contacts = contacts;
+    }
+
+    /// Forgets every failure before the present home's.
+    pub fn begin_lap(&mut self) {
+        self.lap.drain(..self.lap.len().saturating_sub(1));
+    }
+
+    /// Has the next try go to `contact`, and blames no node.
+    pub fn appoint(&mut self, contact: Contact) {
+        self.lap.clear();
+        self.appointed = Some(Try { address: contact.address, zone: Some(contact.zone) });
+    }
+
+    /// The node to try now.
+    pub fn next(&mut self, random: &mut Random) -> Address {
+        let next = self.appointed.take().or_else(|| self.untried(random)).unwrap_or_else(|| {
+            self.begin_lap();
+            self.untried(random).unwrap_or_else(|| self.lap.remove(0))
+        });
+        let address = next.address.clone();
+        self.lap.push(next);
+        address
+    }
+
+    /// Seeds come last, or the clients of every node that failed would gather on those few.
+    fn untried(&self, random: &mut Random) -> Option<Try> {
+        let is_new = |address: &Address| self.lap.iter().all(|tried| tried.address != *address);
+        let wants_in_reach = self.lap.len() % 2 == 1;
+        let contacts = self
+            .contacts
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| is_new(&it.address) && self.lap.len() < CONTACTS_A_LAP);
+        let contact = contacts.min_by_key(|(place, it)| {
+            let zone_tried_at = self.lap.iter().rposition(|tried| tried.zone.as_ref() == Some(&it.zone));
+            (
+                zone_tried_at,
+                *place >= self.last_named,
+                it.is_in_reach != wants_in_reach,
+                random.random::<u32>(),
+            )
+        });
+        if let Some((_, Contact { address, zone, .. })) = contact {
+            return Some(Try { address: address.clone(), zone: Some(zone.clone()) });
+        }
+        let seed =
+            self.seeds.iter().filter(|seed| is_new(seed) && self.lap.len() < LONGEST_LAP).choose(random)?;
+        Some(Try { address: seed.clone(), zone: None })
+    }
+}

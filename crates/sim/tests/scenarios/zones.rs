@@ -1,0 +1,83 @@
+//! A third of a large cluster is lost at once. See `journal/finding-a-home.md`.
+
+use std::time::Duration;
+
+use crate::script::*;
+
+const ZONES: usize = 3;
+
+/// The third of the nodes that would be the last zone, and the rest.
+fn sides(s: &Stage) -> (Vec<usize>, Vec<usize>) {
+    s.nodes().partition(|node| node % ZONES == ZONES - 1)
+}
+
+fn hosts(nodes: &[usize]) -> Vec<Host> {
+    nodes.iter().copied().map(Host::Node).collect()
+}
+
+#[track_caller]
+fn expect_round_within(s: &mut Stage, fleet: &mut Fleet, limit: Duration) {
+    let wait = fleet.round(s);
+    s.expect(Promise::Majority, wait <= limit, format_args!("some gateway waits for {wait:?}"));
+}
+
+/// Found on separate machines: `journal/bugs/clients-stayed-in-a-cut-off-zone.md`.
+#[test]
+fn every_client_has_been_driven_into_a_zone_that_is_cut_off() {
+    for nodes in [24, 60] {
+        Scenario::of(nodes, 4).in_zones(ZONES).variant(format!("{nodes} nodes")).play(|s| {
+            let mut fleet = Fleet::start(s, 24, 0);
+            let (zone, rest) = sides(s);
+            s.cut(&hosts(&zone), &hosts(&rest));
+            rest.iter().for_each(|node| s.cut_power(*node));
+            fleet.send(s);
+            s.wait(secs(8));
+            rest.iter().for_each(|node| s.start(*node));
+            expect_round_within(s, &mut fleet, secs(3));
+        });
+    }
+}
+
+#[test]
+fn a_zone_is_cut_off_with_its_clients_in_it() {
+    for nodes in [24, 60] {
+        Scenario::of(nodes, 4).in_zones(ZONES).variant(format!("{nodes} nodes")).play(|s| {
+            let mut fleet = Fleet::start(s, 48, 0);
+            let (zone, rest) = sides(s);
+            s.cut(&hosts(&zone), &hosts(&rest));
+            expect_round_within(s, &mut fleet, secs(3));
+        });
+    }
+}
+
+#[test]
+fn a_rack_is_cut_off_where_no_zones_are_named() {
+    Scenario::of(36, 1).in_zones(1).play(|s| {
+        let mut fleet = Fleet::start(s, 48, 0);
+        let (rack, rest) = sides(s);
+        let members: [_; 3] = s.members(P1);
+        s.assume(members.iter().filter(|node| rack.contains(node)).count() < 2);
+        s.cut(&hosts(&rack), &hosts(&rest));
+        expect_round_within(s, &mut fleet, secs(4));
+    });
+}
+
+/// Each home has yet to learn who is dead. It must not cost a pool so long that it moves, and begins again.
+#[test]
+fn homes_relay_to_a_dead_zone_that_they_have_never_dialled() {
+    Scenario::of(60, 32).in_zones(ZONES).variant("cold".into()).play(|s| {
+        let (zone, rest) = sides(s);
+        zone.iter().for_each(|node| s.cut_power(*node));
+        s.wait(secs(4));
+        let began = s.now();
+        let producers: Vec<_> =
+            rest.iter().flat_map(|home| s.add_gateway(&[STREAM], Default::default(), Some(*home))).collect();
+        let mut writes = Vec::new();
+        for (producer, van) in producers.iter().cycle().zip(0..1600) {
+            writes.extend(s.write(*producer, Van(van), None));
+        }
+        s.comes_true(secs(5), |world| world.unanswered().next().is_none());
+        let wait = s.now() - began;
+        s.expect(Promise::Majority, wait < ms(700), format_args!("some gateway waits for {wait:?}"));
+    });
+}
