@@ -37,7 +37,7 @@ pub enum Change {
         at: Timestamp,
     },
     /// Moves sealed files. No partition is left with fewer holders than it had replicas.
-    Rehome {
+    MoveFiles {
         /// Nodes that are to fetch a copy.
         add: Vec<(PartitionId, NodeId)>,
         /// Nodes that may delete theirs.
@@ -53,7 +53,7 @@ pub enum Change {
     /// Names the nodes that should vote in the metadata group, or in a ledger.
     Seat(LogId, Vec<NodeId>),
     /// Ends a forced seal.
-    Salvage(Salvage),
+    ForcedSeal(ForcedSeal),
     /// Names the nodes that are too slow to lead, or to be a client's home.
     Slow(BTreeSet<NodeId>),
 }
@@ -84,7 +84,7 @@ pub enum Edit {
     Reshard(Plan),
     /// Starts or stops moving everything off a node.
     SetDraining(NodeId, bool),
-    /// Begins a forced seal. The answer comes with its [`Salvage`].
+    /// Begins a forced seal. The answer comes with its [`ForcedSeal`].
     Condemn(PartitionId),
     /// Adds a credential.
     Issue(Credential),
@@ -120,7 +120,7 @@ pub struct Plan {
 
 /// What was left of some condemned partitions, and where their hashes go on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvage {
+pub struct ForcedSeal {
     /// The partition that the operator named.
     pub partition: PartitionId,
     /// The best surviving log of each one that has any.

@@ -14,7 +14,7 @@ mod map;
 mod policy;
 mod report;
 
-pub use change::{Applied, Change, Edit, NewStream, Plan, Registration, Salvage};
+pub use change::{Applied, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
 pub use map::{LEDGER_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;

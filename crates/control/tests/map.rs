@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidelog_control::{Change, Edit, Map, NewStream, Plan, Registration, Remains, Salvage, Standing};
+use tidelog_control::{Change, Edit, ForcedSeal, Map, NewStream, Plan, Registration, Remains, Standing};
 use tidelog_protocol::wire::{Founding, Nonce, Reshard};
 use tidelog_protocol::*;
 
@@ -64,8 +64,8 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
         20..28 => plan(Reshard::Merge(open[left], open[left + 1]), 1),
         28..31 => plan(Reshard::Roll(open[left]), 1),
         31..34 => publish(Decision::Aborted),
-        34..37 => Change::Rehome { add: vec![(any, node)], drop: Vec::new() },
-        37..41 => Change::Rehome { add: Vec::new(), drop: vec![(any, node)] },
+        34..37 => Change::MoveFiles { add: vec![(any, node)], drop: Vec::new() },
+        37..41 => Change::MoveFiles { add: Vec::new(), drop: vec![(any, node)] },
         41 => Change::Expire { stream, through: any },
         42..45 => asked(Edit::Condemn(open[left])),
         45..52 => {
@@ -78,7 +78,7 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
             let remains =
                 map.intent_of(open[left]).map(|intent| survivor(intent.decider)).into_iter().collect();
             let replicas = [group.clone(), group.clone()];
-            Change::Salvage(Salvage { partition: open[left], remains, replicas, at: Timestamp(0) })
+            Change::ForcedSeal(ForcedSeal { partition: open[left], remains, replicas, at: Timestamp(0) })
         }
         _ => publish(Decision::Sealed(intent.into_iter().flat_map(Intent::parents).map(ending).collect())),
     }

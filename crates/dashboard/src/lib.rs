@@ -14,7 +14,7 @@ mod recent;
 mod stream;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::FromRequestParts;
@@ -98,7 +98,3 @@ impl IntoResponse for Trouble {
 }
 
 type Answer = Result<axum::Json<Value>, Trouble>;
-
-fn now_millis() -> u64 {
-    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::{Value, json};
 use tidelog_client::Error;
+use tidelog_protocol::Timestamp;
 use tokio::sync::Mutex;
 
 const SHORTEST_LIFE: Duration = Duration::from_secs(1);
@@ -15,7 +16,7 @@ pub(crate) struct Recent<K, T>(Mutex<BTreeMap<K, Arc<Dated<T>>>>);
 
 pub(crate) struct Dated<T> {
     pub value: T,
-    taken_at_millis: u64,
+    taken_at: Timestamp,
     good_until: Instant,
 }
 
@@ -39,7 +40,7 @@ impl<K: Ord, T> Recent<K, T> {
         }
         let (value, seconds) = ask.await?;
         let good_until = Instant::now() + Duration::from_secs_f64(seconds).clamp(SHORTEST_LIFE, LONGEST_LIFE);
-        let answer = Arc::new(Dated { value, taken_at_millis: crate::now_millis(), good_until });
+        let answer = Arc::new(Dated { value, taken_at: SystemTime::now().into(), good_until });
         answers.insert(key, answer.clone());
         Ok(answer)
     }
@@ -48,8 +49,8 @@ impl<K: Ord, T> Recent<K, T> {
 impl<T> Dated<T> {
     /// Tells the page when `figures` were taken, and when there will be newer ones.
     pub fn stamp(&self, mut figures: Value) -> axum::Json<Value> {
-        figures["taken_at"] = json!(self.taken_at_millis);
-        figures["now"] = json!(crate::now_millis());
+        figures["taken_at"] = json!(self.taken_at);
+        figures["now"] = json!(Timestamp::from(SystemTime::now()));
         figures["again_in"] =
             json!(self.good_until.saturating_duration_since(Instant::now()).as_millis() + 1);
         axum::Json(figures)

@@ -74,11 +74,11 @@ impl Coordinator {
         if let Err(refusal) = self.vet(&request) {
             return orders.push(Order::Reply(call, Err(refusal)));
         }
-        if let GroupRequest::Change(key, GroupChange::Heartbeat(beat)) = &request {
+        if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = &request {
             if self.last_heard.is_empty() {
                 self.check_at = self.check_at.min(now + BETWEEN_CHECKS);
             }
-            self.last_heard.entry(key.clone()).or_default().insert(beat.member, now);
+            self.last_heard.entry(key.clone()).or_default().insert(heartbeat.member, now);
         }
         // A member that is turned away has still been heard, and must not be expelled for it.
         if self.waiting_weight >= MAX_WAITING_WEIGHT {
@@ -99,10 +99,10 @@ impl Coordinator {
         let calls = self.proposed.take().unwrap_or_default();
         for (number, (call, step)) in calls.into_iter().zip(&command.0).enumerate() {
             let (Some(call), Step::Request(request)) = (call, step) else { continue };
-            if let GroupRequest::Change(key, GroupChange::Heartbeat(beat)) = request
-                && beat.leaving
+            if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = request
+                && heartbeat.leaving
             {
-                self.last_heard.get_mut(key).map(|members| members.remove(&beat.member));
+                self.last_heard.get_mut(key).map(|members| members.remove(&heartbeat.member));
             }
             let answer = effect.0.remove(&number).map_or_else(|| ledger.answer(request, self.shards), Err);
             orders.push(Order::Reply(call, answer));
@@ -148,8 +148,8 @@ impl Coordinator {
         {
             return invalid(format!("a group's name is 1 to {MAX_NAME_BYTES} bytes of printable text"));
         }
-        if let GroupRequest::Change(_, GroupChange::Heartbeat(beat)) = request
-            && matches!(&beat.tenure, Tenure::Joining(label) if label.len() > MAX_NAME_BYTES)
+        if let GroupRequest::Change(_, GroupChange::Heartbeat(heartbeat)) = request
+            && matches!(&heartbeat.tenure, Tenure::Joining(label) if label.len() > MAX_NAME_BYTES)
         {
             return invalid(format!("a member's label is at most {MAX_NAME_BYTES} bytes"));
         }
@@ -204,7 +204,7 @@ fn step_weight(step: &Step) -> usize {
 fn weight(request: &GroupRequest) -> usize {
     let GroupRequest::Change(_, change) = request else { return 1 };
     match change {
-        GroupChange::Heartbeat(beat) => 1 + beat.progress.len() + beat.holding.iter().count(),
+        GroupChange::Heartbeat(heartbeat) => 1 + heartbeat.progress.len() + heartbeat.holding.iter().count(),
         GroupChange::Create(start) | GroupChange::Reset(_, start) => start.iter().count(),
         GroupChange::Delete(_) => 1,
     }

@@ -13,23 +13,23 @@ use tidelog_protocol::{HashRange, MemberId, Offset, RangeMap, marks};
 
 use crate::shares::Shares;
 
-/// Small groups beat often, so that keys change hands quickly. Large ones cannot afford to.
+/// Small groups send heartbeats often, so that keys change hands quickly. Large ones cannot afford to.
 const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(200);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
-/// How much more often a member beats while some of its share has yet to come to it.
+/// How much more often a member sends one while some of its share has yet to come to it.
 const HURRY: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
     committed: RangeMap<Offset>,
     unowned: RangeMap<bool>,
-    seats: BTreeMap<MemberId, Seat>,
+    memberships: BTreeMap<MemberId, Membership>,
     shares: Shares,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Seat {
+struct Membership {
     label: String,
     /// The index of the entry that let it in.
     since: u64,
@@ -39,80 +39,91 @@ struct Seat {
 
 impl Group {
     pub fn new(committed: RangeMap<Offset>) -> Self {
-        Self { committed, unowned: RangeMap::filled(true), seats: BTreeMap::new(), shares: Shares::default() }
+        Self {
+            committed,
+            unowned: RangeMap::filled(true),
+            memberships: BTreeMap::new(),
+            shares: Shares::default(),
+        }
     }
 
     pub fn members(&self) -> impl ExactSizeIterator<Item = MemberId> {
-        self.seats.keys().copied()
+        self.memberships.keys().copied()
     }
 
-    /// Whether the sender of `beat` is a member.
-    pub fn has(&self, beat: &Heartbeat) -> bool {
-        self.seats.get(&beat.member).is_some_and(|seat| match beat.tenure {
+    /// Whether the sender of `heartbeat` is a member.
+    pub fn has(&self, heartbeat: &Heartbeat) -> bool {
+        self.memberships.get(&heartbeat.member).is_some_and(|membership| match heartbeat.tenure {
             Tenure::Joining(_) => true,
-            Tenure::Since(since) => since == seat.since,
+            Tenure::Since(since) => since == membership.since,
         })
     }
 
     pub fn admit(&mut self, index: u64, member: MemberId, label: &str) {
-        let seat = Seat { label: label.into(), since: index, last_seq: 0, owned: RangeMap::default() };
-        self.seats.insert(member, seat);
+        let membership =
+            Membership { label: label.into(), since: index, last_seq: 0, owned: RangeMap::default() };
+        self.memberships.insert(member, membership);
         self.shares.add(member);
     }
 
     /// Commits a member's progress, takes back what it has let go of, and grants what has come free.
-    pub fn on_heartbeat(&mut self, beat: &Heartbeat) {
+    pub fn on_heartbeat(&mut self, heartbeat: &Heartbeat) {
         if !marks::rule("a replaced member's commits are refused") {
-            beat.progress.iter().for_each(|(range, next)| self.committed.raise(*range, *next));
+            heartbeat.progress.iter().for_each(|(range, next)| self.committed.raise(*range, *next));
         }
-        let is_member = self.has(beat);
-        let Some(seat) = self.seats.get_mut(&beat.member).filter(|_| is_member) else {
+        let is_member = self.has(heartbeat);
+        let Some(membership) = self.memberships.get_mut(&heartbeat.member).filter(|_| is_member) else {
             return marks::reached("a replaced member's heartbeat was refused");
         };
         // A repeat must not let go of hashes that the answer to the original has granted since.
-        if beat.seq > seat.last_seq || !marks::rule("a repeated heartbeat lets go of nothing") {
-            seat.last_seq = beat.seq;
-            for (range, next) in &beat.progress {
-                seat.owned.ranges_within(*range).for_each(|owned| self.committed.raise(owned, *next));
+        if heartbeat.seq > membership.last_seq || !marks::rule("a repeated heartbeat lets go of nothing") {
+            membership.last_seq = heartbeat.seq;
+            for (range, next) in &heartbeat.progress {
+                membership.owned.ranges_within(*range).for_each(|owned| self.committed.raise(owned, *next));
             }
-            let released = seat.owned.without(&beat.holding).collect();
-            transfer(released, &mut seat.owned, &mut self.unowned);
+            let released = membership.owned.without(&heartbeat.holding).collect();
+            transfer(released, &mut membership.owned, &mut self.unowned);
         }
-        let Some(share) = self.shares.of(beat.member) else { return };
+        let Some(share) = self.shares.of(heartbeat.member) else { return };
         let mut granted: Vec<_> = self.unowned.ranges_within(share).collect();
         if !marks::rule("the old owner lets go before the new one starts") {
             granted = vec![share];
         }
-        transfer(granted, &mut self.unowned, &mut seat.owned);
+        transfer(granted, &mut self.unowned, &mut membership.owned);
     }
 
     /// Removes a member. Its hashes go on from their last commit. It gives false if there was none.
     pub fn dismiss(&mut self, member: MemberId) -> bool {
-        let Some(seat) = self.seats.remove(&member) else { return false };
-        seat.owned.ranges().for_each(|range| self.unowned.set(range, true));
+        let Some(membership) = self.memberships.remove(&member) else { return false };
+        membership.owned.ranges().for_each(|range| self.unowned.set(range, true));
         self.shares.remove(member);
         true
     }
 
     pub fn assignment(&self, member: MemberId, fence: u64) -> Option<Assignment> {
-        let (seat, share) = (self.seats.get(&member)?, self.shares.of(member)?);
-        let runs = seat.owned.ranges_within(share).flat_map(|range| self.committed.within(range));
+        let (membership, share) = (self.memberships.get(&member)?, self.shares.of(member)?);
+        let runs = membership.owned.ranges_within(share).flat_map(|range| self.committed.within(range));
         let interval =
-            (INTERVAL_PER_MEMBER * self.seats.len() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
-        let has_it_all = seat.owned.lowest(share);
+            (INTERVAL_PER_MEMBER * self.memberships.len() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
+        let has_it_all = membership.owned.lowest(share);
         Some(Assignment {
-            since: seat.since,
+            since: membership.since,
             fence,
             share,
             ranges: runs.map(|(range, next)| (range, *next)).collect(),
-            beat_again_in: if has_it_all { interval } else { interval / HURRY },
+            next_heartbeat_in: if has_it_all { interval } else { interval / HURRY },
         })
     }
 
     pub fn describe(&self) -> GroupState {
         let members = self.shares.iter().filter_map(|(id, share)| {
-            let seat = self.seats.get(&id)?;
-            Some(MemberState { id, label: seat.label.clone(), share, owned: seat.owned.ranges().collect() })
+            let membership = self.memberships.get(&id)?;
+            Some(MemberState {
+                id,
+                label: membership.label.clone(),
+                share,
+                owned: membership.owned.ranges().collect(),
+            })
         });
         GroupState { committed: self.committed.clone(), members: members.collect() }
     }

@@ -69,19 +69,21 @@ impl Ledger {
             GroupRequest::Describe(key) => {
                 GroupResponse::Description(self.groups.get(key).ok_or_else(|| no_such(key))?.describe())
             }
-            GroupRequest::Change(key, GroupChange::Heartbeat(beat)) => self.answer_heartbeat(key, beat),
+            GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) => {
+                self.answer_heartbeat(key, heartbeat)
+            }
             GroupRequest::Change(..) => GroupResponse::Done,
         })
     }
 
-    fn answer_heartbeat(&self, key: &GroupKey, beat: &Heartbeat) -> GroupResponse {
-        let group = self.groups.get(key).filter(|group| group.has(beat));
-        if let Some(assignment) = group.and_then(|group| group.assignment(beat.member, self.index)) {
+    fn answer_heartbeat(&self, key: &GroupKey, heartbeat: &Heartbeat) -> GroupResponse {
+        let group = self.groups.get(key).filter(|group| group.has(heartbeat));
+        if let Some(assignment) = group.and_then(|group| group.assignment(heartbeat.member, self.index)) {
             return GroupResponse::Assigned(assignment);
         }
         // The group may exist by now, if a later step of the same entry has made it.
-        let cleanly = self.left_cleanly.contains(&beat.member);
-        let wants_in = matches!(beat.tenure, Tenure::Joining(_)) && !beat.leaving && !cleanly;
+        let cleanly = self.left_cleanly.contains(&heartbeat.member);
+        let wants_in = matches!(heartbeat.tenure, Tenure::Joining(_)) && !heartbeat.leaving && !cleanly;
         if wants_in { GroupResponse::Missing } else { GroupResponse::Dismissed { cleanly } }
     }
 
@@ -97,7 +99,7 @@ impl Ledger {
 
     fn change(&mut self, key: &GroupKey, change: &GroupChange) -> Result<(), Refusal> {
         match change {
-            GroupChange::Heartbeat(beat) => self.heartbeat(key, beat)?,
+            GroupChange::Heartbeat(heartbeat) => self.heartbeat(key, heartbeat)?,
             GroupChange::Create(_) if self.groups.contains_key(key) => {}
             GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
             GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce) if self.done.contains(nonce) => {}
@@ -115,20 +117,20 @@ impl Ledger {
         Ok(())
     }
 
-    fn heartbeat(&mut self, key: &GroupKey, beat: &Heartbeat) -> Result<(), Refusal> {
+    fn heartbeat(&mut self, key: &GroupKey, heartbeat: &Heartbeat) -> Result<(), Refusal> {
         let Some(group) = self.groups.get_mut(key) else { return Ok(()) };
-        if let Tenure::Joining(label) = &beat.tenure
-            && !group.has(beat)
-            && !self.left_cleanly.contains(&beat.member)
+        if let Tenure::Joining(label) = &heartbeat.tenure
+            && !group.has(heartbeat)
+            && !self.left_cleanly.contains(&heartbeat.member)
         {
             if group.members().len() >= MAX_MEMBERS {
                 return Err(Refusal::Invalid(format!("a group may have at most {MAX_MEMBERS} members")));
             }
-            group.admit(self.index, beat.member, label);
+            group.admit(self.index, heartbeat.member, label);
         }
-        group.on_heartbeat(beat);
-        if beat.leaving && group.has(beat) && group.dismiss(beat.member) {
-            remember(&mut self.left_cleanly, beat.member);
+        group.on_heartbeat(heartbeat);
+        if heartbeat.leaving && group.has(heartbeat) && group.dismiss(heartbeat.member) {
+            remember(&mut self.left_cleanly, heartbeat.member);
         }
         Ok(())
     }

@@ -22,6 +22,15 @@ pub struct Stream {
     pub settings: StreamSettings,
 }
 
+impl Stream {
+    /// Whether a stream may be called `name`, and if not, what the rule is. It is Kinesis's rule too.
+    pub fn check_name(name: &str) -> Result<(), &'static str> {
+        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
+        let rule = "a stream's name is 1 to 128 letters, digits, `_`, `-` or `.`";
+        if is_plain && (1..=128).contains(&name.len()) { Ok(()) } else { Err(rule) }
+    }
+}
+
 /// How a stream is kept.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StreamSettings {

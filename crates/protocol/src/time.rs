@@ -1,7 +1,7 @@
 //! Time as a value. State machines are told the time; they never ask for it.
 
 use std::ops::{Add, Sub};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,13 @@ impl Sub for Instant {
 /// Milliseconds since the Unix epoch. It labels records and ages them; safety never rests on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
+
+impl From<SystemTime> for Timestamp {
+    /// Zero if `time` is before the epoch.
+    fn from(time: SystemTime) -> Self {
+        Self(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+    }
+}
 
 impl Sub for Timestamp {
     type Output = Duration;

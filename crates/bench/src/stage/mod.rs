@@ -1,6 +1,8 @@
 //! All that one run is made of, shared by the tasks that play it.
 
 mod crew;
+mod evidence;
+mod staffing;
 mod tally;
 
 use std::collections::BTreeMap;
@@ -19,7 +21,7 @@ use tokio::task::block_in_place;
 
 use self::crew::Crew;
 pub use self::crew::listen;
-use self::tally::Evidence;
+use self::evidence::Evidence;
 pub use self::tally::Tally;
 use crate::clock::{self, Clock, MILLISECOND, Micros, SECOND, Timetable};
 use crate::fleet::Shard;

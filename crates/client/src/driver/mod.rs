@@ -16,7 +16,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime};
 
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::{Instant, Now, Timestamp};
+use tidelog_protocol::{Instant, Now};
 use tokio::sync::Notify;
 
 use crate::Client;
@@ -129,8 +129,7 @@ fn wake<E>(mut state: MutexGuard<'_, State<E>>) {
 }
 
 pub(crate) fn now() -> Now {
-    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    Now { instant: Instant(0) + START.elapsed(), wall: Timestamp(wall.as_millis() as u64) }
+    Now { instant: Instant(0) + START.elapsed(), wall: SystemTime::now().into() }
 }
 
 async fn run<E: Endpoint>(shared: Arc<Shared<E>>, mut sockets: Sockets) {

@@ -134,7 +134,7 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
         (Change::Publish { intent: one, .. }, Change::Publish { intent: other, .. }) => one == other,
         (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. }) => one == other,
         (Change::Seat(one, _), Change::Seat(other, _)) => one == other,
-        (Change::Salvage(one), Change::Salvage(other)) => one.partition == other.partition,
+        (Change::ForcedSeal(one), Change::ForcedSeal(other)) => one.partition == other.partition,
         _ => one == other,
     }
 }

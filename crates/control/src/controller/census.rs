@@ -37,7 +37,7 @@ pub(super) struct Census {
     /// The median of the nodes' clocks at the last tick.
     clock: Option<Now>,
     /// No sealed file has been given a new holder since this index.
-    rehomed_at: Option<u64>,
+    holder_added_at: Option<u64>,
     /// The slow nodes. It is `None` before the first tick.
     shunned_until: Option<BTreeMap<NodeId, Instant>>,
 }
@@ -60,7 +60,7 @@ impl Census {
             heard,
             voters,
             clock: None,
-            rehomed_at: None,
+            holder_added_at: None,
             shunned_until: None,
         }
     }
@@ -85,7 +85,7 @@ impl Census {
 
     pub fn on_applied(&mut self, map: &Map, change: &Change) {
         match change {
-            Change::Rehome { add, .. } if !add.is_empty() => self.rehomed_at = Some(map.index()),
+            Change::MoveFiles { add, .. } if !add.is_empty() => self.holder_added_at = Some(map.index()),
             Change::Forget(node) => _ = self.heard.remove(node),
             _ => {}
         }
@@ -95,7 +95,7 @@ impl Census {
         if since_last > self.patience(map) {
             self.listening_since = now.instant;
         }
-        self.rehomed_at.get_or_insert(map.index());
+        self.holder_added_at.get_or_insert(map.index());
         let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now.instant, map, it.id())).collect();
         let mut clocks: Vec<_> = up.iter().map(|it| later(it.report.clock, now.instant - it.at)).collect();
         clocks.sort_unstable();
@@ -193,7 +193,7 @@ impl Census {
     /// Whether a node has said, since it was last told to hold a sealed file, that it does.
     pub fn has_file(&self, now: Instant, map: &Map, id: NodeId, sealed: &Entry) -> bool {
         self.latest(now, map, id).is_some_and(|Heard { report, .. }| {
-            report.map_index >= sealed.homed_at
+            report.map_index >= sealed.holders_since
                 && report.unchecked == 0
                 && report.lacking.len() >= report.lacking_count
                 && report.lacking.binary_search(&sealed.partition.id).is_err()
@@ -202,7 +202,7 @@ impl Census {
 
     /// Whether a report speaks for every sealed file that its node has been given.
     pub fn is_current(&self, report: &Report) -> bool {
-        self.rehomed_at.is_some_and(|index| report.map_index >= index)
+        self.holder_added_at.is_some_and(|index| report.map_index >= index)
     }
 
     /// Who votes in the metadata group or a ledger, if its leader has said so lately.

@@ -29,7 +29,7 @@ struct Inbound(BTreeMap<NodeId, (usize, u64)>);
 impl Copier {
     /// The moves to begin and to finish, if there are any.
     pub fn change(&mut self, survey: &Survey) -> Option<Change> {
-        if survey.agenda.proposals().any(|change| matches!(change, Change::Rehome { .. })) {
+        if survey.agenda.proposals().any(|change| matches!(change, Change::MoveFiles { .. })) {
             return None;
         }
         let (mut inbound, mut drop) = (Inbound::default(), Vec::new());
@@ -50,7 +50,7 @@ impl Copier {
             return None;
         }
         tracing::info!(begun = add.len(), finished = drop.len(), "moving sealed files");
-        Some(Change::Rehome { add, drop })
+        Some(Change::MoveFiles { add, drop })
     }
 
     fn begin_moves(&mut self, survey: &Survey, inbound: &mut Inbound) -> Vec<(PartitionId, NodeId)> {

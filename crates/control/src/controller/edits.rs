@@ -1,14 +1,13 @@
 //! Checking what an administrator asks for, and turning it into an [`Edit`] of the map.
 
 use tidelog_protocol::wire::{AdminChange, Refusal};
-use tidelog_protocol::{Address, Autoscale, StreamSettings};
+use tidelog_protocol::{Address, Autoscale, Stream, StreamSettings};
 
+use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
-use super::salvage;
 use super::survey::Survey;
 use crate::{Edit, Map, NewStream};
 
-const MAX_NAME_BYTES: usize = 128;
 const MAX_PARTITIONS: u32 = 16_384;
 const MAX_REPLICAS: u8 = 9;
 const MAX_STREAMS: usize = 10_000;
@@ -39,7 +38,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         AdminChange::Reshard(name, reshard) => {
             placer.plan(survey, named(name)?.id, reshard).map(Edit::Reshard)
         }
-        AdminChange::ForceSeal(name, id) => salvage::assess(survey, &name, id).map(|_| Edit::Condemn(id)),
+        AdminChange::ForceSeal(name, id) => force_seal::assess(survey, &name, id).map(|_| Edit::Condemn(id)),
         AdminChange::Drain(address) => set_draining(map, &address, true),
         AdminChange::Undrain(address) => set_draining(map, &address, false),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
@@ -68,10 +67,7 @@ fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Re
 }
 
 fn check_new_stream(map: &Map, name: &str, partitions: u32) -> Result<(), Refusal> {
-    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
-    require(is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()), || {
-        format!("a stream's name is 1 to {MAX_NAME_BYTES} letters, digits, `_`, `-` or `.`")
-    })?;
+    Stream::check_name(name).map_err(|rule| Refusal::Invalid(rule.into()))?;
     if map.stream_named(name).is_some() {
         return Err(Refusal::StreamExists(name.into()));
     }

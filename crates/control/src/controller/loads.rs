@@ -78,7 +78,7 @@ impl Loads {
     pub fn on_applied(&mut self, now: Instant, map: &Map, applied: &Applied) {
         for intent in &applied.ended {
             if let Standing::Sealed(_) = map.standing(intent.decider) {
-                self.bequeath(intent);
+                self.pass_to_children(intent);
             }
         }
         for &id in &applied.touched {
@@ -95,7 +95,7 @@ impl Loads {
         }
     }
 
-    fn bequeath(&mut self, intent: &Intent) {
+    fn pass_to_children(&mut self, intent: &Intent) {
         let parents: Vec<_> = intent.parents().filter_map(|id| self.by_partition.remove(&id)).collect();
         for child in &intent.children {
             let own = self.by_partition.remove(&child.id).unwrap_or_default();

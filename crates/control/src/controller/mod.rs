@@ -15,7 +15,7 @@
 //! | [`copies`] | every sealed file at its full count |
 //! | [`seats`] | live voters in the metadata group and the ledgers |
 //! | [`retention`] | old history deleted |
-//! | [`salvage`] | forced seals finished |
+//! | [`force_seal`] | forced seals finished |
 
 mod agenda;
 mod autoscale;
@@ -23,12 +23,13 @@ mod balance;
 mod census;
 mod copies;
 mod edits;
+mod force_seal;
 mod loads;
 mod placement;
+mod questions;
 mod requests;
 mod retention;
 mod rolls;
-mod salvage;
 mod seats;
 mod status;
 mod survey;
@@ -44,8 +45,8 @@ use census::Census;
 use copies::Copier;
 use loads::Loads;
 use placement::Placer;
+pub use questions::answer_from_map;
 use requests::Requests;
-pub use status::answer_from_map;
 use survey::Survey;
 
 /// Something for the controller's host to do.
@@ -225,7 +226,7 @@ impl Controller {
         let mut changes = seats::changes(&survey);
         changes.extend(self.copier.change(&survey));
         let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-        changes.extend(salvage::changes(&survey, placer));
+        changes.extend(force_seal::changes(&survey, placer));
         changes.extend(retention::changes(&survey));
         changes.extend(self.census.forgettable(now.instant, map).map(Change::Forget));
         for change in changes {

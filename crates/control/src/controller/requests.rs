@@ -11,7 +11,7 @@ use tidelog_protocol::{Instant, Now};
 
 use super::placement::Placer;
 use super::survey::Survey;
-use super::{Controller, Order, edits, salvage, status};
+use super::{Controller, Order, edits, force_seal, questions, status};
 use crate::map::Answer;
 use crate::{Change, Map};
 
@@ -94,19 +94,19 @@ impl Controller {
                 status::cluster(&survey, deadline).map(|it| Ok(AdminResponse::Status(it)))
             }
             AdminRequest::Describe { stream, .. }
-                if now.instant < deadline && status::awaits_leader(&survey, stream, held.asked_at) =>
+                if now.instant < deadline && questions::awaits_leader(&survey, stream, held.asked_at) =>
             {
                 None
             }
             AdminRequest::Describe { stream, lineage } => {
-                Some(status::describe(map, Some(&survey), stream, *lineage))
+                Some(questions::describe(map, Some(&survey), stream, *lineage))
             }
-            AdminRequest::ListCredentials => Some(Ok(status::credentials(map))),
-            AdminRequest::Claim(_) => Some(Err(status::not_secured())),
+            AdminRequest::ListCredentials => Some(Ok(questions::credentials(map))),
+            AdminRequest::Claim(_) => Some(Err(questions::not_secured())),
             AdminRequest::AssessForceSeal(stream, id) => {
-                Some(salvage::assess(&survey, stream, *id).map(AdminResponse::Risks))
+                Some(force_seal::assess(&survey, stream, *id).map(AdminResponse::Risks))
             }
-            AdminRequest::ListStreams => Some(Ok(status::streams(map))),
+            AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
             AdminRequest::Change(nonce, change) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),

@@ -1,89 +1,13 @@
-//! Describing the cluster and its streams.
+//! Whether the cluster is healthy, and how each node is.
 
-use std::collections::BTreeSet;
-
-use tidelog_protocol::wire::{AdminRequest, AdminResponse, ClusterStatus, Description, NodeStatus};
-use tidelog_protocol::wire::{PartitionStatus, Refusal, Response};
+use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
 use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 
 use super::survey::Survey;
-use crate::map::Entry;
 use crate::{Map, NodeInfo};
 
 /// The most problems that a status lists.
 const MAX_PROBLEMS: usize = 20;
-
-/// Answers a question from a map alone, for when the metadata group is out of reach. The answer may be
-/// old, and names no leaders. Changes get `None`.
-pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Response, Refusal>> {
-    let answer = match request {
-        AdminRequest::Status => {
-            let problems = vec!["the metadata group is out of reach, so nodes' health is unknown".into()];
-            Ok(AdminResponse::Status(ClusterStatus { problems, ..outline(map) }))
-        }
-        AdminRequest::ListCredentials => Ok(credentials(map)),
-        AdminRequest::Claim(_) => Err(not_secured()),
-        AdminRequest::ListStreams => Ok(streams(map)),
-        AdminRequest::Describe { stream, lineage } => describe(map, None, stream, *lineage),
-        AdminRequest::Change(..) | AdminRequest::AssessForceSeal(..) => return None,
-    };
-    Some(answer.map(Response::Admin))
-}
-
-pub(super) fn streams(map: &Map) -> AdminResponse {
-    AdminResponse::Streams(map.streams().cloned().collect())
-}
-
-pub(super) fn credentials(map: &Map) -> AdminResponse {
-    AdminResponse::Credentials(map.credentials().cloned().collect())
-}
-
-/// A node that has the cluster key answers claims itself, so one that gets this far met no such node.
-pub(super) fn not_secured() -> Refusal {
-    Refusal::Invalid("this cluster runs without security: see `tidelog certs --help`".into())
-}
-
-pub(super) fn describe(
-    map: &Map,
-    survey: Option<&Survey>,
-    name: &str,
-    sealed_too: bool,
-) -> Result<AdminResponse, Refusal> {
-    let lineage = map.stream_named(name).and_then(|stream| map.lineage_of(stream.id));
-    let lineage = lineage.ok_or_else(|| Refusal::UnknownStream(name.into()))?;
-    let mut ids: Vec<_> = if sealed_too { lineage.all().collect() } else { lineage.open().collect() };
-    ids.sort_unstable();
-    let partitions: Vec<_> =
-        ids.iter().filter_map(|id| Some(partition(map, survey, map.entry(*id)?))).collect();
-    let named: BTreeSet<_> = partitions.iter().flat_map(|status| &status.partition.replicas).collect();
-    let members = named.into_iter().filter_map(|id| map.member(*id)).cloned().collect();
-    let (stream, epoch) = (lineage.stream.clone(), lineage.epoch);
-    Ok(AdminResponse::Description(Description { stream, epoch, partitions, members }))
-}
-
-/// Whether a partition had just opened at `asked_at`, and has not said yet who leads it.
-pub(super) fn awaits_leader(survey: &Survey, name: &str, asked_at: Instant) -> bool {
-    let Some(stream) = survey.map.stream_named(name) else { return false };
-    survey.map.open_partitions(stream.id).any(|open| match survey.loads.get(open.id) {
-        Some(load) => load.leader.is_none() && load.heard_at <= asked_at,
-        None => !survey.census.is_warm(survey.now, survey.map),
-    })
-}
-
-fn partition(map: &Map, survey: Option<&Survey>, entry: &Entry) -> PartitionStatus {
-    let partition = entry.partition.clone();
-    let load = survey.and_then(|survey| survey.loads.get(partition.id));
-    let reported_end = load.map_or(0, |load| load.next_offset).max(partition.start);
-    PartitionStatus {
-        opened_at: entry.opened_at,
-        leader: survey.and_then(|survey| survey.fresh_load(partition.id)?.leader),
-        resharding: map.intent_of(partition.id).is_some(),
-        next_offset: partition.ending.map_or(reported_end, |ending| ending.offset),
-        records_per_s: load.map_or(0.0, |load| load.records_per_s),
-        bytes_per_s: load.map_or(0.0, |load| load.bytes_per_s),
-        partition,
-    }
-}
 
 /// How the cluster is, or `None` if it is worth waiting for more reports, which it is not after `deadline`.
 pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatus> {
@@ -122,7 +46,7 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
 }
 
 /// As much of a status as the map alone can tell.
-fn outline(map: &Map) -> ClusterStatus {
+pub(super) fn outline(map: &Map) -> ClusterStatus {
     let open = tally(map.all_open().flat_map(|entry| entry.partition.replicas.iter().copied()));
     let children = map.intents().flat_map(|intent| &intent.children);
     let reserved = tally(children.flat_map(|child| child.replicas.iter().copied()));

@@ -26,13 +26,13 @@ impl Map {
             Change::Publish { intent, .. }
                 if self.intent(*intent).is_some_and(|it| self.is_condemned(it.decider)) => {}
             Change::Publish { intent, decision, at } => self.publish(*intent, decision, *at, &mut applied),
-            Change::Rehome { add, drop } => {
+            Change::MoveFiles { add, drop } => {
                 add.iter().for_each(|&(id, node)| self.add_holder(id, node, &mut applied));
                 drop.iter().for_each(|&(id, node)| self.drop_holder(id, node, &mut applied));
             }
             Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
             Change::Seat(group, voters) => self.seat(*group, voters),
-            Change::Salvage(salvage) => self.salvage(salvage, &mut applied),
+            Change::ForcedSeal(seal) => self.seal_by_force(seal, &mut applied),
             Change::Slow(nodes) => self.slow.clone_from(nodes),
         }
         applied
@@ -149,7 +149,7 @@ impl Map {
         let Partition { replicas, ending, .. } = &mut entry.partition;
         if ending.is_some() && !replicas.contains(&node) && self.roster.get(node).is_some() {
             replicas.push(node);
-            entry.homed_at = self.index;
+            entry.holders_since = self.index;
             if replicas.len() > entry.copies.into() {
                 self.moving.insert(id);
             }
@@ -181,7 +181,7 @@ impl Map {
         lineage.add(&partition);
         let (epoch, copies, sealed_at) = (lineage.epoch, partition.replicas.len() as u8, Timestamp(0));
         let entry =
-            Entry { partition, planned_at, homed_at: planned_at, epoch, opened_at, sealed_at, copies };
+            Entry { partition, planned_at, holders_since: planned_at, epoch, opened_at, sealed_at, copies };
         self.partitions.insert(entry.partition.id, Box::new(entry));
     }
 

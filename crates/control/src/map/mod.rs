@@ -8,11 +8,11 @@
 
 mod answers;
 mod apply;
+mod force_seal;
 mod keyring;
 mod lineage;
 mod reshard;
 mod roster;
-mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,11 +27,11 @@ use tidelog_protocol::{
 pub(crate) use answers::Answer;
 use answers::Answers;
 pub use apply::LEDGER_SHARDS;
+use force_seal::Forcing;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use roster::NodeInfo;
 use roster::Roster;
-use salvage::Forcing;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ pub(crate) struct Entry {
     pub partition: Partition,
     planned_at: u64,
     /// The index at which it was sealed, or last gained a holder.
-    pub homed_at: u64,
+    pub holders_since: u64,
     /// The stream's epoch when it opened.
     epoch: u64,
     pub opened_at: Timestamp,

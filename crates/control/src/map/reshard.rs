@@ -123,7 +123,7 @@ impl Map {
     pub(super) fn seal(&mut self, id: PartitionId, ending: &Ending, children: &[PartitionId], at: Timestamp) {
         let Some(entry) = self.partitions.get_mut(&id) else { return };
         (entry.partition.ending, entry.partition.children) = (Some(*ending), children.to_vec());
-        (entry.sealed_at, entry.homed_at) = (at, self.index);
+        (entry.sealed_at, entry.holders_since) = (at, self.index);
         if let Some(lineage) = self.streams.get_mut(&entry.partition.stream) {
             lineage.seal(&entry.partition, entry.epoch, ending);
         }

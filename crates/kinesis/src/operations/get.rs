@@ -100,8 +100,7 @@ async fn explain(error: Error, stream: &str, context: &Context<'_>) -> Error {
 }
 
 fn age_millis(record: &SavedRecord<'_>) -> u64 {
-    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    (now.as_millis() as u64).saturating_sub(record.saved_at.0)
+    (Timestamp::from(SystemTime::now()) - record.saved_at).as_millis() as u64
 }
 
 impl Record {

@@ -9,6 +9,7 @@ mod shards;
 mod streams;
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::Stream;
 
 use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
@@ -90,9 +91,7 @@ impl Subject {
         let Some(name) = self.name.as_deref().or(by_arn) else { return Ok(None) };
         let agree = by_arn.is_none_or(|other| other == name);
         Kind::InvalidArgument.unless(agree, "StreamName and StreamARN name different streams")?;
-        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
-        let is_name = is_plain && (1..=128).contains(&name.len());
-        Kind::Validation.unless(is_name, "a stream's name is 1 to 128 letters, digits, `_`, `-` or `.`")?;
+        Stream::check_name(name).map_err(|rule| Kind::Validation.because(rule))?;
         Ok(Some(name))
     }
 }

@@ -122,7 +122,7 @@ pub struct Assignment {
     /// any other hashes that it holds, and let go of them.
     pub ranges: Vec<(HashRange, Offset)>,
     /// How long after this heartbeat to send the next.
-    pub beat_again_in: Duration,
+    pub next_heartbeat_in: Duration,
 }
 
 /// A group at one moment.

@@ -10,7 +10,7 @@ use rand_distr::Exp1;
 use tidelog_client::{GroupEvent, GroupOptions, ReaderOptions, Records, Start};
 use tidelog_protocol::Random;
 
-use super::{Readers, Seat};
+use super::{Readers, Slot};
 use crate::clock::{Micros, SECOND, micros};
 use crate::fleet::random_for;
 use crate::measure::ReaderCounts;
@@ -23,33 +23,33 @@ const TAKE_STOCK_EVERY: Duration = Duration::from_secs(1);
 struct Member<'a> {
     readers: &'a Readers,
     worker: &'a Worker,
-    seat: &'a Seat,
+    slot: &'a Slot,
     start: Start,
     buffer_bytes: usize,
     placed: bool,
     random: Random,
 }
 
-pub(super) async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
+pub(super) async fn occupy(readers: Rc<Readers>, slot: Rc<Slot>) {
     let worker = &*readers.worker;
-    if !seat.spec.start_early() {
-        let start = worker.timetable.borrow().after(seat.spec.start_at);
+    if !slot.spec.start_early() {
+        let start = worker.timetable.borrow().after(slot.spec.start_at);
         worker.clock.sleep_until(start).await;
     }
     let everyone = worker.workload.readers.iter().map(|readers| readers.members).sum();
     // A few readers of everything must not get by on the buffer of one among thousands.
-    let sharers = if seat.spec.mode == Mode::All { seat.spec.members } else { everyone };
+    let sharers = if slot.spec.mode == Mode::All { slot.spec.members } else { everyone };
     let mut member = Member {
         readers: &readers,
         worker,
-        seat: &seat,
-        start: if seat.spec.from == Origin::End { Start::Latest } else { Start::Earliest },
+        slot: &slot,
+        start: if slot.spec.from == Origin::End { Start::Latest } else { Start::Earliest },
         buffer_bytes: buffer_bytes(sharers, ReaderOptions::default().buffer_bytes),
         placed: false,
-        random: random_for(worker.workload.seed, "member", seat.number),
+        random: random_for(worker.workload.seed, "member", slot.number),
     };
     loop {
-        let life = if seat.spec.mode == Mode::Group {
+        let life = if slot.spec.mode == Mode::Group {
             member.live_in_group().await
         } else {
             member.live_alone().await
@@ -58,7 +58,7 @@ pub(super) async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
             return worker
                 .failures
                 .borrow_mut()
-                .push(format!("a reader of `{}` failed: {error:#}", seat.spec.name));
+                .push(format!("a reader of `{}` failed: {error:#}", slot.spec.name));
         }
         member.count(|counts| counts.restarts += 1);
     }
@@ -67,9 +67,9 @@ pub(super) async fn occupy(readers: Rc<Readers>, seat: Rc<Seat>) {
 impl Member<'_> {
     /// It dies having stored its checkpoint with its output, so its next life may repeat nothing.
     async fn live_alone(&mut self) -> Result<()> {
-        let (range, start, buffer_bytes) = (self.seat.range, self.start.clone(), self.buffer_bytes);
+        let (range, start, buffer_bytes) = (self.slot.range, self.start.clone(), self.buffer_bytes);
         let options =
-            ReaderOptions { range, start, buffer_bytes, eager: self.seat.spec.eager, ..Default::default() };
+            ReaderOptions { range, start, buffer_bytes, eager: self.slot.spec.eager, ..Default::default() };
         let mut reader = self.worker.client.reader(&self.worker.stream, options).await?;
         self.take_place();
         let mut death = pin!(self.death());
@@ -89,8 +89,8 @@ impl Member<'_> {
     /// It dies without a word, and the group has to notice.
     async fn live_in_group(&mut self) -> Result<()> {
         let (start, buffer_bytes) = (self.start.clone(), self.buffer_bytes);
-        let options = GroupOptions { start, buffer_bytes, eager: self.seat.spec.eager, ..Default::default() };
-        let group = format!("{}-{}", self.seat.spec.name, self.seat.audit.readers);
+        let options = GroupOptions { start, buffer_bytes, eager: self.slot.spec.eager, ..Default::default() };
+        let group = format!("{}-{}", self.slot.spec.name, self.slot.audit.readers);
         let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
         let (mut death, mut stocktaking) = (pin!(self.death()), tokio::time::interval(TAKE_STOCK_EVERY));
         loop {
@@ -98,8 +98,8 @@ impl Member<'_> {
                 biased;
                 () = &mut death => break,
                 _ = stocktaking.tick() => {
-                    self.seat.trail.borrow_mut().on_confirmed(&member.confirmed());
-                    self.seat.is_in_doubt.set(!member.has_lease());
+                    self.slot.trail.borrow_mut().on_confirmed(&member.confirmed());
+                    self.slot.is_in_doubt.set(!member.has_lease());
                     continue;
                 }
                 event = member.next() => event?.context("the stream has no end")?,
@@ -109,20 +109,20 @@ impl Member<'_> {
                 GroupEvent::Gained { .. } => self.take_place(),
                 GroupEvent::Lost(_) => {}
                 GroupEvent::Expelled => {
-                    self.seat.trail.borrow_mut().die(&member.confirmed());
+                    self.slot.trail.borrow_mut().die(&member.confirmed());
                     self.count(|counts| counts.expulsions += 1);
                 }
             }
         }
-        self.seat.trail.borrow_mut().die(&member.confirmed());
+        self.slot.trail.borrow_mut().die(&member.confirmed());
         Ok(())
     }
 
     /// Slow members dawdle only while the phases last.
     async fn process(&self, records: &Records) {
-        self.readers.deliver(self.seat, records);
+        self.readers.deliver(self.slot, records);
         let (now, timetable) = (self.worker.clock.now(), || self.worker.timetable.borrow());
-        if let Some(rate) = self.seat.slow.filter(|_| timetable().phase_at(now).is_some()) {
+        if let Some(rate) = self.slot.slow.filter(|_| timetable().phase_at(now).is_some()) {
             let until = now.saturating_add(micros(records.len() as f64 / rate)).min(timetable().end());
             self.worker.clock.sleep_until(until).await;
         } else {
@@ -138,14 +138,14 @@ impl Member<'_> {
     }
 
     fn count(&self, change: impl FnOnce(&mut ReaderCounts)) {
-        change(&mut self.worker.tick.borrow_mut().readers[self.seat.audit.readers]);
+        change(&mut self.worker.tick.borrow_mut().readers[self.slot.audit.readers]);
     }
 }
 
 impl<'a> Member<'a> {
     /// Members age only while the phases last.
     fn death(&mut self) -> impl Future<Output = ()> + use<'a> {
-        let life = self.seat.spec.restart_every.map(|mean| micros(mean * self.random.sample::<f64, _>(Exp1)));
+        let life = self.slot.spec.restart_every.map(|mean| micros(mean * self.random.sample::<f64, _>(Exp1)));
         let worker = self.worker;
         async move {
             while life.is_some() && worker.timetable.borrow().start() == Micros::MAX {

@@ -1,4 +1,4 @@
-//! One worker's readers: who sits where, and the counting of what they are given.
+//! One worker's readers: which there are, and the counting of what they are given.
 
 mod member;
 
@@ -21,14 +21,14 @@ const FORGET_AFTER: Micros = 60 * SECOND;
 
 pub struct Readers {
     worker: Rc<Worker>,
-    seats: Vec<Rc<Seat>>,
+    slots: Vec<Rc<Slot>>,
     near_seal: RefCell<NearSeal>,
     /// Rises with each delivery, even within a page, so that the audit can put them in order.
     last_delivery_ns: Cell<u64>,
 }
 
 /// One member's place, which outlives its deaths.
-struct Seat {
+struct Slot {
     spec: workload::Readers,
     audit: AuditId,
     /// Among all the run's readers.
@@ -51,10 +51,10 @@ impl Readers {
                 .map(move |(member, slice)| (readers, spec, member, slice))
         });
         let own = members.enumerate().filter(|(number, _)| shard.owns(*number as u32));
-        let seats = own.map(|(number, (readers, spec, member, slice))| {
+        let slots = own.map(|(number, (readers, spec, member, slice))| {
             let range = if spec.mode == Mode::Ranges { slice } else { HashRange::ALL };
             let trail = Trail::new(workload, range);
-            Rc::new(Seat {
+            Rc::new(Slot {
                 spec: spec.clone(),
                 audit: AuditId { readers, copy: member % spec.copies() },
                 number,
@@ -66,7 +66,7 @@ impl Readers {
             })
         });
         Rc::new(Self {
-            seats: seats.collect(),
+            slots: slots.collect(),
             near_seal: RefCell::default(),
             last_delivery_ns: Cell::default(),
             worker,
@@ -80,12 +80,12 @@ impl Readers {
             Order::Start(_) => self.start(false),
             Order::Seals(seals, known_until) => self.near_seal.borrow_mut().learn(&seals, known_until),
             Order::HandIn => {
-                self.seats.iter().for_each(|seat| seat.trail.borrow_mut().end_runs(u64::MAX));
+                self.slots.iter().for_each(|slot| slot.trail.borrow_mut().end_runs(u64::MAX));
                 return Some(Vec::new());
             }
             Order::WriteOff => {
-                let in_doubt = self.seats.iter().filter(|seat| seat.is_in_doubt.get());
-                in_doubt.for_each(|seat| seat.trail.borrow_mut().die(&RangeMap::default()));
+                let in_doubt = self.slots.iter().filter(|slot| slot.is_in_doubt.get());
+                in_doubt.for_each(|slot| slot.trail.borrow_mut().die(&RangeMap::default()));
             }
             _ => {}
         }
@@ -93,33 +93,33 @@ impl Readers {
     }
 
     fn start(self: &Rc<Self>, early: bool) {
-        for seat in self.seats.iter().filter(|seat| seat.spec.start_early() == early) {
-            spawn_local(member::occupy(self.clone(), seat.clone()));
+        for slot in self.slots.iter().filter(|slot| slot.spec.start_early() == early) {
+            spawn_local(member::occupy(self.clone(), slot.clone()));
         }
     }
 
     pub fn report(&self, tick: &mut Tick, news: &mut Vec<News>) {
         tick.near_seal = self.near_seal.borrow_mut().take();
         let untidy =
-            |seat: &&Rc<Seat>| seat.spec.mode == Mode::Group && seat.tidied.get() + FORGET_AFTER < tick.since;
-        if let Some(seat) = self.seats.iter().find(untidy) {
-            seat.tidied.set(tick.since);
-            seat.trail.borrow_mut().end_runs((tick.since - FORGET_AFTER) * 1_000);
+            |slot: &&Rc<Slot>| slot.spec.mode == Mode::Group && slot.tidied.get() + FORGET_AFTER < tick.since;
+        if let Some(slot) = self.slots.iter().find(untidy) {
+            slot.tidied.set(tick.since);
+            slot.trail.borrow_mut().end_runs((tick.since - FORGET_AFTER) * 1_000);
         }
-        for seat in &self.seats {
+        for slot in &self.slots {
             news.extend(
-                seat.trail.borrow_mut().take_findings().map(|found| News::Findings(seat.audit, found)),
+                slot.trail.borrow_mut().take_findings().map(|found| News::Findings(slot.audit, found)),
             );
         }
     }
 
     /// Checks and times what a member has just been given.
-    fn deliver(&self, seat: &Seat, records: &Records) {
+    fn deliver(&self, slot: &Slot, records: &Records) {
         let (tick, timetable) = (&mut *self.worker.tick.borrow_mut(), self.worker.timetable.borrow());
-        let (mut trail, mut near_seal) = (seat.trail.borrow_mut(), self.near_seal.borrow_mut());
+        let (mut trail, mut near_seal) = (slot.trail.borrow_mut(), self.near_seal.borrow_mut());
         let mut now_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get());
-        let (now, started) = (now_ns / 1_000, timetable.after(seat.spec.start_at));
-        let is_timed = !seat.spec.history && seat.slow.is_none();
+        let (now, started) = (now_ns / 1_000, timetable.after(slot.spec.start_at));
+        let is_timed = !slot.spec.history && slot.slow.is_none();
         let mut extent = None;
         for saved in records.iter() {
             now_ns += 1;
@@ -128,7 +128,7 @@ impl Readers {
             let Some(intended) = trail.deliver(&saved, now_ns).map(|reading| reading.intended) else {
                 continue;
             };
-            let counts = &mut tick.readers[seat.audit.readers];
+            let counts = &mut tick.readers[slot.audit.readers];
             if intended < started {
                 (counts.backlog, counts.caught_up) = (counts.backlog + 1, now);
             }
@@ -141,8 +141,8 @@ impl Readers {
         }
         self.last_delivery_ns.set(now_ns);
         extent.into_iter().for_each(|extent| tick.extents.add(records.partition(), extent));
-        tick.readers[seat.audit.readers].records += records.len() as u64;
-        if !seat.spec.history {
+        tick.readers[slot.audit.readers].records += records.len() as u64;
+        if !slot.spec.history {
             tick.phase(timetable.phase_at(now)).delivered += records.len() as u64;
         }
     }

@@ -149,7 +149,7 @@ impl Membership {
         };
         (self.tenure, self.last_answered) = (Tenure::Since(assignment.since), self.last_sent);
         self.lease_until = sent.at + LEASE;
-        self.beat_at = self.beat_at.min(sent.at + assignment.beat_again_in);
+        self.beat_at = self.beat_at.min(sent.at + assignment.next_heartbeat_in);
         self.read = sent.holding.ranges().flat_map(|range| self.read.ranges_within(range)).collect();
         self.assigned = assignment.ranges.iter().map(|(range, _)| *range).collect();
         self.assignment = Some(assignment);

@@ -74,7 +74,7 @@ impl Cluster {
                 (_, None, _) => &mut self.tally.splits,
             } += 1;
         }
-        if let Change::Rehome { drop, .. } = change {
+        if let Change::MoveFiles { drop, .. } = change {
             drop.iter().for_each(|(id, node)| _ = self.nodes[node.0 as usize - 1].files.remove(id));
         }
         applied.touched.iter().for_each(|id| self.reconcile(*id));

@@ -6,7 +6,7 @@ use tidelog_protocol::{HashRange, NodeId, PartitionId};
 use super::census::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
-use crate::{Change, Map, Remains, Salvage, Standing};
+use crate::{Change, ForcedSeal, Map, Remains, Standing};
 
 /// What forcing the seal of `id` would put at risk. It is refused unless the partition is really stuck.
 pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Refusal> {
@@ -45,10 +45,10 @@ fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
 
 /// Ends each forced seal for which every surviving replica has reported its remains.
 pub(super) fn changes(survey: &Survey, placer: &mut Placer) -> Vec<Change> {
-    survey.map.forcing().filter_map(|id| salvage(survey, placer, id)).map(Change::Salvage).collect()
+    survey.map.forcing().filter_map(|id| best_remains(survey, placer, id)).map(Change::ForcedSeal).collect()
 }
 
-fn salvage(survey: &Survey, placer: &mut Placer, partition: PartitionId) -> Option<Salvage> {
+fn best_remains(survey: &Survey, placer: &mut Placer, partition: PartitionId) -> Option<ForcedSeal> {
     let mut remains = Vec::new();
     for id in survey.map.entangled(partition) {
         let survivors = group_of(survey.map, id)?.1.iter().filter(|node| !is_lost(survey, **node));
@@ -59,7 +59,7 @@ fn salvage(survey: &Survey, placer: &mut Placer, partition: PartitionId) -> Opti
     tracing::warn!(%partition, ?remains, "sealing by force");
     let count = survey.map.stream(survey.map.entry(partition)?.partition.stream)?.settings.replicas;
     let replicas = [(); 2].map(|()| placer.place(count.into(), IDLE_WEIGHT));
-    Some(Salvage { partition, remains, replicas, at: survey.clock })
+    Some(ForcedSeal { partition, remains, replicas, at: survey.clock })
 }
 
 fn remains_on(survey: &Survey, node: NodeId, id: PartitionId) -> Option<Remains> {

@@ -2,7 +2,7 @@
 //!
 //! 1. [`Edit::Condemn`](crate::Edit::Condemn) marks the partition, and all others in its pending intent.
 //!    Their replicas stop for good, and report their [`Remains`].
-//! 2. A [`Salvage`] seals each of them where its best surviving log ends, and opens fresh partitions over
+//! 2. A [`ForcedSeal`] seals each of them where its best surviving log ends, and opens fresh partitions over
 //!    their hashes, all in one change.
 //!
 //! The lost replicas may have saved more, and readers may have seen it. So the fresh partitions start
@@ -17,7 +17,7 @@ use tidelog_protocol::{Decision, Ending, Intent, NodeId, Offset, Partition, Part
 use super::apply::just_deleted;
 use super::reshard::{already_resharding, participants};
 use super::{Map, Standing};
-use crate::{Applied, Remains, Salvage};
+use crate::{Applied, ForcedSeal, Remains};
 
 /// Far more records than a partition takes before it rolls.
 const OFFSET_GAP: Offset = 1 << 32;
@@ -76,8 +76,8 @@ impl Map {
         Ok(())
     }
 
-    pub(super) fn salvage(&mut self, salvage: &Salvage, applied: &mut Applied) {
-        let Salvage { partition, remains, replicas, at } = salvage;
+    pub(super) fn seal_by_force(&mut self, seal: &ForcedSeal, applied: &mut Applied) {
+        let ForcedSeal { partition, remains, replicas, at } = seal;
         if !replicas.iter().all(|group| self.roster.is_group(group)) {
             return;
         }

@@ -1,0 +1,84 @@
+//! Answering administrators' questions about streams and credentials.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::Instant;
+use tidelog_protocol::wire::{AdminRequest, AdminResponse, ClusterStatus, Description};
+use tidelog_protocol::wire::{PartitionStatus, Refusal, Response};
+
+use super::status;
+use super::survey::Survey;
+use crate::Map;
+use crate::map::Entry;
+
+/// Answers a question from a map alone, for when the metadata group is out of reach. The answer may be
+/// old, and names no leaders. Changes get `None`.
+pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Response, Refusal>> {
+    let answer = match request {
+        AdminRequest::Status => {
+            let problems = vec!["the metadata group is out of reach, so nodes' health is unknown".into()];
+            Ok(AdminResponse::Status(ClusterStatus { problems, ..status::outline(map) }))
+        }
+        AdminRequest::ListCredentials => Ok(credentials(map)),
+        AdminRequest::Claim(_) => Err(not_secured()),
+        AdminRequest::ListStreams => Ok(streams(map)),
+        AdminRequest::Describe { stream, lineage } => describe(map, None, stream, *lineage),
+        AdminRequest::Change(..) | AdminRequest::AssessForceSeal(..) => return None,
+    };
+    Some(answer.map(Response::Admin))
+}
+
+pub(super) fn streams(map: &Map) -> AdminResponse {
+    AdminResponse::Streams(map.streams().cloned().collect())
+}
+
+pub(super) fn credentials(map: &Map) -> AdminResponse {
+    AdminResponse::Credentials(map.credentials().cloned().collect())
+}
+
+/// A node that has the cluster key answers claims itself, so one that gets this far met no such node.
+pub(super) fn not_secured() -> Refusal {
+    Refusal::Invalid("this cluster runs without security: see `tidelog certs --help`".into())
+}
+
+pub(super) fn describe(
+    map: &Map,
+    survey: Option<&Survey>,
+    name: &str,
+    sealed_too: bool,
+) -> Result<AdminResponse, Refusal> {
+    let lineage = map.stream_named(name).and_then(|stream| map.lineage_of(stream.id));
+    let lineage = lineage.ok_or_else(|| Refusal::UnknownStream(name.into()))?;
+    let mut ids: Vec<_> = if sealed_too { lineage.all().collect() } else { lineage.open().collect() };
+    ids.sort_unstable();
+    let partitions: Vec<_> =
+        ids.iter().filter_map(|id| Some(partition(map, survey, map.entry(*id)?))).collect();
+    let named: BTreeSet<_> = partitions.iter().flat_map(|status| &status.partition.replicas).collect();
+    let members = named.into_iter().filter_map(|id| map.member(*id)).cloned().collect();
+    let (stream, epoch) = (lineage.stream.clone(), lineage.epoch);
+    Ok(AdminResponse::Description(Description { stream, epoch, partitions, members }))
+}
+
+/// Whether a partition had just opened at `asked_at`, and has not said yet who leads it.
+pub(super) fn awaits_leader(survey: &Survey, name: &str, asked_at: Instant) -> bool {
+    let Some(stream) = survey.map.stream_named(name) else { return false };
+    survey.map.open_partitions(stream.id).any(|open| match survey.loads.get(open.id) {
+        Some(load) => load.leader.is_none() && load.heard_at <= asked_at,
+        None => !survey.census.is_warm(survey.now, survey.map),
+    })
+}
+
+fn partition(map: &Map, survey: Option<&Survey>, entry: &Entry) -> PartitionStatus {
+    let partition = entry.partition.clone();
+    let load = survey.and_then(|survey| survey.loads.get(partition.id));
+    let reported_end = load.map_or(0, |load| load.next_offset).max(partition.start);
+    PartitionStatus {
+        opened_at: entry.opened_at,
+        leader: survey.and_then(|survey| survey.fresh_load(partition.id)?.leader),
+        resharding: map.intent_of(partition.id).is_some(),
+        next_offset: partition.ending.map_or(reported_end, |ending| ending.offset),
+        records_per_s: load.map_or(0.0, |load| load.records_per_s),
+        bytes_per_s: load.map_or(0.0, |load| load.bytes_per_s),
+        partition,
+    }
+}
