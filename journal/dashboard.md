@@ -38,5 +38,9 @@ on a busy machine, so the times are rough.
 
 At that size seven partitions share a pixel. They are drawn coolest first, so that one hot partition still shows.
 
+Later, a release build on five nodes had 4,096 open partitions of three replicas, 5,556 sealed and 501 deep. The whole
+picture came in 0.7 s, in one try on a busy machine. A long chain was scrolled just short of its end, which hid the key's present
+partition. That is fixed.
+
 The first screenshots showed two mistakes. The demo's noon kill struck the node that served the dashboard, just when there
 was most to see, so it now strikes the last node. And idle partitions were nearly the colour of the page.

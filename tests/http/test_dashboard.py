@@ -197,6 +197,7 @@ def test_it_is_usable_at_4096_open_and_500_deep(browser, nodes, stream):
 
         page.fill("#key", "any")
         expect(page.locator("#chain li")).to_have_count(500)
+        expect(page.locator("#chain button").last).to_be_in_viewport(ratio=0.9, timeout=10_000)
         link = page.locator("#chain button").nth(250)
         link.click()
         point_at(page, 0.52, 0.1)

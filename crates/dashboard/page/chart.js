@@ -59,6 +59,9 @@ export class Chart {
 
   // Picks out the partitions of one hash, or of none.
   follow(hash) {
+    // These come first, since they change the room that the chain is scrolled to the end of.
+    byId("hashed").textContent = hash ?? "";
+    byId("hint").hidden = hash !== null;
     const chain = hash ? this.#lineage.chain(hash) : [];
     const ids = (blocks) => `${blocks.map((block) => block.id)}`;
     if (ids(chain) !== ids(this.#chain)) {
@@ -66,8 +69,6 @@ export class Chart {
       byId("chain").scrollLeft = byId("chain").scrollWidth;
     }
     [this.#hash, this.#chain, this.#isStale] = [hash, chain, true];
-    byId("hashed").textContent = hash ?? "";
-    byId("hint").hidden = hash !== null;
   }
 
   #link(block) {
