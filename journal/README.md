@@ -4,6 +4,10 @@ Why tidelog is the way it is. An entry gives a problem, the options that were tr
 that were wrong. Each was written when its decision was made, so [the docs](../README.md#more) win where they differ.
 Most timings here were taken on a busy machine: [performance](../docs/performance.md) has the careful ones.
 
+[The glossary](../docs/glossary.md) has the words that entries take for granted. *Earlier measurements* are those of small
+experiments that came before this code, and *the starting design* is the plan that they led to. A *load average* is that of
+the whole 32-core machine, other work included.
+
 Start with [the seal](the-seal.md), [deduplication](deduplication.md) and [the simulator](simulator.md). Among the worst bugs
 were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) and
 [a voter that had forgotten](bugs/returning-voter-had-forgotten.md).
@@ -71,6 +75,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
 - [Security](security.md)
+- [Watching a cluster: one figure for health](watching-a-cluster.md)
 - Bugs:
   - [A node that was only partly cut off stopped writes](bugs/partly-cut-off-node.md)
   - [Two healthy nodes could not keep a link](bugs/old-connection-hid-the-new-one.md)

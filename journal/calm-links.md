@@ -13,10 +13,11 @@ with six peers. At 1,000 nodes each has about twenty, which by proportion is 0.9
   followers are witnesses of each other's disks, and when the leader is dead they are the only ones. Not built.
 - **Ping quickly only while somebody may be waiting.** Chosen.
 
-A link is alert from when a message is sent until the peer confirms that it hears us, and for 3 s after any Raft
-message. An alert link has the old timings, so a group that takes a write every 3 s fails over as it did. A calm link that
-a group shares is checked every 2 s, all of a node's in one wake-up. With every link calm, the node's timer fires once
-a second. A follower tells the others when its mark moves, at most twice a second.
+A *link* is the connection between two nodes. It is *alert* from when a message is sent until the peer confirms that it
+hears us, and for 3 s after any Raft message. An alert link has the old timings, so a group that takes a write every 3 s
+fails over as it did. Otherwise it is *calm*. A calm link that a group shares is checked every 2 s, all of a node's in one
+wake-up. With every link calm, the node's timer fires once a second. A follower tells the others how far its disk has got,
+at most twice a second.
 
 | nodes | idle CPU before | after |
 |---|---|---|
@@ -29,7 +30,7 @@ These are medians of the kernel's accounts, on a machine with a load average of 
 ## What it costs
 
 A leader that is paused while its group is idle is found out up to 2 s later. A write that comes first sets off the
-search: the home node waits 0.7 s for the leader, and then each follower may. That is about 2 s by arithmetic. A
+search: the client's node waits 0.7 s for the leader, and then each follower may. That is about 2 s by arithmetic. A
 scenario holds it to the promised 5 s. A crash resets connections, and is still seen at once.
 
 ## Two smaller things

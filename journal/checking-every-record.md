@@ -37,7 +37,8 @@ are numbered in hash order, so a member's keys are neighbours and its table is a
 ## What it cannot see
 - A commit that the group accepted, if the member died before it heard so. Those records may be repeated unnoticed.
   (The first version knew no commits at all: see [bugs/duplicates-that-were-not.md](bugs/duplicates-that-were-not.md).)
-- It counts a record's repeats against its excuses, and not their order.
+- A member that dies with a record uncommitted *excuses* one repeat of it. Repeats and excuses are counted, but their order
+  is not checked.
 - A member that is expelled, and still has not heard 60 s after the last phase, has made no excuses. Its repeats count
   as `duplicated`.
 - Between machines, two members that overlap by less than the clocks' error pass as being in order.

@@ -35,16 +35,16 @@ every timer afresh. Heartbeats share entries, at most 50 a second.
 A lease is 5 s from when the heartbeat was *sent*, and a member is expired after 6 s of silence. Leases rest on clock rates, but
 commits do not: the ledger refuses them by ownership. The price is that members stop while their ledger has no majority.
 
-A coordinator that was paused and wakes up still leading would find everyone late. So a check that is itself a second late
-forgives them all.
+A coordinator that was paused and wakes up still leading would find everyone late. So if its own check comes a second late, it
+starts every timer afresh.
 
 ## Polling, not held answers
 
 The first wire format had the coordinator hold an answer until there was news. We dropped that before building it. A client
 repeats a call after 300 ms and leaves a node that owes it an answer for a second, and a waiting link is pinged. Holding would
-have needed exceptions to all three. Instead each answer says when to beat next: 0.2 s in a small group, up to 1 s in a large
-one, and four times as often while part of the member's share has yet to come. The price is that a leaver's keys wait up to one
-such interval.
+have needed exceptions to all three. Instead each answer says when to send the next heartbeat: 0.2 s in a small group, up to
+1 s in a large one, and four times as often while part of the member's share has yet to come. The price is that a leaver's
+keys wait up to one such interval.
 
 ## Measured on real nodes
 

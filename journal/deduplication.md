@@ -29,7 +29,8 @@ key, `key_seq`, and that state is inherited. Records without it pay nothing.
 - **A timeout sends a probe, not the records.** A probe is an empty batch. An open partition answers with a receipt or a
   gap, and a sealed one with its count, so "ask the parent" needs no message of its own. It also keeps retries from adding
   load: in the test where a partition refuses for ten seconds, the records are sent once, and under 50 probes follow.
-- **The home node may bounce a first attempt.** Otherwise 50,000 stale producers would each make a sealed file's holder
+- **The producer's own node may *bounce* a first attempt:** turn it back, unstored, if it knows that the partition has ended.
+  Otherwise 50,000 stale producers would each make a sealed file's holder
   look up a session that never stored anything. The producer trusts a bounce only if it has sent that record just once.
 - **Only keys in doubt wait.** When a producer learns of a later partition, it collects the hashes that still have records
   at the old one, and holds back just those.
@@ -54,6 +55,6 @@ it reshards. A thousand seeds pass. Each rule is then switched off once, and a c
 
 We expected the random runs to break the bounce rule like the others. Ten thousand seeds did not, and the branch never
 ran. On one ordered connection a second attempt cannot overtake the first, and a connection that we have left delivers no
-bounce. It takes two live connections: the first attempt is stuck at the home, a later batch goes straight to the leader
-and draws a gap, and the resend is stored before the seal. So the rule matters only with direct routing. That sequence
-is now a scripted test, and stores the record twice without the rule.
+bounce. It takes two live connections: the first attempt is stuck at the producer's node, a later batch goes straight to the leader
+which says that it lacks the first, and the resend is stored before the seal. So the rule matters only with direct routing.
+That sequence is now a scripted test, and stores the record twice without the rule.

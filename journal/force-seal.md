@@ -18,7 +18,7 @@ taken writes, and whose other parent has sealed. It would also tell producers "n
 3. A second change takes the best log of each partition, by Raft's order. If any of those shows a seal or an opened
    child, the intent counts as sealed, and otherwise as aborted. Whatever is then open is sealed, and gets a successor.
 
-Stopping the healthy partitions of the intent too costs them a pause, and makes every case one case.
+Stopping the healthy partitions of the intent too costs them a pause, and leaves only one case to handle.
 
 ## Why no answer is wrong
 - **Readers** may hold checkpoints beyond the surviving end. A successor starts 2^32 offsets further on. With the gap

@@ -3,17 +3,17 @@
 ## The problem
 
 Programs written for Kinesis should work by changing their endpoint. Kinesis has the same model as we do (hash ranges,
-closed parents, children), so most of it is spelling. Four things were not.
+closed parents, children), so most of it is only translation. Four things were not.
 
 ## Who checks rights
 
 - **Check in the front end, and talk to the cluster as a node.** That is a second copy of the rules, and a mistake in it
   gives away everything. Not built.
 - **Check the signature only, and then connect as the caller.** Chosen. A node can work out any credential's secret,
-  which SigV4 needs anyway. The gate then treats the front end like any client, revocation included.
+  which SigV4 needs anyway. The node then treats the front end like any client, revocation included.
 
 This showed a gap in our own protocol: a write that was denied came back as `Invalid`, the same as a malformed one. It
-now has a verdict of its own. The price is a few connections for each active credential, of which 64 are kept.
+now has an answer of its own. The price is a few connections for each active credential, of which 64 are kept.
 
 A signature is checked by signing the request again with `aws-sigv4`. The headers to sign are found by filtering the
 request's own. Following the list in `SignedHeaders` instead would let a stranger name one long header thousands of times.

@@ -11,10 +11,11 @@ counted the rare branches that real nodes took. In one run on a loaded machine, 
 
 - **Producers put their whole buffers in the nodes' queues.** A pool now has at most a sixth of its buffer in flight. The rest
   waits where it makes larger batches. A quarter gave 1.64 million at 16 partitions but stalls of 4 s at 256. An eighth gave 1.58
-  million and 1.3 s, and a sixteenth 1.32 million. A lane in trouble does not count, so a lost partition cannot hold the window.
+  million and 1.3 s, and a sixteenth 1.32 million. That limit is the pool's *window*. A *lane*, which is one producer's
+  queue for one partition, does not count against it while it is in trouble, so a lost partition cannot hold the window.
 - **One late receipt counted as trouble**, so a long queue lifted the window and grew longer. Now it takes two.
-- **A leader refused a batch that had waited a second**, though its queue was moving. Every batch behind it was then a
-  gap, and was sent again. A queue that moves now keeps its batches.
+- **A leader refused a batch that had waited a second**, though its queue was moving. Every batch behind it was then out of
+  sequence, and was sent again. A queue that moves now keeps its batches.
 - **Each partition had eight entries in flight**, which is 512 MiB at 256 partitions. With 32 MiB in the node, it has one.
 - **The controller swung leaders to and fro.** It ticks faster than nodes report, so it moved 32, saw no change, and moved 32
   more. Three seconds later it moved all 64 back. It now counts a handover as done when it orders it.

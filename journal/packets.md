@@ -25,9 +25,10 @@ Any node relays to any leader, so with 24 nodes each link carries a twenty-fourt
 | linger, and turns 5 ms apart | 93 | 356 | 336 |
 | linger, rounds 10 ms apart, and turns 3 ms apart | 56 | 80 | 281 |
 
-Rounds hold back only relayed records and their receipts, and only on a node with 16 links or more. Raft's messages go at once.
+In *rounds*, a node sends to its peers only every few milliseconds. Rounds hold back only relayed records and their
+receipts, and only on a node with 16 links or more. Raft's messages go at once.
 
-Then the beat came, and we asked which of the rest were still needed. All of these linger:
+Then [the beat](the-beat.md) came, and we asked which of the rest were still needed. All of these linger:
 
 | | 40,000 | 50,000 | 60,000 |
 |---|---|---|---|

@@ -9,11 +9,11 @@ The controller can be replaced at any moment, and every report may be late, lost
 and later drop one. The map refuses a drop that would go below the partition's count, and the controller asks for it
 only once the full count of others have reported the file. A new controller finds the moves by their spare holder.
 
-**Which incarnation is newer?** Ids are random, so they cannot say. We first meant to keep a list of superseded ids and
-ignore them for ever. Two cases broke that on paper. A late first report from an incarnation that never registered
-would supersede the live one for good. And a node that is wiped, and then restored from a backup, would never be let
-back in. Now a replaced incarnation or boot comes back if it has seen the map entry that replaced it, which a late
-report cannot have.
+**Which incarnation is newer?** A node that starts with an empty folder draws a new id, and is a new *incarnation*. Ids are
+random, so they cannot say. We first meant to keep a list of superseded ids and ignore them for ever. Two cases broke that
+on paper. A late first report from an incarnation that never registered would supersede the live one for good. And a node
+that is wiped, and then restored from a backup, would never be let back in. Now a replaced incarnation, or a run of one,
+comes back if it has seen the map entry that replaced it, which a late report cannot have.
 
 **Refusals go through the log.** A request may be duplicated between nodes. If "partition is busy" were answered from
 memory, the duplicate could split the partition after the client had been told no.
@@ -33,7 +33,7 @@ controller's own included, deletes nothing.
 
 ## What the closed-loop model found
 - Rebalancing chased dips. After a three-second stall, rates came back node by node, and three partitions rolled for
-  nothing. A node must now be light for 3 s.
+  nothing. A node must now be underloaded for 3 s.
 - With one line at 75% of the mean, a new node was filled to just over it, and noise later took it under again: one
   needless roll in 300 s. Filling now starts under 70% and goes on to 90%.
 - A stream made straight after `init` landed on the founders, because they had all reported and the others had not yet

@@ -24,7 +24,7 @@ The last row alone decides it: `openraft` owns its tasks and timers, and could n
 |---|---|
 | `batch_append` commits entries that only the leader holds | off; we batch records into entries ourselves |
 | a follower whose log went back panics at a heartbeat | the commit index is dropped from such a heartbeat |
-| a leader never lowers a match index | a peer's new boot replaces its `Progress` |
+| a leader never lowers a match index | when a peer restarts, its `Progress` is replaced |
 | a leader that removes itself hangs | it hands over first, and its successor removes it |
 | the election timeout is random and unseeded | we never call `tick` |
 | protobuf 2.28 has an advisory | our own message types; its parser sees no foreign bytes |
@@ -42,14 +42,15 @@ This was reasoned, not measured against ticking: 4,096 groups at ten heartbeats 
 second for nothing, and a reset connection can start an election at once instead of after a timeout.
 
 The price is that a follower could trust for ever a live node that no longer leads. So anything that only a
-leaderless replica says (a trial vote, or an inquiry after a start) counts as its resignation.
+leaderless replica says (a *trial vote*, which is Raft's pre-vote, or the questions that it asks after a start) counts as
+its resignation.
 
 `check_quorum` needs ticks too, so its two jobs are done in `election.rs`: a leader that cannot reach a majority
 steps down, and a follower that can reach its leader ignores trial votes.
 
 ## Membership
 
-Partitions never change members: they roll. The metadata group and the ledgers do, one node at a time. The
-library applies a change when it is committed, which is safe only if no replica is two changes behind, and that
-rests on commit indexes being durable. Ours are saved lazily, to keep them off the fsync. So each change carries
-the index that its leader had applied, and a restarting replica takes that as committed.
+Partitions never change members: they roll. The metadata group does, and so do the ledgers, which hold consumer groups'
+state, one node at a time. The library applies a change when it is committed, which is safe only if no replica is two
+changes behind, and that rests on commit indexes being durable. Ours are saved lazily, to keep them off the fsync. So each
+change carries the index that its leader had applied, and a restarting replica takes that as committed.

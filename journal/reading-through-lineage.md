@@ -19,7 +19,7 @@ only. The *first* page of a listing may place it, because that is one node's who
 finished parent to a child. Later pages only say what to fetch ahead, so a hole in them costs time and nothing else.
 
 The rules then come out of one comparison: a partition may be delivered when the lowest place over its range is the
-partition itself. That is "both parents first", and it holds through empty parents with no case of its own. Leaving the
+partition itself. That is "both parents first", and it holds through empty parents with no special case. Leaving the
 comparison out gives the eager mode. A group's member is the same code with some hashes marked as not its own.
 
 Nothing that arrives moves a hash. Only handing records out does, so the checkpoint is exact at every moment.
@@ -47,8 +47,8 @@ throws away what it had fetched ahead at nearly every merge. It stays opt-in. Go
 
 A sealed partition always has more to send, so a holder that has credit and is quiet for 400 ms is left. It is then the last
 to be asked for 10 s, or deep lineage would pay that wait at every third partition. If every holder is distrusted, the
-reader waits 3 s instead: the cluster is busy, and hopping would add to its work. A tail may be quiet for ever, so it
-relies on pings, and on a replica without a leader sending it away.
+reader waits 3 s instead: the cluster is busy, and hopping would add to its work. An open partition may be quiet for ever,
+so there the reader relies on pings, and on a replica without a leader sending it away.
 
 At first a reader dropped a hint that named a leader whom it distrusted. Reading the node's code showed that a hint is sent
 once, so after a restart the reader would have stayed on a follower until the next reshard. Following the hint blindly would
@@ -56,8 +56,9 @@ stall it each time that the leader is out of its reach. Now it pings the leader,
 
 ## Memory
 
-Credit alone does not bound it, since each of thousands of subscriptions may overdraw by a record of a megabyte. Half the
-buffer is dealt out as credit. A page that arrives when the whole buffer is full is dropped, and fetched again later.
+A reader gives each subscription *credit* for so many bytes. That alone does not bound its memory, since each of thousands
+of subscriptions may overdraw by a record of a megabyte. Half the buffer is dealt out as credit. A page that arrives when
+the whole buffer is full is dropped, and fetched again later.
 
 ## Measured on real nodes
 

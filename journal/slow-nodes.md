@@ -5,14 +5,15 @@ Times here are rough. The machine had a load average near 80.
 ## The problem
 
 With all that one node sent delayed by 500 ms, live delivery p99 stayed near 520 ms for the whole fault. The controller
-did move its partitions. But a ninth of the clients had it as their home, and every write of theirs went through it. The
-audit found worse: with one leader's disk stalled for 12 s, its partition took no writes for 24 s.
+did move its partitions. But a ninth of the clients had it as their *home*, the one node that they are connected to, so
+every write of theirs went through it. The audit found worse: with one leader's disk stalled for 12 s, its partition took no
+writes for 24 s.
 
 ## Asking the slow node does not work
 
 Leadership was moved by telling the leader to hand over. That takes two of its round trips, and it gives up after 500 ms.
 A leader whose disk has stalled cannot apply a roll either. So the followers now depose it: one starts an election
-without a trial vote, if a majority that is not slow is in reach. The slow node takes no part.
+without Raft's pre-vote, if a majority that is not slow is in reach. The slow node takes no part.
 
 ## Who says that a node is slow
 
@@ -45,9 +46,9 @@ though other changes landed between the two counts.
 
 ## A wrong verdict
 
-Two accusers were enough. Starting 1,000 nodes on a starved machine got a dozen shunned within 15 s, and the metadata
-group changed leader six times. Any two of a leader's 999 peers could condemn it. Now a majority of those that timed a node
-must agree, each needs three timings, and at most a third of the nodes are shunned at once.
+Two accusers were enough. Starting 1,000 nodes on a starved machine got a dozen *shunned*, or marked as slow, within 15 s,
+and the metadata group changed leader six times. Any two of a leader's 999 peers could condemn it. Now a majority of those
+that timed a node must agree, each needs three timings, and at most a third of the nodes are shunned at once.
 
 ## A node that stays slow
 

@@ -68,9 +68,9 @@ We did not spill half-filled chunks to disk. Those bytes would differ between re
 ## Keeping the write-ahead log short
 
 A checkpoint of everything at once would put tens of megabytes in front of some acknowledgement. Instead each log
-is restated by itself when it holds on to old writes, about 256 KiB with each write that was going out anyway.
-The log may grow to eight times what restating everything would cost, between 4 and 128 MiB. A segment is synced
-only just before its log is restated.
+is *restated* by itself when it holds on to old writes: all that it still needs is written again, about 256 KiB with each
+write that was going out anyway. The log may grow to eight times what restating everything would cost, between 4 and
+128 MiB. A segment is synced only just before its log is restated.
 
 | logs | entry | entries/s | MB/s | log bytes for each byte | restart |
 |---|---|---|---|---|---|

@@ -22,7 +22,7 @@ The second came from the starting design, whose earlier drafts had been broken o
 The controller could drive each step. But then its round trips are inside the pause, and its election stalls
 every reshard at once. So the deciding parent's leader drives, from the moment its map shows the intent.
 
-Signals between partitions go to *every* replica of the target, and only the leader listens. That is three
+Messages between partitions, called *signals*, go to *every* replica of the target, and only the leader listens. That is three
 small messages instead of one, and removes leader discovery from the protocol altogether.
 
 We added a `Prepare` round for the partner as well as the children. Without it, the partner could freeze before
@@ -30,9 +30,9 @@ its own map knew where the decider was, and hold writes until the map arrived.
 
 ## Dissolving: a change to the starting design
 
-The starting design dissolved a parent once a majority had reported a matching, synced file. That takes a report
-from each replica, a metadata entry, and a rule to forget such reports when their node restarts, since its disk
-may have gone back.
+To *dissolve* a sealed parent is to end its Raft group, and keep only its file. The starting design did that once a majority
+had reported a matching, synced file. That takes a report from each replica, a metadata entry, and a rule to forget such
+reports when their node restarts, since its disk may have gone back.
 
 What the rule protects is that the partition's records stay on a majority. That holds without it, if each
 replica swaps its own log for its own file atomically. The catch is a replica that has every record but never
@@ -47,5 +47,5 @@ a whole file for want of one entry.
 
 ## `Abort` and `Thaw` are one command
 
-The design had both. Written out, they did the same thing: raise the intent floor, and unfreeze if frozen by that
-intent or an older one. They differ only in who may propose them, so the log has just `Abort`.
+The design had both. Written out, they did the same thing: refuse that reshard and all older ones from now on, and
+unfreeze if frozen by one of them. They differ only in who may propose them, so the log has just `Abort`.

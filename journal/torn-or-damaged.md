@@ -11,7 +11,8 @@ entries. One checksum for a whole write cannot tell the two apart when the write
 
 None but the last was built.
 
-- **Suspect every bad last write.** Safe, but any loss of power under load would demote the node.
+- **Suspect every bad last write.** Safe, but any loss of power under load would *demote* the node: it could not vote until it had
+  heard from every other member.
 - **Write a second record that says "the last write was synced".** A second sync for each acknowledgement, or a
   window in which it is missing.
 - **A checksum in every sector.** A crash leaves a sector old or new, and both pass. Only damage makes one fail. It
@@ -35,13 +36,14 @@ Two bad sectors in one write lose it. We cannot tell which logs it was about, so
 restated since, which is more than the damage touched. Entries after the gap are dropped, though they are intact.
 Keeping them would need a way to fill holes from peers before an election, which we have not built.
 
+Both losses were narrowed later: see [a group that went on without saved records](bugs/went-on-without-saved-records.md).
+
 ## What the tests found
 
-The model test first failed on "the same damage is judged twice". The test was wrong. It also covered runs in
+The model test first failed on its check that the same damage is never judged twice. The test was wrong. It also covered runs in
 which the first start had seen no damage. Garbage in unused space goes unseen until the log grows up to it, and a start
 at that moment cannot rule out a garbled write there. That is a needless demotion, and we accept it.
 
-Both losses were narrowed later: see [a group that went on without saved records](bugs/went-on-without-saved-records.md).
-
-A second reader agreed, but found that the repaired test checked nothing at all when the first start saw no damage. It now always
-starts again. Late notice is allowed only if the victim was a write-ahead file, and then a third start must be clean.
+A reviewer agreed that the test was wrong, but found that the repaired test checked nothing at all when the first start saw
+no damage. It now always starts again. Late notice is allowed only if the victim was a write-ahead file, and then a third
+start must be clean.

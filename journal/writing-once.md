@@ -30,8 +30,8 @@ So writing once needs large entries, many syncs at a time, and no page cache.
   seal would write them again. Not built.
 - **Let the leader skip its own log.** Five writes for six, and a commit would wait for the slower follower. Not built.
 - **Write the entry's chunk to its segment before it is committed.** Built, in `43a4025`. `docs/storage-format.md` has the
-  rules. It is only a short cut: an entry that cannot be placed stays in the log, so both designs are still there and the size
-  of an entry chooses. The design that writes everything twice is that commit's parent.
+  rules. It is only a short cut: an entry that cannot be *placed* in this way stays in the log, so both designs are still
+  there and the size of an entry chooses. The design that writes everything twice is that commit's parent.
 
 One program with the threshold on and off:
 
@@ -54,7 +54,7 @@ The table of the disk suggested a threshold of 128 KiB. In the system, at 256 pa
 
 **What it costs.** A large entry waits for two syncs in a row, and holds up the small entries behind it. Its chunk can be as
 small as 64 KiB, of which a narrow reader scans more. A reader that lags finds it on the disk and not in the page cache. Until it
-is settled it has no parity, so a crash together with damage to that chunk on every replica loses it. And it
+is committed and settled it has no parity, so a crash together with damage to that chunk on every replica loses it. And it
 brought [a bug](bugs/hollow-entry-taken-for-an-empty-one.md) that could have given a wrong answer.
 
 ## Following the bottleneck
@@ -66,7 +66,7 @@ brought [a bug](bugs/hollow-entry-taken-for-an-empty-one.md) that could have giv
 | the chunk threads at a lower priority than the loop | 1.64 | 1.15 |
 
 The second row's changes were measured together. At 256 partitions a producer had been sending about one record a batch.
-Now a lane has two small batches in flight and gathers the rest.
+Now it has two small batches in flight to each partition, and gathers the rest.
 
 ## Where it stands
 

@@ -1,7 +1,8 @@
 # With no fault at all, some partitions stalled for half a second
 
 **Seen.** `fleet-256.toml` often reported a longest stall of 500 to 510 ms, while its p99 was 40 ms. So round a figure
-had to be a timer. We suspected the producer's probe, parking and a handover that times out.
+had to be a timer. We suspected three: a producer's wait before it asks again, a node's wait for its map to catch up, and a
+*handover* of leadership that times out.
 
 **Found.** The nodes' logs showed that a run with no faults has about 90 handovers, some 3 s after it starts. We matched
 each "moving a leader" with the successor's "leading":

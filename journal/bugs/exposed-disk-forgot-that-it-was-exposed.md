@@ -4,6 +4,10 @@
 `an_exposed_disk_loses_power_before_it_has_noted_that`. It failed on the third seed tried, with two replicas
 disagreeing about a committed entry.
 
+Every frame between nodes has an *envelope*, with the sender's *mark*: which run of its process this is, and the number of its
+last synced write. A node that is shown a mark which its disk has not reached is *exposed*. It *demotes* its logs, so that they do
+not vote until they have heard every other member.
+
 **What happened.**
 
 1. A and B commit a record. C misses it, but hears from B, so it holds a recent mark of B's disk.
@@ -19,7 +23,7 @@ The window is one sync long, which is why a random search is unlikely to meet it
 **Fix.** After a demotion of everything, a node sends no envelope until the write that holds the demotions is durable.
 It still says hello, which carries no mark of its own. That costs one sync, once.
 
-**Not chosen.** The witness could keep the old boot's mark beside the new one. It would then need to be told when it may
+**Not chosen.** C could keep the old boot's mark beside the new one. It would then need to be told when it may
 let go, and until then would demote the node again at every start.
 
 The rule is "an exposed disk is silent until that is on disk", and the scenario fails without it.

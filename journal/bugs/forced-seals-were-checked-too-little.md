@@ -7,7 +7,7 @@ The simulator had three exemptions for forced seals. Each was needed, and each w
 
 | it was | it is now |
 |---|---|
-| any partition that the map calls born open may open without a seal | only if its parent was forced |
+| any partition that the map says was open from the start may open without a seal | only if its parent was forced |
 | a forced ending is not checked | its offset and digest are those that a replica had at that entry, and the children start beyond any offset that was applied |
 | once anything is forced, any write may end as "expired" | only a write whose key is in a partition that was forced or has expired |
 

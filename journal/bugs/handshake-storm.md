@@ -1,7 +1,7 @@
 # A storm of TLS handshakes fed itself
 
 **Seen.** The first run of `day.toml` over TLS never began. After two minutes nothing was saved, each node's loop had
-been busy for about half of the time, and most connections were still strangers. Without TLS the same run was fine.
+been busy for about half of the time, and most connections had yet to finish their handshake. Without TLS the same run was fine.
 
 **Why.** 2,000 readers dial at once. Their handshakes waited in the same queue as working clients, whose pings then went
 unanswered for longer than the 0.65 s that a client allows. So those gave up and dialled too. By the time the node

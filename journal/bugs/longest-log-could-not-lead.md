@@ -2,12 +2,14 @@
 
 Both were found by the random search, and follow on from [the partly cut off node](partly-cut-off-node.md).
 
-**A stalled node that had nothing to write.** Restarted voters back no log behind the best answer, unless its holder says that it cannot
-win. A holder said so once a write *of that group* had waited for a second. But the fix for [slow disks](elections-outran-slow-disks.md)
-keeps a node from standing while its disk is behind, so it wrote nothing, and said nothing. That was 6 of some 40,000 seeds. Now the
-askers go by what the link says of the node's disk. A replica whose replay waits for a damaged entry says that it cannot win, too.
-Scenario: `restarted_voters_can_hear_a_longer_log_on_a_stalled_disk`. With five replicas, the holder may be well and
-reach a majority only by counting a stalled node. That is no longer counted: `the_longest_log_reaches_a_majority_only_with_a_stalled_disk`.
+**A stalled node that had nothing to write.** After a start, a replica asks the others how long their logs are. It then
+votes for no log that is behind the best answer, unless the holder of that best log says that it cannot win. A holder said
+so once a write *of that group* had waited for a second. But the fix for [slow disks](elections-outran-slow-disks.md) keeps
+a node from standing while its disk is behind, so it wrote nothing, and said nothing. That was 6 of some 40,000 seeds. Now
+the askers go by what the link says of the node's disk. A replica whose replay waits for a damaged entry says that it cannot
+win, too. Scenario: `restarted_voters_can_hear_a_longer_log_on_a_stalled_disk`. With five replicas, the holder may be well
+and reach a majority only by counting a stalled node. That is no longer counted:
+`the_longest_log_reaches_a_majority_only_with_a_stalled_disk`.
 
 **A leader that could not read its own log.** Its one follower lagged, the entries were damaged, and the good copy was across a cut link.
 It kept the lead, and the search had left this pair of faults out. It now resigns, and for two seconds neither stands nor is waited for.

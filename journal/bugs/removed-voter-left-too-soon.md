@@ -11,8 +11,9 @@
 
 With four voters going to three, the same takes one more node being down.
 
-**Fix.** Each change already vouched for the one before it. The leader now repeats the last change, so that it vouches for itself,
-and nobody is told that it is dismissed until that is applied. A majority then knows the members after any restart.
+**Fix.** Each change of members already *vouched* for the one before it: it said that that one was committed. The leader now
+repeats the last change, so that it vouches for itself, and nobody is told that it is dismissed until that is applied. A
+majority then knows the members after any restart.
 
 **A second bug, with the same fix.** A former voter was dismissed only if it happened to call. One that had lost its log to
 damage knew nobody to call, and stayed "catching up" for good. A replica that the map no longer wants now asks the voters

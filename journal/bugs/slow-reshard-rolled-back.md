@@ -1,7 +1,7 @@
 # A reshard was rolled back only because every node was slow
 
 **Found by** the process test `faults::many_reshards_at_once`, once, at a load average of 750. Commits took 0.6 to 1 s. A
-roll needs several syncs in a row before its child has a leader, and the decider allowed 2.5 s, and the controller 3 s.
+roll needs several syncs in a row before its child has a leader, and the deciding parent allowed 2.5 s, and the controller 3 s.
 Nothing was wrong, and the abort gained nothing: writes flow while a reshard is prepared.
 
 | option | |

@@ -9,6 +9,6 @@
 | `raft` panicked on an append. | Damage took a founder's record of the founding and left a ledger. The node founded again, under the open group. | Leave a log that exists alone. | none |
 | A handover took two terms. | The successor stood, found itself without a leader, and stood again at once. It was seen in a trace, and failed nothing. | Give the election its time. | none |
 
-**A reader with a small buffer crawled through history.** A later search found it once in 85,000 seeds. Its credit was dealt evenly over ten
-feeds, of which eight were only fetching ahead, so it read 750 bytes a round trip. The feeds being delivered now get at least a quarter of
-the buffer between them. There is no scenario, since it is a matter of speed.
+**A reader with a small buffer crawled through history.** A later search found it once in 85,000 seeds. Its buffer was dealt
+evenly over ten partitions, of which eight were only fetching ahead, so it read 750 bytes a round trip. The partitions being
+delivered now get at least a quarter of the buffer between them. There is no scenario, since it is a matter of speed.

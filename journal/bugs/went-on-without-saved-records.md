@@ -2,7 +2,7 @@
 
 **Found by** reading [what is still lost](../torn-or-damaged.md#what-is-still-lost), and then shown by a scenario.
 Two bad sectors in one write lose that write, and every later entry of the logs in it. If that happened to each replica
-that had a record, all were demoted, all heard each other, and the longest log that was left won. New records then took
+that had a record, all distrusted their disks, all heard each other, and the longest log that was left won. New records then took
 the offsets of saved ones. Two damaged nodes are enough, if the third was behind.
 
 ## Losing less
@@ -21,7 +21,7 @@ are at the same place in their sectors, if no sector of the write is intact, or 
 | **refuse on evidence** | chosen |
 
 Only the last was built. The entries after a gap are intact, so they say how far the log went and what it knew to be
-committed. The log keeps those two numbers and gives them in its answer to an inquiry. No replica backs a log that ends
+committed. The log keeps those two numbers and gives them when a restarted replica asks. No replica votes for a log that ends
 before an index that anyone knew to be committed, or before an entry that a majority once had. A tail that only one
 replica had stops nothing. The operator can then force the seal, which leaves a gap in the offsets.
 

@@ -12,15 +12,16 @@ has nothing more confirmed before it dies is still excused.
 each at least as strict as before. The scenario had stopped demanding that a new producer's first write is saved. It
 demands that again.
 
-**The beat and its couriers.** We found no way for bytes to be lost, doubled or reordered on an open connection.
+**[The beat](../the-beat.md) and its couriers,** the threads that write to sockets for a node's loop. We found no way for
+bytes to be lost, doubled or reordered on an open connection.
 
 - The loop decided how long to sleep before it sent what was held. If that send failed just as the beat went off, nobody
   was told of the close until something else woke the loop. It now sends first.
 - Not fixed: a connection that the node closes while a courier has its bytes gets no goodbye. That was never promised.
 
 We added a test with 160 clients, and broke the code on purpose in four ways. It caught only the lost bytes. Two
-reorderings passed, because a parcel is out so briefly, so a second test plays the courier itself. No test catches the
-fourth: leaving out the loop's own write when a parcel comes back half sent.
+reorderings passed, because a courier has the bytes so briefly, so a second test plays the courier itself. No test catches the
+fourth: leaving out the loop's own write when a courier could send only half.
 
-**An errand at the front of a moving queue** was given a deadline where the queue keeps times of arrival. Two changes had
-crossed. It could wait for 2 s, and not 1 s.
+**A write at the front of a leader's queue, while that was moving,** was given a deadline where the queue keeps times of
+arrival. Two changes had crossed. It could wait for 2 s, and not 1 s.
