@@ -42,11 +42,7 @@ impl Client {
 
     /// As [`new`](Self::new), with options.
     pub fn with_options(cluster: &str, options: ClientOptions) -> Result<Self, Error> {
-        let parse = |text: &str| {
-            let (host, port) = text.rsplit_once(':')?;
-            (!host.is_empty() && port.parse::<u16>().is_ok()).then(|| Address::from(text))
-        };
-        let seeds: Option<_> = cluster.split(',').map(str::trim).map(parse).collect();
+        let seeds: Option<_> = cluster.split(',').map(Address::parse).collect();
         Ok(Self { seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?, options })
     }
 

@@ -2,10 +2,10 @@
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, MemberState, Nonce, Request, Response,
-    Shards,
+    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce, Request,
+    Response, Shards,
 };
-use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId};
+use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId, StreamId};
 
 use crate::client::fresh_random;
 use crate::{Admin, Error, ReaderOptions, Start};
@@ -60,10 +60,7 @@ impl Admin {
     /// A group's members, commits and lag.
     pub async fn describe_group(&self, stream: &str, group: &str) -> Result<GroupDescription, Error> {
         let lineage = self.describe(stream, true).await?;
-        let key = GroupKey { stream: lineage.stream.id, name: group.into() };
-        let GroupResponse::Description(state) = self.ask_group(GroupRequest::Describe(key)).await? else {
-            return Err(Error::Protocol);
-        };
+        let state = self.group_state(lineage.stream.id, group).await?;
         let committed =
             Checkpoint { stream: lineage.stream.id, range: HashRange::ALL, next: state.committed };
         let members = state.members.into_iter().map(|member| {
@@ -80,10 +77,7 @@ impl Admin {
     /// A group's lag alone, against a recent description of its stream's open partitions. This costs the
     /// metadata group nothing, so it suits a monitor.
     pub async fn group_lag(&self, open: &Description, group: &str) -> Result<u64, Error> {
-        let key = GroupKey { stream: open.stream.id, name: group.into() };
-        let GroupResponse::Description(state) = self.ask_group(GroupRequest::Describe(key)).await? else {
-            return Err(Error::Protocol);
-        };
+        let state = self.group_state(open.stream.id, group).await?;
         let from = Checkpoint { stream: open.stream.id, range: HashRange::ALL, next: state.committed };
         let (mut records, mut after) = (0.0, PartitionId(0));
         loop {
@@ -122,6 +116,14 @@ impl Admin {
         let key = GroupKey { stream: self.describe(stream, false).await?.stream.id, name: group.into() };
         let delete = GroupChange::Delete(Nonce(fresh_random().random()));
         self.ask_group(GroupRequest::Change(key, delete)).await.map(drop)
+    }
+
+    async fn group_state(&self, stream: StreamId, group: &str) -> Result<GroupState, Error> {
+        let request = GroupRequest::Describe(GroupKey { stream, name: group.into() });
+        let GroupResponse::Description(state) = self.ask_group(request).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(state)
     }
 
     async fn ask_group(&self, request: GroupRequest) -> Result<GroupResponse, Error> {

@@ -38,8 +38,5 @@ pub fn rate(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn address(text: &str) -> Result<Address, &'static str> {
-    match text.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
-        _ => Err("give HOST:PORT"),
-    }
+    Address::parse(text).ok_or("give HOST:PORT")
 }

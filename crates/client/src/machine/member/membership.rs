@@ -31,7 +31,7 @@ pub(super) struct Membership {
     last_sent: u64,
     last_answered: u64,
     out: Option<Sent>,
-    beat_at: Instant,
+    heartbeat_at: Instant,
     lease_until: Instant,
     assignment: Option<Assignment>,
     /// The hashes of `assignment`.
@@ -56,7 +56,7 @@ impl Membership {
             last_sent: 0,
             last_answered: 0,
             out: None,
-            beat_at: Instant(0),
+            heartbeat_at: Instant(0),
             lease_until: Instant(0),
             assignment: None,
             assigned: RangeMap::default(),
@@ -94,8 +94,8 @@ impl Membership {
     }
 
     /// Brings the next heartbeat forward, and gives its number.
-    pub fn beat_soon(&mut self) -> u64 {
-        self.beat_at = Instant(0);
+    pub fn heartbeat_soon(&mut self) -> u64 {
+        self.heartbeat_at = Instant(0);
         self.last_sent + 1
     }
 
@@ -105,11 +105,11 @@ impl Membership {
 
     /// When the next heartbeat should be sent.
     pub fn due(&self) -> Instant {
-        if self.out.is_some() { Instant::NEVER } else { self.beat_at }
+        if self.out.is_some() { Instant::NEVER } else { self.heartbeat_at }
     }
 
     /// Sends a heartbeat, which holds on to the assignment and to whatever else is `in_use`.
-    pub fn beat(
+    pub fn send_heartbeat(
         &mut self,
         now: Instant,
         key: &GroupKey,
@@ -121,7 +121,7 @@ impl Membership {
         let runs = self.read.ranges().flat_map(|range| processed.within(range));
         let progress: Vec<_> = runs.map(|(range, next)| (range, *next)).collect();
         self.last_sent += 1;
-        let beat = Heartbeat {
+        let heartbeat = Heartbeat {
             member: self.id,
             tenure: self.tenure.clone(),
             seq: self.last_sent,
@@ -129,8 +129,9 @@ impl Membership {
             holding: holding.clone(),
             leaving,
         };
-        let call = home.call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(beat))));
-        (self.out, self.beat_at) = (Some(Sent { call, at: now, holding, progress }), Instant::NEVER);
+        let call =
+            home.call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(heartbeat))));
+        (self.out, self.heartbeat_at) = (Some(Sent { call, at: now, holding, progress }), Instant::NEVER);
     }
 
     /// Takes the answer to its heartbeat, if that has come.
@@ -149,7 +150,7 @@ impl Membership {
         };
         (self.tenure, self.last_answered) = (Tenure::Since(assignment.since), self.last_sent);
         self.lease_until = sent.at + LEASE;
-        self.beat_at = self.beat_at.min(sent.at + assignment.next_heartbeat_in);
+        self.heartbeat_at = self.heartbeat_at.min(sent.at + assignment.next_heartbeat_in);
         self.read = sent.holding.ranges().flat_map(|range| self.read.ranges_within(range)).collect();
         self.assigned = assignment.ranges.iter().map(|(range, _)| *range).collect();
         self.assignment = Some(assignment);

@@ -1,6 +1,7 @@
 //! One member of a consumer group: a reader whose hashes are dealt out by a coordinator.
 
-mod errands;
+mod creation;
+mod finish;
 mod membership;
 mod options;
 mod session;

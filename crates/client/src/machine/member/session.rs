@@ -9,7 +9,8 @@ use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::GroupKey;
 use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream, marks};
 
-use super::errands::{Finish, Founding};
+use super::creation::Creation;
+use super::finish::Finish;
 use super::membership::{Membership, News};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
@@ -49,7 +50,7 @@ pub(super) struct Session {
     commit_seq: u64,
     last_polled: Instant,
     stay: Stay,
-    founding: Option<Founding>,
+    creation: Option<Creation>,
     finish: Option<Finish>,
 }
 
@@ -67,7 +68,7 @@ impl Session {
             commit_seq: 0,
             last_polled: now,
             stay: Stay::Staying,
-            founding: None,
+            creation: None,
             finish: options.until_end.then(|| Finish::new(bounds.end)),
             stream: bounds.stream,
             options,
@@ -109,7 +110,7 @@ impl Session {
 
     pub fn commit(&mut self) {
         self.processed.clone_from(self.walk.next());
-        self.commit_seq = self.membership.beat_soon();
+        self.commit_seq = self.membership.heartbeat_soon();
     }
 
     pub fn committed(&self) -> Poll<Result<(), Error>> {
@@ -131,7 +132,7 @@ impl Session {
     }
 
     pub fn wants_turn(&self, now: Instant) -> bool {
-        self.walk.wants_turn() || self.beat_due(now) <= now
+        self.walk.wants_turn() || self.heartbeat_due(now) <= now
     }
 
     pub fn turn(&mut self, now: Instant, home: &mut Home, net: &mut dyn Network) -> Result<Instant, Error> {
@@ -140,23 +141,23 @@ impl Session {
                 progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next))
             }
             Some(News::NoSuchGroup) => {
-                self.founding = Some(Founding::new(&self.stream.name, self.options.start.clone()))
+                self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone()))
             }
             Some(News::Dismissed { cleanly }) => self.on_dismissed(cleanly, home),
             None => {}
         }
         let mut wake = self.walk.turn(now, home, net)?;
-        if let Some(founding) = &mut self.founding {
-            match founding.advance(now, &self.key, home)? {
+        if let Some(creation) = &mut self.creation {
+            match creation.advance(now, &self.key, home)? {
                 Some(due) => return Ok(wake.min(due)),
-                None => self.founding = None,
+                None => self.creation = None,
             }
-            self.membership.beat_soon();
+            self.membership.heartbeat_soon();
         }
-        if self.beat_due(now) <= now {
+        if self.heartbeat_due(now) <= now {
             let lost = if let Some(Told::Lost(range)) = self.told { Some(range) } else { None };
             let holding = (self.reading.ranges().chain(lost), &self.processed);
-            self.membership.beat(now, &self.key, holding, self.stay == Stay::Leaving, home);
+            self.membership.send_heartbeat(now, &self.key, holding, self.stay == Stay::Leaving, home);
         }
         if let Some(finish) = &mut self.finish
             && self.membership.assignment().is_some()
@@ -164,14 +165,14 @@ impl Session {
         {
             wake = wake.min(finish.watch(now, &self.key, home)?);
         }
-        Ok(wake.min(self.beat_due(now)))
+        Ok(wake.min(self.heartbeat_due(now)))
     }
 
-    fn beat_due(&self, now: Instant) -> Instant {
+    fn heartbeat_due(&self, now: Instant) -> Instant {
         let is_stuck = self.stay == Stay::Staying
             && now - self.last_polled > self.options.longest_processing
             && self.membership.is_answered(self.commit_seq);
-        let is_silent = is_stuck || self.founding.is_some() || matches!(self.stay, Stay::Left { .. });
+        let is_silent = is_stuck || self.creation.is_some() || matches!(self.stay, Stay::Left { .. });
         if is_silent { Instant::NEVER } else { self.membership.due() }
     }
 
@@ -188,7 +189,7 @@ impl Session {
             self.processed.copy(*range, self.walk.next());
         }
         if let Some(Told::Lost(_)) = told {
-            self.membership.beat_soon();
+            self.membership.heartbeat_soon();
         }
     }
 
