@@ -117,4 +117,5 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
+  - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
   - [What a last review found](bugs/what-a-last-review-found.md)

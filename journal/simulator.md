@@ -72,8 +72,8 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
   can it outlive a voter whose disk goes back to before it had a seat, if the map no longer wants it there: that node
   has no log, and answers nobody. Letting it answer "I have nothing" would be unsafe, since a node that was removed says
   the same. The search keeps both cases out of its strict runs.
-- **A reader with a tiny buffer can miss the deadline**, in about 1 of 100,000 seeds. One had 4.8 kB of buffer, a round trip of 28 ms and 339
-  partitions to read. It made steady progress, at all that its buffer allows. The limit has been left as it is.
+- **A reader with a tiny buffer could still miss the deadline**, if a seed drew nearly the most data, the longest round trip and the
+  smallest buffer at once. [It now uses most of its buffer](bugs/small-buffer-half-used.md), and the limit has been left as it is.
 - **A client with one seed** learns of other nodes only when it connects.
 - **Deleting a stream is not instant.** A node with an old map still resolves the name to the old stream for a moment.
 
@@ -82,3 +82,17 @@ showed that this hid bugs, and partial cuts then failed 4 seeds of 5,000 (`bugs/
 seconds, 166,000 faults, 8.3 million writes and 271,000 partitions. The profile is flat: copying memory is the largest item, at 7%.
 Those seeds reached 73 of the 90 rare branches that were marked. Most of the rest need a full queue or an operator's `force-seal`, or
 were newer than that build.
+
+A million seeds needed more, and no seed was to become gentler. Each row adds to the one above. The figures are CPU time for the first 200
+seeds on a loaded machine, where a seed's cost swings by a third, so each was run beside its neighbour.
+
+| build | ms a seed | beside |
+|---|---|---|
+| quick release build, without LTO | 107 | |
+| mimalloc, fat LTO and one codegen unit | 67 | |
+| the simulator's own waste removed | 49 | 67, and 107 |
+| guided by a profile (`scripts/search`) | 42 | 64 for the row above |
+
+The waste was in many small places: a van's name was formatted for each hash of it, every replica on a node was copied when one changed, hosts
+were hashed a dozen times a turn, and one-byte numbers went through `memcpy`. The totals of faults, writes, partitions and simulated time did not
+change. A profile taken before those edits gained only 7%, so the script takes a new one each time. What is left is mostly the nodes' own turns.

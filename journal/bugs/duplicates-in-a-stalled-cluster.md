@@ -27,6 +27,9 @@ very commit. Each cell is one run, and gives `duplicated`, with `redelivered` in
 
 In every sound run the repeats come to one or two for each expelled member, whatever they are called.
 
+**The simulator** seldom expels anyone: 697 seeds of 100,000. So we ran 3,000 with storms of up to 40 s, six members, and clients paused for
+5 to 10 s. Members heard of 683 expulsions, 8,837 late heartbeats were refused, and no successor began below a confirmed commit.
+
 **The corrected rule had a hole too.** A member handed in its uncommitted records when it heard that it was expelled. In a
 cluster that stalls to the end, it never hears. Now, when time is up, a member whose lease has run out is taken for dead. No
 other can have been replaced. This excuses nothing that was confirmed, and nothing in a run that ends in time. It would miss a

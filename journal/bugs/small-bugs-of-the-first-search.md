@@ -11,4 +11,4 @@
 
 **A reader with a small buffer crawled through history.** A later search found it once in 85,000 seeds. Its buffer was dealt
 evenly over ten partitions, of which eight were only fetching ahead, so it read 750 bytes a round trip. The partitions being
-delivered now get at least a quarter of the buffer between them. There is no scenario, since it is a matter of speed.
+delivered now get at least a quarter of the buffer between them. That [was not enough](small-buffer-half-used.md).
