@@ -28,6 +28,8 @@ pub struct Report {
     pub disk_full: bool,
     /// Whether it is shutting down.
     pub stopping: bool,
+    /// Whether it is short of processor time, and is having producers hold back.
+    pub strained: bool,
     /// The open partitions that it leads.
     pub led: Vec<PartitionReport>,
     /// Sealed files that it should hold and does not, or has damaged.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Call, Caller, ClientFrame, Greeting, NodeFrame, Role};
+use tidelog_protocol::wire::{Call, Caller, ClientFrame, Greeting, NodeFrame, Receipt, Role, Verdict};
 use tidelog_protocol::{FastSet, Instant, codec};
 use tidelog_replica::{Errand, Task};
 
@@ -68,7 +68,12 @@ impl Node {
     }
 
     /// Sends `frame` to a client, through the node that it is connected to.
-    pub(crate) fn answer(&mut self, caller: Caller, frame: NodeFrame) {
+    pub(crate) fn answer(&mut self, caller: Caller, mut frame: NodeFrame) {
+        if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { is_strained, .. }, .. }) =
+            &mut frame
+        {
+            *is_strained |= self.is_strained();
+        }
         if caller.node != self.base.me {
             self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {

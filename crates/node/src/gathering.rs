@@ -93,8 +93,14 @@ mod tests {
     /// Has gathered two receipts of three.
     fn nearly_done() -> (Gatherings, Answers, NodeFrame) {
         let (first_seq, next_seq, first_offset, skipped) = Default::default();
-        let saved =
-            receipt(Verdict::Committed { first_seq, next_seq, first_offset, skipped, leader: NodeId(1) });
+        let saved = receipt(Verdict::Committed {
+            first_seq,
+            next_seq,
+            first_offset,
+            skipped,
+            leader: NodeId(1),
+            is_strained: false,
+        });
         let (mut gatherings, mut answers) = (Gatherings::default(), Answers::new());
         gatherings.begin(Instant(0), CONN, 3);
         (0..2).for_each(|_| gatherings.add(CONN, saved.clone(), &mut answers));

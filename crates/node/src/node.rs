@@ -31,6 +31,8 @@ use crate::{Config, Counters, founding};
 const TICK: Duration = Duration::from_millis(80);
 /// A tick this late means that the node itself was paused or starved.
 const OVERSLEPT: Duration = Duration::from_millis(250);
+/// How long a node goes on saying that it is strained. What queued up meanwhile has yet to be answered.
+const STRAIN_LASTS: Duration = Duration::from_millis(500);
 const CHORES_EVERY: Duration = Duration::from_secs(1);
 /// The map and group state change slowly, and are replayed in one go.
 const SMALL_SNAPSHOT_SHARE: u64 = 16;
@@ -56,6 +58,7 @@ pub struct Node {
     pub(crate) buffered_bytes: usize,
     budget: Budget,
     pub(crate) started_at: Instant,
+    strained_until: Instant,
     synced: u64,
     was_reluctant: bool,
     tick_at: Instant,
@@ -109,6 +112,7 @@ impl Node {
             buffered_bytes: 0,
             was_reluctant: false,
             started_at: now.instant,
+            strained_until: now.instant,
             tick_at: now.instant,
             chores_at: now.instant,
             config,
@@ -140,6 +144,13 @@ impl Node {
         due
     }
 
+    /// The last turn `took` this long, and whoever runs the node cannot give it the time that its work needs.
+    /// Producers are asked to keep less in flight, and the disk is not blamed.
+    pub fn on_strain(&mut self, took: Duration) {
+        self.strained_until = self.base.now.instant + took + STRAIN_LASTS;
+        self.base.links.syncs.excuse(took);
+    }
+
     /// Starts handing leadership to other nodes.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.base.stopping = true;
@@ -154,6 +165,10 @@ impl Node {
     fn set_time(&mut self, now: Now) {
         self.base.now = now;
         self.base.links.set_time(now.instant);
+    }
+
+    pub(crate) fn is_strained(&self) -> bool {
+        self.base.now.instant < self.strained_until
     }
 
     /// Leaders stop taking records well before followers must, so that what is under way can finish.

@@ -119,6 +119,7 @@ impl Node {
             map_index: self.map.map().index(),
             disk_full: self.base.store.is_full(),
             stopping: self.base.stopping,
+            strained: self.is_strained(),
             led,
             lacking: self.lacking().take(MAX_LACKING).collect(),
             lacking_count: self.lacking().count(),

@@ -96,8 +96,15 @@ impl Appender {
             self.ahead.insert(producer, next_seq);
             draft.sessions.push((producer, next_seq));
         }
-        let leader = around.store.node();
-        let verdict = Verdict::Committed { first_seq: expected_seq, next_seq, first_offset, skipped, leader };
+        let (leader, is_strained) = (around.store.node(), false);
+        let verdict = Verdict::Committed {
+            first_seq: expected_seq,
+            next_seq,
+            first_offset,
+            skipped,
+            leader,
+            is_strained,
+        };
         draft.receipts.push((caller, Receipt { session: batch.session, verdict }));
         Ok(())
     }

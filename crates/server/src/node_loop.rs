@@ -70,7 +70,12 @@ impl NodeLoop {
             self.gate.node.take_jobs(&mut jobs);
             jobs.drain(..).for_each(|job| self.lanes.submit(job));
             self.sockets.flush();
-            self.busy += self.clock.instant() - now.instant;
+            let took = self.clock.instant() - now.instant;
+            self.busy += took;
+            self.sockets.ration.fit_to(took);
+            if self.sockets.ration.is_short() {
+                self.gate.node.on_strain(took);
+            }
 
             if self.is_stopping() && (self.node().may_stop() || now.instant >= self.stop_by) {
                 tracing::info!(handed_over = self.node().may_stop(), "stopped");

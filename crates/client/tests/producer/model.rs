@@ -143,7 +143,14 @@ impl Model {
             next_seq += 1;
         }
         self.partitions.get_mut(&id).unwrap().decided.insert(batch.session.producer, next_seq);
-        Verdict::Committed { first_seq, next_seq, first_offset, skipped, leader: NodeId(1 + id.0 % 3) }
+        Verdict::Committed {
+            first_seq,
+            next_seq,
+            first_offset,
+            skipped,
+            leader: NodeId(1 + id.0 % 3),
+            is_strained: false,
+        }
     }
 
     fn store(&mut self, id: PartitionId, record: Record<'_>) -> Result<(), Skip> {

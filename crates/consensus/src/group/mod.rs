@@ -188,6 +188,11 @@ impl Group {
         self.id
     }
 
+    /// The node that this replica is on.
+    pub fn me(&self) -> NodeId {
+        self.me
+    }
+
     /// Who it believes leads.
     pub fn leader(&self) -> Option<NodeId> {
         Some(NodeId(self.raw.raft.leader_id)).filter(|leader| leader.0 != raft::INVALID_ID)

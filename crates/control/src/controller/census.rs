@@ -11,6 +11,10 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Timestamp};
 use crate::map::Entry;
 use crate::{Change, Map, Policy, Registration, Report};
 
+/// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
+const OVERLOAD_MEMORY: u32 = 3;
+const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
+
 /// How much a node should be given, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fitness {
@@ -40,6 +44,8 @@ pub(super) struct Census {
     holder_added_at: Option<u64>,
     /// The slow nodes. It is `None` before the first tick.
     shunned_until: Option<BTreeMap<NodeId, Instant>>,
+    /// For how much longer the cluster counts as overloaded.
+    overload: Duration,
 }
 
 #[derive(Debug)]
@@ -62,6 +68,7 @@ impl Census {
             clock: None,
             holder_added_at: None,
             shunned_until: None,
+            overload: Duration::ZERO,
         }
     }
 
@@ -99,7 +106,12 @@ impl Census {
         let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now.instant, map, it.id())).collect();
         let mut clocks: Vec<_> = up.iter().map(|it| later(it.report.clock, now.instant - it.at)).collect();
         clocks.sort_unstable();
-        let accused = accused(&up);
+        self.overload = if 3 * up.iter().filter(|it| it.report.strained).count() > up.len() {
+            LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
+        } else {
+            self.overload.saturating_sub(since_last)
+        };
+        let accused = if self.is_overloaded() { Vec::new() } else { accused(&up) };
         self.clock = clocks.get(clocks.len().saturating_sub(1) / 2).map(|&wall| Now { wall, ..now });
         self.shun(now.instant, map, &accused);
     }
@@ -121,6 +133,12 @@ impl Census {
                 tracing::warn!(node = %heard.report.member.address, "a node is slow, and will be given no work");
             }
         }
+    }
+
+    /// Whether many nodes are short of processor time, or lately were. What is saved is then less than what
+    /// is offered, and it is chance which nodes are the slowest.
+    pub fn is_overloaded(&self) -> bool {
+        !self.overload.is_zero()
     }
 
     /// The nodes that their peers have lately found much too slow.

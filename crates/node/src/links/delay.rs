@@ -99,6 +99,11 @@ impl SyncTimer {
         }
     }
 
+    /// The node was too busy to look for this long, so the sync may have been over all the while.
+    pub fn excuse(&mut self, busy: Duration) {
+        self.pending.iter_mut().for_each(|(_, began)| *began = *began + busy);
+    }
+
     pub(super) fn sync_time(&self, now: Instant, is_shunned: bool) -> Duration {
         let memory = if is_shunned { SYNC_MEMORY_WHEN_SHUNNED } else { SYNC_MEMORY };
         if now - self.ended_at < memory { self.last_known(now) } else { self.waited(now) }
@@ -121,4 +126,19 @@ pub(super) fn outliers(mut delays: Vec<(Duration, NodeId)>) -> (Vec<NodeId>, Vec
     let limit = NOTICEABLE.max(typical.saturating_mul(SLOW_FACTOR));
     let mut quick: Vec<_> = delays.iter().map(|(_, node)| *node).collect();
     (quick.split_off(delays.partition_point(|(delay, _)| *delay <= limit)), quick)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_turn_is_not_a_slow_sync() {
+        let (mut syncs, turn) = (SyncTimer::default(), Duration::from_millis(600));
+        syncs.observe(Instant(0), 1, 0);
+        syncs.excuse(turn);
+        let next_turn_at = Instant(0) + turn + Duration::from_millis(2);
+        syncs.observe(next_turn_at, 1, 1);
+        assert_eq!(syncs.last_known(next_turn_at), Duration::from_millis(2));
+    }
 }

@@ -61,6 +61,8 @@ pub enum Verdict {
         skipped: Vec<(u64, Skip)>,
         /// Who leads, for a producer that would rather not be relayed.
         leader: NodeId,
+        /// A node on the way is short of processor time. If the receipt is late, keep less in flight.
+        is_strained: bool,
     },
     /// The leader lacks earlier numbers. Send again from this one. Those below it are in its log,
     /// which does not mean that they are committed.

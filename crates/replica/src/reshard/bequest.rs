@@ -7,14 +7,17 @@
 //! A new leader starts a stream of its own. Rows hold only committed state and the later of two wins, so
 //! streams can overlap, and any one that is complete is enough.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use tidelog_protocol::{HashRange, Instant, Intent, PartitionId, marks};
+use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
 use super::{Signal, Turn};
+use crate::Effect;
 use crate::piece::{Piece, Source};
 
-const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
+const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
 /// What a changed row is reckoned to weigh.
@@ -34,7 +37,26 @@ struct Heir {
     range: HashRange,
     /// How much of the stream it has committed.
     reached: u64,
-    resend_at: Option<Instant>,
+    /// Who answered the last piece. The first goes to every replica, and so does any that is sent again.
+    leader: Option<NodeId>,
+    /// When the piece that is on its way was first sent, and when it will be again.
+    in_flight: Option<(Instant, Instant)>,
+    last_piece_took: Duration,
+}
+
+impl Heir {
+    fn resend_at(&self) -> Option<Instant> {
+        self.in_flight.map(|(_, resend_at)| resend_at)
+    }
+
+    /// A piece is large. On a busy cluster, one that is sent again too soon only slows the first down.
+    fn on_sent(&mut self, now: Instant) {
+        let first_at = self.in_flight.map_or(now, |(first_at, _)| first_at);
+        let patience =
+            (self.last_piece_took * 2).max(now - first_at).clamp(*PATIENCE.start(), *PATIENCE.end());
+        let backs_off = marks::rule("a slow heir is sent its piece less and less often");
+        self.in_flight = Some((first_at, now + if backs_off { patience } else { *PATIENCE.start() }));
+    }
 }
 
 impl Bequest {
@@ -43,7 +65,9 @@ impl Bequest {
             id: child.id,
             range: child.range,
             reached: 0,
-            resend_at: None,
+            leader: None,
+            in_flight: None,
+            last_piece_took: Duration::ZERO,
         };
         Self {
             intent: intent.clone(),
@@ -58,10 +82,15 @@ impl Bequest {
         &self.intent
     }
 
-    pub fn on_inherited(&mut self, child: PartitionId, source: Source, reached: u64) {
-        let is_news = |heir: &&mut Heir| heir.id == child && source == self.source && reached > heir.reached;
-        if let Some(heir) = self.heirs.iter_mut().find(is_news) {
-            (heir.reached, heir.resend_at) = (reached, None);
+    pub fn is_from(&self, source: Source) -> bool {
+        self.source == source
+    }
+
+    pub fn on_inherited(&mut self, now: Instant, child: PartitionId, reached: u64, leader: NodeId) {
+        if let Some(heir) = self.heirs.iter_mut().find(|heir| heir.id == child && reached > heir.reached) {
+            heir.last_piece_took =
+                heir.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
+            (heir.reached, heir.leader) = (reached, Some(leader));
         }
     }
 
@@ -75,12 +104,16 @@ impl Bequest {
         for place in 0..self.heirs.len() {
             let heir = &self.heirs[place];
             if self.has_nearly_all(heir, turn) {
-                self.heirs[place].resend_at = None;
-            } else if heir.resend_at.is_none_or(|at| turn.now >= at) {
+                self.heirs[place].in_flight = None;
+            } else if heir.resend_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
                 let piece = self.piece(heir, turn.tuning.piece_bytes, turn);
-                turn.signal(&self.intent, heir.id, Signal::Bequeath(self.intent.clone(), piece));
-                self.heirs[place].resend_at = Some(turn.now + RESEND_AFTER);
+                let (heir, signal) = (&mut self.heirs[place], Signal::Bequeath(self.intent.clone(), piece));
+                match heir.leader.take() {
+                    Some(leader) => turn.effects.push(Effect::Signal(heir.id, Some(vec![leader]), signal)),
+                    None => turn.signal(&self.intent, heir.id, signal),
+                }
+                heir.on_sent(turn.now);
             }
         }
     }
@@ -99,7 +132,7 @@ impl Bequest {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.heirs.iter().filter_map(|heir| heir.resend_at).min().unwrap_or(Instant::NEVER)
+        self.heirs.iter().filter_map(Heir::resend_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn has_nearly_all(&self, heir: &Heir, turn: &Turn<'_>) -> bool {
@@ -108,7 +141,7 @@ impl Bequest {
     }
 
     /// The places of the base that `heir` lacks, and the changes.
-    fn left_for<'a>(&self, heir: &Heir, turn: &Turn<'a>) -> (std::ops::Range<usize>, &'a [u32]) {
+    fn left_for<'a>(&self, heir: &Heir, turn: &Turn<'a>) -> (Range<usize>, &'a [u32]) {
         let reached = heir.reached as usize;
         let changes_sent = self.earlier_changes + reached.saturating_sub(self.base_bytes);
         (

@@ -40,7 +40,11 @@ impl AsChild {
         }
         for piece in self.pieces.extract_if(.., |piece| state.inherited(piece.source) >= piece.to) {
             let (source @ Source(parent, _), reached) = (piece.source, state.inherited(piece.source));
-            turn.signal(intent, parent, Signal::Inherited { child: turn.spec.id, source, reached });
+            turn.signal(
+                intent,
+                parent,
+                Signal::Inherited { child: turn.spec.id, source, reached, leader: turn.group.me() },
+            );
         }
         // Whatever would be ignored when applied is not worth proposing, again and again.
         self.pieces.retain(|piece| state.may_inherit(piece));

@@ -56,6 +56,8 @@ pub enum Signal {
         source: Source,
         /// How far it has got.
         reached: u64,
+        /// Where the next piece should go.
+        leader: NodeId,
     },
     /// To the partner: "Stop, and tell me where."
     Freeze(Intent),
@@ -116,8 +118,10 @@ impl Resharding {
             Signal::Freeze(intent) => self.partner.on_freeze(intent),
             Signal::Decided(intent, decision) => self.partner.on_decided(intent, decision),
             Signal::Bequeath(intent, piece) => self.child.on_bequeath(intent, piece),
-            Signal::Inherited { child, source, reached } => {
-                self.bequest.iter_mut().for_each(|bequest| bequest.on_inherited(child, source, reached));
+            Signal::Inherited { child, source, reached, leader } => {
+                if let Some(bequest) = self.bequest.as_mut().filter(|bequest| bequest.is_from(source)) {
+                    bequest.on_inherited(turn.now, child, reached, leader);
+                }
             }
             Signal::Open(intent, start, last_pieces) => self.child.on_open(intent, start, last_pieces),
             Signal::Prepared(intent, from) => self.decider.on_prepared(intent, from),

@@ -3,7 +3,7 @@
 //! System calls are the cost, so a turn makes at most one read and one write for each ready connection,
 //! and none for the others. Every read lands in one shared buffer, and an idle connection holds none.
 //!
-//! A turn is bounded and fair. Every node is heard in every turn. Clients share a budget in rotation, so
+//! A turn is bounded by a [`Ration`], and fair. Every node is heard in every turn. Clients share a budget in rotation, so
 //! a firehose delays a trickle by one slice, and under overload the queue forms in the clients' own
 //! sockets while replication and heartbeats go on. A crowd of clients is served on a [`Beat`].
 
@@ -16,6 +16,7 @@ mod door;
 mod inbox;
 mod listener;
 mod outbox;
+mod ration;
 mod resolver;
 mod sending;
 mod table;
@@ -40,6 +41,7 @@ use connection::Party;
 use crowd::{CROWD, Crowd};
 use delivery::Delivery;
 use door::{DOOR, Door};
+use ration::Ration;
 use table::Table;
 use transport::ReadBuffers;
 
@@ -90,6 +92,7 @@ pub(crate) struct Sockets {
     table: Table,
     buffers: ReadBuffers,
     relieved: bool,
+    pub ration: Ration,
 }
 
 impl Sockets {
@@ -113,6 +116,7 @@ impl Sockets {
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
             relieved: false,
+            ration: Ration::default(),
         })
     }
 
@@ -183,7 +187,7 @@ impl Sockets {
     fn hear_nodes(&mut self, now: Now, service: &mut impl Service) {
         for _ in 0..self.table.readable_nodes.len() {
             let Some(conn) = self.table.readable_nodes.pop_front() else { return };
-            self.hear(now, conn, NODE_SLICE_BYTES, service);
+            self.hear(now, conn, self.ration.of(NODE_SLICE_BYTES), service);
         }
     }
 
@@ -194,8 +198,8 @@ impl Sockets {
         let mut spent_bytes = 0;
         for _ in 0..waiting {
             let Some(conn) = self.table.readable_clients.pop_front() else { return };
-            spent_bytes += self.hear(now, conn, slice_bytes, service).max(READ_COST_BYTES);
-            if spent_bytes >= CLIENT_BYTES_PER_TURN {
+            spent_bytes += self.hear(now, conn, self.ration.of(slice_bytes), service).max(READ_COST_BYTES);
+            if spent_bytes >= self.ration.of(CLIENT_BYTES_PER_TURN) {
                 return;
             }
         }

@@ -46,6 +46,8 @@ pub enum Promise {
     Agreement,
     /// P7: a van's number is stored once.
     Resent,
+    /// P8: overload slows producers down, and does not feed itself.
+    Overload,
     /// Once all faults have ended, everything is answered, delivered and repaired.
     Recovery,
     /// No state machine panics, spins or stops without cause.

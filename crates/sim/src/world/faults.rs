@@ -197,6 +197,12 @@ impl World {
         self.servers[node].disk_handicap = extra;
     }
 
+    /// From now on, each byte that a node receives takes this much of its time. Zero ends that.
+    pub fn starve(&mut self, node: usize, per_byte: Duration) {
+        tracing::info!("n{node} takes {per_byte:?} over each byte");
+        self.servers[node].time_per_byte = per_byte;
+    }
+
     /// No disk job ends for this long. Zero ends a stall.
     pub fn stall_disk(&mut self, node: usize, duration: Duration) {
         tracing::info!("n{node}'s disk stalls for {duration:?}");
@@ -291,6 +297,7 @@ impl World {
         self.consumers.iter_mut().for_each(|consumer| consumer.slowness = Duration::ZERO);
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));
         for node in self.nodes() {
+            self.servers[node].time_per_byte = Duration::ZERO;
             self.repair_disk(node);
             if self.is_stopping(node) {
                 self.kill(node);

@@ -17,6 +17,9 @@ use crate::dice::Dice;
 use crate::net::Arrival;
 use crate::{Glimpse, Host, require};
 
+/// The real shell reads less once its turns take about this long, and tells the node.
+const LONG_TURN: Duration = Duration::from_millis(50);
+
 pub(super) struct Server {
     pub config: Config,
     pub disk: Arc<MemoryDisk>,
@@ -25,6 +28,8 @@ pub(super) struct Server {
     pub stalled_until: Instant,
     /// What is added to each job.
     pub disk_handicap: Duration,
+    /// What it costs to take in a byte. Unless the node is starved, its turns take no time.
+    pub time_per_byte: Duration,
     /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
     pub is_disk_failing: bool,
     /// The node may not start, but must not stop.
@@ -40,6 +45,7 @@ pub(super) struct Process {
     pub replicas: Vec<Glimpse>,
     pub is_stopping: bool,
     map_index: u64,
+    turn_ends_at: Instant,
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
@@ -55,6 +61,7 @@ impl Server {
             process,
             stalled_until,
             disk_handicap,
+            time_per_byte: Duration::ZERO,
             is_disk_failing,
             is_disk_full,
             is_scrapped,
@@ -70,8 +77,8 @@ impl Server {
 
 impl Process {
     pub fn new(node: Node) -> Self {
-        let (replicas, is_stopping, map_index, jobs, busy_until) = Default::default();
-        Self { id: node.identity().0, node, replicas, is_stopping, map_index, jobs, busy_until }
+        let (replicas, is_stopping, map_index, turn_ends_at, jobs, busy_until) = Default::default();
+        Self { id: node.identity().0, node, replicas, is_stopping, map_index, turn_ends_at, jobs, busy_until }
     }
 
     fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, random: &mut Random) {
@@ -126,6 +133,11 @@ impl World {
     pub(super) fn turn_node(&mut self, index: usize, moment: Moment) -> Checked<Instant> {
         let (host, server) = (Host::Node(index), &mut self.servers[index]);
         let Some(process) = &mut server.process else { return Ok(Instant::NEVER) };
+        if moment.real < process.turn_ends_at {
+            let free_at = process.turn_ends_at;
+            self.wake_at(host, free_at);
+            return Ok(Instant::NEVER);
+        }
         if server.stalled_until <= moment.real
             && let Err(fatal) = process.end_jobs(moment)
         {
@@ -135,18 +147,25 @@ impl World {
             self.servers[index].reboot(&mut self.random);
             return Ok(Instant::NEVER);
         }
-        let mut sockets = self.net.sockets(host);
+        let (mut sockets, mut took) = (self.net.sockets(host), Duration::ZERO);
         // A real loop may find its timers due before it has read all its sockets.
-        while !self.random.chance(0.02)
+        while took < LONG_TURN
+            && !self.random.chance(0.02)
             && let Some(arrival) = sockets.next_arrival()
         {
-            if let Arrival::Accepted(conn) = arrival {
-                process.node.on_accepted(moment.local, conn);
+            match &arrival {
+                Arrival::Accepted(conn) => process.node.on_accepted(moment.local, *conn),
+                Arrival::Frame(_, frame) => took += server.time_per_byte * frame.len() as u32,
+                Arrival::Closed(_) => {}
             }
             hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
         }
         let wake_at = process.node.turn(moment.local, &mut sockets);
         drop(sockets);
+        process.turn_ends_at = moment.real + took;
+        if took >= LONG_TURN {
+            process.node.on_strain(took);
+        }
         process.begin_jobs(
             moment.real,
             self.setup.disk_speed.slower_by(server.disk_handicap),

@@ -20,5 +20,6 @@ mod script;
 mod sealing;
 mod seats;
 mod slowness;
+mod starving;
 mod writes;
 mod zones;

@@ -61,6 +61,8 @@ pub(super) struct Lane<T> {
     /// When a pause ends, or a receipt is overdue.
     due: Instant,
     progress_at: Instant,
+    /// When it last got a receipt, or sent with nothing in flight.
+    waiting_since: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +127,7 @@ impl<T> Lane<T> {
             backoff: Backoff::default(),
             due: Instant::NEVER,
             progress_at: now,
+            waiting_since: now,
         }
     }
 
@@ -145,6 +148,11 @@ impl<T> Lane<T> {
         self.queue.is_empty()
     }
 
+    /// Whether any of its records has been sent, and so may be stored.
+    pub fn has_doubts(&self) -> bool {
+        self.numbered > 0
+    }
+
     pub fn next_seq(&self) -> u64 {
         self.next_seq
     }
@@ -162,6 +170,16 @@ impl<T> Lane<T> {
         self.window_bytes < self.full_window_bytes
     }
 
+    /// How long it has waited for a receipt, if that is what it is doing.
+    pub fn waited(&self, now: Instant) -> Option<Duration> {
+        (self.cursor > 0 && self.pace != Pace::Paused).then(|| now - self.waiting_since)
+    }
+
+    /// Gives an overdue receipt more time.
+    pub fn wait_on(&mut self, now: Instant) {
+        self.due = now + RECEIPT_WITHIN;
+    }
+
     /// What it has in flight, unless it is in trouble. Then it must not take up the other lanes' room.
     pub fn flowing_bytes(&self) -> usize {
         if self.pace != Pace::Paused && self.backoff.failures() < FAILURES_OF_TROUBLE {
@@ -171,8 +189,9 @@ impl<T> Lane<T> {
         }
     }
 
+    /// With nothing in flight there is nothing to ask about, and its next batch takes its turn like any other.
     pub fn owes_probe(&self) -> bool {
-        self.pace == Pace::OwesProbe
+        self.pace == Pace::OwesProbe && self.cursor > 0
     }
 
     pub fn wants_to_send(&self) -> bool {
@@ -191,11 +210,14 @@ impl<T> Lane<T> {
     /// The next batch, which is a probe if one is owed. `scratch` lends it its memory.
     pub fn next_batch(&mut self, now: Instant, scratch: &mut BytesMut, random: &mut Random) -> Cargo {
         let first_seq = self.next_seq + self.cursor as u64;
-        let is_probe = self.pace == Pace::OwesProbe && self.cursor > 0;
+        let is_probe = self.owes_probe();
         let fresh = self.numbered == 0;
         if fresh {
             // The wait so far was for the pool's window, and no fault of the home node's.
             self.progress_at = now;
+        }
+        if self.cursor == 0 {
+            self.waiting_since = now;
         }
         if !is_probe {
             self.load(scratch);
@@ -242,7 +264,7 @@ impl<T> Lane<T> {
             self.settle(record, place, buffer);
         }
         if count > 0 {
-            self.progress_at = now;
+            (self.progress_at, self.waiting_since) = (now, now);
             self.backoff.reset();
             if self.pace == Pace::Flowing {
                 self.due = if self.cursor > 0 { now + RECEIPT_WITHIN } else { Instant::NEVER };

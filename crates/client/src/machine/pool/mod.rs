@@ -8,6 +8,7 @@
 //! first look-up of its stream it learns only from its own receipts.
 
 mod direct;
+mod holdups;
 mod lane;
 mod lanes;
 mod pending;
@@ -17,6 +18,7 @@ mod receipts;
 mod routes;
 mod sending;
 mod sessions;
+mod throttle;
 
 use std::time::Duration;
 
@@ -33,6 +35,7 @@ use producer::Standing;
 pub use producers::ProducerHandle;
 use producers::Producers;
 use routes::{RouteMap, Target};
+use throttle::Throttle;
 
 /// Finding the records whose deadline has passed takes a look at all of them, so it is not done oftener.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(20);
@@ -95,6 +98,7 @@ pub struct Pool<T = u64> {
     buffer: Buffer<T>,
     /// With this much in flight, more would only queue in the nodes. Here it makes larger batches instead.
     window_bytes: usize,
+    throttle: Throttle,
     latest_routes: RouteMap,
     /// No record's deadline is much before this.
     next_deadline: Instant,
@@ -114,6 +118,7 @@ impl<T> Pool<T> {
             lanes: Lanes::new(),
             buffer: Buffer::new(options.buffer_bytes),
             window_bytes: options.buffer_bytes / 6,
+            throttle: Throttle::new(),
             latest_routes: RouteMap::default(),
             next_deadline: Instant::NEVER,
             stats: PoolStats::default(),

@@ -123,8 +123,11 @@ impl<T> Producer<T> {
     /// Works out anew which keys are in doubt, and lets the others' held records go on.
     pub fn reroute(&mut self, now: Instant, lanes: &mut Lanes<T>, random: &mut Random) {
         self.needs_reroute = false;
+        let superseded = self.sessions.tags().filter(|tag| lanes[*tag].superseded);
+        let (superseded, unsent): (Vec<Tag>, Vec<Tag>) = superseded.partition(|tag| lanes[*tag].has_doubts());
+        // These would only be bounced, and a backlog has many.
+        unsent.into_iter().for_each(|tag| self.withdraw(tag, lanes));
         let Some(target) = self.target() else { return };
-        let superseded: Vec<Tag> = self.sessions.tags().filter(|tag| lanes[*tag].superseded).collect();
         let stranded = superseded.iter().map(|tag| &lanes[*tag]).flat_map(|lane| {
             lane.records().map(|record| record.hash).filter(|hash| target.route(*hash) != lane.partition)
         });

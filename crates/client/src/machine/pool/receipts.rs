@@ -11,10 +11,17 @@ use crate::Reason;
 
 impl<T> Pool<T> {
     pub(super) fn on_receipt(&mut self, now: Instant, Receipt { session, verdict }: Receipt) {
+        if !matches!(verdict, Verdict::Pending | Verdict::Busy | Verdict::Unavailable) {
+            self.lanes.release(session.partition);
+        }
+        let in_flight = self.lanes.flowing_lanes();
         let Some(lane) = self.lanes.find(session) else { return };
         let (tag, owner, superseded) = (session.tag, lane.owner, lane.superseded);
         match verdict {
-            Verdict::Committed { first_seq, next_seq, first_offset, skipped, leader } => {
+            Verdict::Committed { first_seq, next_seq, first_offset, skipped, leader, is_strained } => {
+                if let Some(waited) = lane.waited(now) {
+                    self.throttle.on_receipt(now, waited, is_strained, in_flight);
+                }
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 lane.decide(now, next_seq, &placement, &mut self.buffer);
                 self.direct.hear_of(now, session.partition, leader, &mut self.home);
@@ -50,10 +57,12 @@ impl<T> Pool<T> {
             Verdict::Busy => {
                 self.stats.busy += 1;
                 lane.slow_down(now, self.home.random());
+                self.lanes.hold_up(tag);
             }
             Verdict::Unavailable => {
                 self.direct.forget_leader(session.partition);
                 lane.pause(now, self.home.random());
+                self.lanes.hold_up(tag);
             }
             Verdict::StreamDeleted => {
                 let gone = Refusal::UnknownStream(self.producers[owner].name.to_string());

@@ -47,19 +47,22 @@ impl<T> Pool<T> {
         if now < self.send_at {
             return self.send_at;
         }
-        self.send_ready(now, home, net);
-        if self.lanes.any_ready() {
+        if !self.send_ready(now, home, net) {
             return now + BACKLOG_POLL;
         }
-        self.send_at = now + self.linger;
+        // Any that are left wait for the window, which opens only with a receipt or a timeout.
+        if !self.lanes.any_ready() {
+            self.send_at = now + self.linger;
+        }
         Instant::NEVER
     }
 
-    fn send_ready(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) {
+    /// Says whether the connections had room for all that could be sent.
+    fn send_ready(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) -> bool {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
         let mut has_room = net.backlog(home) < MAX_BACKLOG_BYTES;
-        while has_room && let Some(tag) = self.lanes.next_ready(self.window_bytes) {
+        while has_room && let Some(tag) = self.lanes.next_ready(self.window_bytes, self.throttle.lanes()) {
             let batch = self.next_batch(now, tag, &mut scratch);
             let conn = self.direct.conn(batch.session.partition).unwrap_or(home);
             let frame = frames.entry(conn).or_default();
@@ -78,6 +81,7 @@ impl<T> Pool<T> {
             }
             frame.send(*conn, net);
         }
+        has_room
     }
 
     fn next_batch(&mut self, now: Instant, tag: Tag, scratch: &mut BytesMut) -> Batch {
@@ -94,6 +98,11 @@ impl<T> Pool<T> {
     pub(super) fn time_out_lanes(&mut self, now: Instant, net: &mut dyn Network) {
         while let Some(tag) = self.lanes.next_due(now) {
             let lane = &mut self.lanes[tag];
+            if lane.waited(now).is_some_and(|waited| self.throttle.excuses(now, waited)) {
+                lane.wait_on(now);
+                self.lanes.schedule(tag);
+                continue;
+            }
             if lane.time_out(self.home.random()) {
                 self.stats.timeouts += 1;
                 if let Some(conn) = self.direct.conn(lane.partition) {
@@ -101,6 +110,7 @@ impl<T> Pool<T> {
                 }
             }
             self.home.complain(now, lane.stalled_since(), net);
+            self.lanes.hold_up(tag);
             self.lanes.schedule(tag);
         }
     }

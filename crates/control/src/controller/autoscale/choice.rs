@@ -67,7 +67,9 @@ impl<'a> Choice<'a> {
                 self.survey.now - load.heard_at < self.survey.census.patience(self.survey.map)
             })
         };
-        let may_merge = trend.is_warm(self.survey.now) && self.parts.iter().all(is_heard);
+        let may_merge = trend.is_warm(self.survey.now)
+            && !self.survey.census.is_overloaded()
+            && self.parts.iter().all(is_heard);
         let wanted = trend.steer(self.survey.now, self.count, load).clamp(self.min, self.max);
         let crowded_out = self.split(wanted, load);
         if may_merge || self.count > self.max {

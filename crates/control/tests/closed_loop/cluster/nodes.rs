@@ -130,6 +130,7 @@ impl Cluster {
             map_index: self.map.index(),
             disk_full: node.disk_full,
             stopping: false,
+            strained: false,
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),

@@ -1,5 +1,8 @@
 //! Choosing messages between nodes, and losing, delaying or repeating them.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tidelog_node::{Gist, Purpose};
 use tidelog_protocol::{LogId, PartitionId};
 use tidelog_sim::{Catch, Letter, Trap};
@@ -51,6 +54,11 @@ pub fn raft_to(purpose: Purpose, group: impl Into<LogId>) -> Mail {
     Mail::about(move |gist| matches!(gist, Gist::Raft(it, its) if (*it, *its) == (log, purpose)))
 }
 
+/// Requests for votes, in any group.
+pub fn votes() -> Mail {
+    Mail::about(|gist| matches!(gist, Gist::Raft(_, Purpose::Stand)))
+}
+
 /// A leader's entries and heartbeats.
 pub fn appends(group: impl Into<LogId>) -> Mail {
     raft_to(Purpose::Lead, group)
@@ -90,6 +98,17 @@ impl Stage {
     /// Lets `mail` pass, and keeps copies to be delivered again.
     pub fn copy(&mut self, mail: Mail) -> Trap {
         self.set_trap(Catch::Copies, mail.0)
+    }
+
+    /// Counts `mail` from now on, and lets it pass.
+    pub fn count(&mut self, mail: Mail) -> Rc<Cell<usize>> {
+        let count = Rc::new(Cell::new(0));
+        let counter = count.clone();
+        self.set_trap(Catch::Copies, move |letter| {
+            counter.update(|count| count + usize::from(mail.0(letter)));
+            false
+        });
+        count
     }
 
     /// Runs until a trap has caught something.

@@ -1,0 +1,49 @@
+//! Partitions that are not answering, and the lanes that wait for them.
+//!
+//! Thousands of a pool's lanes may lead to one partition, and they all get the same news. If each asked for
+//! itself, the asking would grow with the backlog, and be heaviest when the cluster could least bear it. So
+//! the first lane to meet trouble is the *scout*. It alone goes on trying, and the others send nothing until
+//! the partition has answered.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{PartitionId, marks};
+
+use super::lanes::Tag;
+
+#[derive(Debug, Default)]
+pub(super) struct Holdups(BTreeMap<PartitionId, Holdup>);
+
+#[derive(Debug)]
+struct Holdup {
+    scout: Tag,
+    /// Some may have gone since, and their tags been used again.
+    waiting: Vec<Tag>,
+}
+
+impl Holdups {
+    /// The lane `tag` has been refused by `partition`, or has waited too long for it.
+    pub fn begin(&mut self, partition: PartitionId, tag: Tag) {
+        if marks::rule("one lane asks for all that wait for a partition") {
+            self.0.entry(partition).or_insert(Holdup { scout: tag, waiting: Vec::new() });
+        }
+    }
+
+    /// Whether the lane must wait behind a scout.
+    pub fn stops(&self, partition: PartitionId, tag: Tag) -> bool {
+        self.0.get(&partition).is_some_and(|holdup| holdup.scout != tag)
+    }
+
+    pub fn detain(&mut self, partition: PartitionId, tag: Tag) {
+        self.0.get_mut(&partition).into_iter().for_each(|holdup| holdup.waiting.push(tag));
+    }
+
+    pub fn is_scout(&self, partition: PartitionId, tag: Tag) -> bool {
+        self.0.get(&partition).is_some_and(|holdup| holdup.scout == tag)
+    }
+
+    /// Gives back the lanes that waited for `partition`.
+    pub fn end(&mut self, partition: PartitionId) -> Vec<Tag> {
+        self.0.remove(&partition).map(|holdup| holdup.waiting).unwrap_or_default()
+    }
+}

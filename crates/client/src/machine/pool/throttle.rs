@@ -1,0 +1,57 @@
+//! How many lanes a pool may have in flight, when the cluster is short of processor time.
+//!
+//! A node's work goes by the batch, and a window of bytes holds thousands of small ones. So a *strained* node
+//! says so on its receipts, and a pool whose receipts are both marked and late has fewer lanes in flight. The
+//! queue then stands in the pool, where it costs nothing, makes batches larger, and cannot be lost.
+//!
+//! Lateness alone does nothing. A slow disk or a far zone needs more in flight, and not less.
+
+use std::time::Duration;
+
+use tidelog_protocol::{Instant, marks};
+
+/// A wait that is longer than this in a strained cluster was mostly spent in queues.
+const LATE: Duration = Duration::from_millis(200);
+/// So many lanes may always be in flight.
+const FEWEST_LANES: usize = 16;
+/// The usual wait is an average over about this many receipts.
+const AVERAGED_OVER: u32 = 16;
+/// With no receipt for this long, the cluster is not slow but stuck.
+const EVIDENCE_LASTS: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Throttle {
+    lanes: usize,
+    /// In which a receipt that was not marked counts as no wait at all.
+    usual_wait: Duration,
+    heard_at: Instant,
+}
+
+impl Throttle {
+    pub fn new() -> Self {
+        Self { lanes: usize::MAX, usual_wait: Duration::ZERO, heard_at: Instant(0) }
+    }
+
+    pub fn lanes(&self) -> usize {
+        self.lanes
+    }
+
+    /// Takes in a receipt that a lane has `waited` for, while so many lanes were in flight.
+    pub fn on_receipt(&mut self, now: Instant, waited: Duration, is_strained: bool, in_flight: usize) {
+        let is_strained = is_strained && marks::rule("a pool heeds a strained node");
+        if !is_strained {
+            self.lanes = self.lanes.saturating_add(1);
+        } else if waited > LATE {
+            marks::reached("pool throttled itself");
+            self.lanes = FEWEST_LANES.max(self.lanes.min(in_flight).saturating_sub(1));
+        }
+        let wait = if is_strained { waited } else { Duration::ZERO };
+        self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + wait) / AVERAGED_OVER;
+        self.heard_at = now;
+    }
+
+    /// Whether a receipt that is this late is most likely still in a queue that moves.
+    pub fn excuses(&self, now: Instant, waited: Duration) -> bool {
+        now - self.heard_at < EVIDENCE_LASTS && waited < self.usual_wait * 3
+    }
+}

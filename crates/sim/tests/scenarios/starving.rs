@@ -1,0 +1,81 @@
+//! Too little processor time, and the retries that could make it less: `journal/bugs/starved-clusters-stall.md`.
+
+use std::time::Duration;
+
+use tidelog_sim::{Producer, WriteId};
+
+use crate::script::*;
+
+/// Gateways that each carry the producers of many vans.
+fn crowded_gateways(s: &mut Stage, gateways: usize, home: Option<usize>) -> Vec<Producer> {
+    let producers = (0..gateways).flat_map(|_| s.add_gateway(&[STREAM; 500], Default::default(), home));
+    let producers = producers.collect();
+    s.wait(ms(100));
+    producers
+}
+
+#[test]
+fn a_starved_cluster_is_offered_three_times_what_it_can_take() {
+    Scenario::of(3, 8).needs("a pool heeds a strained node").reaches("pool throttled itself").play(|s| {
+        let producers = crowded_gateways(s, 4, None);
+        // A new cluster evens out its leaders, and those are elections too.
+        s.wait(secs(5));
+        let votes = s.count(votes());
+        s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
+        let (mut turns, mut writes) = ((0..).zip(producers.iter().cycle().step_by(7)), Vec::<WriteId>::new());
+        let mut saved_by_second = vec![0];
+        for _ in 0..6 {
+            for _ in 0..100 {
+                writes.extend(turns.by_ref().take(20).flat_map(|(van, it)| s.write(*it, Van(van), None)));
+                s.wait(ms(10));
+            }
+            saved_by_second.push(writes.iter().filter(|write| s.answer(**write).is_some()).count());
+        }
+        let rates: Vec<_> = saved_by_second.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        s.expect(
+            Promise::Overload,
+            rates.iter().all(|rate| *rate >= 300),
+            format_args!("it saves {rates:?}"),
+        );
+        s.expect(Promise::Overload, votes.get() == 0, "overload has started an election");
+    });
+}
+
+#[test]
+fn five_hundred_producers_wait_for_one_partition() {
+    Scenario::of(4, 1).needs("one lane asks for all that wait for a partition").play(|s| {
+        let ([_, one, other], home) = (s.members(P1), s.outsider(P1));
+        let producers = crowded_gateways(s, 1, Some(home));
+        [one, other].into_iter().for_each(|follower| s.kill(follower));
+        let writes: Vec<_> = (0..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)).collect();
+        s.wait(ms(100));
+        let asked = s.count(errands(P1));
+        s.wait(secs(4));
+        s.expect(Promise::Overload, asked.get() < 100, format_args!("they ask {} times", asked.get()));
+        s.start(one);
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+    });
+}
+
+#[test]
+fn a_child_is_slow_to_take_its_key_table() {
+    Scenario::of(5, 1)
+        .with_nodes(|config| config.tuning.piece_bytes = 64)
+        .needs("a slow heir is sent its piece less and less often")
+        .play(|s| {
+            (0..4).for_each(|van| _ = s.save(Reading { key_seq: Some(1), ..Van(van).into() }));
+            let answers = s.hold(signals!(Inherited));
+            let roll = s.roll(P1);
+            s.assume_apart(P1, roll.child());
+            let heir = s.leader(roll.child());
+            let pieces = s.count(signals!(Bequeath).to(heir));
+            s.wait(secs(2));
+            s.expect(
+                Promise::Overload,
+                pieces.get() <= 5,
+                format_args!("it is sent {} pieces", pieces.get()),
+            );
+            s.release(answers);
+            s.succeeds(&roll);
+        });
+}
