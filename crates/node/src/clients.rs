@@ -52,7 +52,7 @@ impl Node {
                 self.counters.batches += batches.len() as u64;
                 batches
                     .into_iter()
-                    .for_each(|batch| self.route(Errand { caller, hops: 0, task: Task::Write(batch) }));
+                    .for_each(|batch| self.take_in(Errand { caller, hops: 0, task: Task::Write(batch) }));
             }
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)

@@ -16,6 +16,7 @@ mod commit_waits;
 mod config;
 mod founding;
 mod gathering;
+mod intake;
 mod ledgers;
 mod links;
 mod listings;

@@ -15,6 +15,7 @@ use crate::base::Base;
 use crate::budget::Budget;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
+use crate::intake::Intake;
 use crate::ledgers::Ledgers;
 use crate::links::Links;
 use crate::listings::Listings;
@@ -45,6 +46,7 @@ pub struct Node {
     pub(crate) partitions: Partitions,
     pub(crate) archive: Archive,
     pub(crate) feeds: Feeds,
+    pub(crate) intake: Intake,
     pub(crate) router: Router,
     pub(crate) redirects: Redirects,
     pub(crate) clients: Clients,
@@ -100,6 +102,7 @@ impl Node {
             map,
             partitions: Partitions::default(),
             feeds: Feeds::default(),
+            intake: Intake::default(),
             router: Router::default(),
             redirects: Redirects::default(),
             clients: Clients::default(),
@@ -132,11 +135,16 @@ impl Node {
         self.base.store.finish(done)
     }
 
-    /// Sends what waits for clients and other nodes, and advances nothing. Every turn ends with this. Done
-    /// between turns, it lets relayed records reach their leaders before this node proposes its own.
-    /// Says when more will be due.
-    pub fn relay(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+    /// Passes on the writes that waited for the beat, and advances nothing. Done between turns, it lets the
+    /// other nodes' writes arrive before this node proposes its own.
+    pub fn on_beat(&mut self, now: Now, net: &mut dyn Network) {
         self.set_time(now);
+        self.release_writes();
+        self.send_all(net);
+    }
+
+    /// Sends what waits for clients and other nodes, and says when more will be due.
+    fn send_all(&mut self, net: &mut dyn Network) -> Instant {
         let mut due = self.flush_answers(net);
         if self.base.suspicion.may_speak(&self.base.store) {
             due = due.min(self.base.links.flush(self.base.store.mark(), self.map.map(), net));
@@ -313,6 +321,9 @@ impl Endpoint for Node {
         }
         let mut wake_at = self.turn_reporter(net).min(self.turn_metadata());
         self.follow_map();
+        if now.instant >= self.intake.due() {
+            self.release_writes();
+        }
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
         wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());
@@ -321,12 +332,12 @@ impl Endpoint for Node {
 
         self.warn_clients_if_slow();
         self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());
-        wake_at = wake_at.min(self.relay(now, net));
+        wake_at = wake_at.min(self.send_all(net));
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         if !self.base.links.is_calm() || self.router.has_parked() {
             self.tick_at = self.tick_at.min(now.instant + TICK);
         }
-        wake_at = wake_at.min(self.tick_at).min(self.partitions.wake_at(now.instant));
+        wake_at = wake_at.min(self.tick_at).min(self.intake.due()).min(self.partitions.wake_at(now.instant));
         let links = &self.base.links;
         let has_mail = !links.to_self.is_empty() || !links.events.is_empty();
         if has_mail || self.base.store.has_events() || self.metadata.has_orders() {

@@ -42,6 +42,13 @@ impl From<SystemTime> for Timestamp {
     }
 }
 
+impl Timestamp {
+    /// How long it is to the next later multiple of `period`, which is not zero.
+    pub fn until_multiple_of(self, period: Duration) -> Duration {
+        period - Duration::from_micros((u128::from(self.0) * 1000 % period.as_micros()) as u64)
+    }
+}
+
 impl Sub for Timestamp {
     type Output = Duration;
 

@@ -44,7 +44,7 @@ pub struct Options {
     pub http: Option<Address>,
     /// Who may connect.
     pub security: Security,
-    /// The longest that a crowd of clients waits between reads. Longer saves CPU, and adds to every wait.
+    /// The longest that a crowd of clients' writes wait for company. Longer saves CPU, and adds to every wait.
     pub beat: Duration,
     /// The least time between the node's turns. Where packets are dear, a few milliseconds fill them better.
     pub pace: Duration,

@@ -69,7 +69,7 @@ impl NodeLoop {
             // The disk goes first, so that it works while the sockets are written.
             self.gate.node.take_jobs(&mut jobs);
             jobs.drain(..).for_each(|job| self.lanes.submit(job));
-            self.sockets.flush();
+            self.sockets.flush().context("cannot start a thread to send with")?;
             let took = self.clock.instant() - now.instant;
             self.busy += took;
             self.sockets.ration.fit_to(took);

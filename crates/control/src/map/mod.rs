@@ -184,6 +184,12 @@ impl Map {
         reserved.unwrap_or(if id > self.last_partition { Standing::Unborn } else { Standing::Gone })
     }
 
+    /// When a partition opened, if it is open and no reshard of it has been planned.
+    pub fn settled_since(&self, id: PartitionId) -> Option<Timestamp> {
+        let entry = self.entry(id).filter(|entry| entry.partition.ending.is_none())?;
+        self.pending_with(id).is_none().then_some(entry.opened_at)
+    }
+
     /// The index that reserved or created a partition, or zero if it is unborn or gone.
     pub fn planned_at(&self, id: PartitionId) -> u64 {
         let reserved = || self.pending_with(id).map(|pending| pending.planned_at);

@@ -44,6 +44,7 @@ impl Node {
         self.clients.should_be_warned |= !self.base.links.is_slow(self.base.me);
         self.base.links.follow(self.map.map());
         self.base.suspicion.on_reconciled(self.map.map(), &mut self.base.store);
+        self.reconsider_writes();
         self.unpark();
     }
 

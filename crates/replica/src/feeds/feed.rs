@@ -108,7 +108,6 @@ impl Feed {
             match farewell {
                 Some(farewell) => {
                     subscriber.push(farewell, net);
-                    net.hurry(subscriber.key.0);
                     ended.push(subscriber.key);
                 }
                 None => again_at = again_at.min(give_up_at).min(subscriber.progress_due_at()),

@@ -112,5 +112,6 @@ impl Subscriber {
 
     pub fn push(&self, push: Push, net: &mut dyn Network) {
         net.send(self.key.0, &NodeFrame::Push(self.key.1, push));
+        net.hurry(self.key.0);
     }
 }

@@ -28,6 +28,7 @@ struct Figures {
     traffic: Traffic,
     connections: usize,
     busy: Duration,
+    beat: Duration,
 }
 
 pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
@@ -37,6 +38,7 @@ pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
         traffic: node_loop.sockets.traffic(),
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
+        beat: node_loop.sockets.beat(),
     });
     match figures.await {
         Some(figures) => ([(header::CONTENT_TYPE, CONTENT_TYPE)], figures.to_text()).into_response(),
@@ -52,6 +54,8 @@ impl Figures {
         }
         let busy = ConstCounter::new(self.busy.as_secs_f64());
         registry.register("loop_busy_seconds", "Time that the node's one loop spent working", busy);
+        let help = "How long writes wait for company, or zero while clients are few and served at once";
+        registry.register("beat_seconds", help, ConstGauge::new(self.beat.as_secs_f64()));
         for (name, help, level) in self.gauges() {
             registry.register(name, help, ConstGauge::new(level as i64));
         }

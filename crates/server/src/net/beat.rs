@@ -1,12 +1,9 @@
 //! When a crowd of clients is served.
 //!
-//! A gateway sends one small record at a time, and each costs a read, a write, a log entry, a share of an
-//! fsync and a push to every reader, unless it travels with others. Waiting for company at each of those
-//! steps would add the waits up. So records wait once, in their own sockets: a busy node reads its clients
-//! on a beat, and everything further on gets its work in one burst.
-//!
-//! Beats fall on round numbers of the wall clock, so nodes whose clocks agree burst together, and a leader
-//! gets all its relayed records at once. Clocks that disagree cost efficiency and nothing else.
+//! A gateway sends one small record at a time, and waking, reading and answering for each would be most of a
+//! node's work. So a node with many active clients serves them together, in strokes. Some strokes are also
+//! beats, on which the node passes on the writes that it has been holding. The others let it send back early
+//! a write that has gone astray, so that its producer can still catch the beat.
 //!
 //! A node with few active clients has little to gain, and serves each at once.
 
@@ -16,10 +13,9 @@ use tidelog_protocol::Instant;
 
 /// How much of a period each active client justifies.
 const PERIOD_PER_CLIENT: Duration = Duration::from_micros(100);
-/// How much of a period a node waits for the records that the others have read.
-const GATHERING_PERCENT: u32 = 30;
-/// Answers come back in dribs and drabs, and a send is dear, so they go out only this often.
-const RELEASES_PER_PERIOD: u32 = 4;
+const STROKES_PER_PERIOD: u32 = 2;
+/// How much of a period a node waits for the writes that the others have passed on.
+const GATHERING_PERCENT: u32 = 20;
 /// How long active clients are counted before the period is reconsidered.
 const CENSUS_TIME: Duration = Duration::from_millis(250);
 
@@ -27,19 +23,31 @@ pub(super) struct Beat {
     longest: Duration,
     /// Zero while clients are served at once.
     period: Duration,
-    next_at: Instant,
-    write_at: Instant,
-    gathered_at: Instant,
+    next_stroke_at: Instant,
+    /// The last beat, in periods since the Unix epoch.
+    last_beat: u128,
     /// Numbers the present count, so that each client is counted once.
     census: u32,
     census_ends_at: Instant,
     active_clients: u32,
 }
 
+/// A moment at which the crowd is served.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Stroke {
+    Offbeat,
+    /// By this time, the writes that other nodes held should all have been relayed here.
+    Beat(Instant),
+}
+
 impl Beat {
     pub fn new(longest: Duration) -> Self {
-        let (period, next_at, write_at, gathered_at, census_ends_at, active_clients) = Default::default();
-        Self { longest, period, next_at, write_at, gathered_at, census: 1, census_ends_at, active_clients }
+        let (period, next_stroke_at, last_beat, census_ends_at, active_clients) = Default::default();
+        Self { longest, period, next_stroke_at, last_beat, census: 1, census_ends_at, active_clients }
+    }
+
+    pub fn period(&self) -> Duration {
+        self.period
     }
 
     pub fn is_on(&self) -> bool {
@@ -61,39 +69,24 @@ impl Beat {
         }
     }
 
-    /// Whether the beat has come, in which case the next is set. `wall` is the time since the Unix epoch.
-    pub fn strikes(&mut self, now: Instant, wall: Duration) -> bool {
-        let has_come = now >= self.due();
-        if has_come {
-            let into_period = Duration::from_micros((wall.as_micros() % self.period.as_micros()) as u64);
-            self.next_at = now + (self.period - into_period);
-            self.gathered_at = now + (self.period * GATHERING_PERCENT / 100).saturating_sub(into_period);
+    /// The stroke that has come, if one has. `wall` is the time since the Unix epoch.
+    pub fn strike(&mut self, now: Instant, wall: Duration) -> Option<Stroke> {
+        if now < self.due() {
+            return None;
         }
-        has_come
-    }
-
-    /// Whether what is held for clients should be sent now, in which case the next such time is set.
-    pub fn releases(&mut self, now: Instant) -> bool {
-        let has_come = now >= self.write_due();
-        if has_come {
-            self.write_at = now + self.period / RELEASES_PER_PERIOD;
+        let into = |span: Duration| Duration::from_nanos((wall.as_nanos() % span.as_nanos().max(1)) as u64);
+        let gap = self.period / STROKES_PER_PERIOD;
+        self.next_stroke_at = now + (gap - into(gap));
+        let beat = wall.as_nanos() / self.period.as_nanos();
+        if std::mem::replace(&mut self.last_beat, beat) == beat {
+            return Some(Stroke::Offbeat);
         }
-        has_come
-    }
-
-    /// When what is held for clients may next be sent.
-    pub fn write_due(&self) -> Instant {
-        if self.is_on() { self.write_at } else { Instant(0) }
+        Some(Stroke::Beat(now + (self.period * GATHERING_PERCENT / 100).saturating_sub(into(self.period))))
     }
 
     /// When it next strikes.
     pub fn due(&self) -> Instant {
-        if self.is_on() { self.next_at } else { Instant::NEVER }
-    }
-
-    /// When the records that other nodes read on this beat should all have been relayed here.
-    pub fn gathered_at(&self) -> Instant {
-        self.gathered_at
+        if self.is_on() { self.next_stroke_at } else { Instant::NEVER }
     }
 }
 
@@ -104,7 +97,7 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
 
     fn beat_for(clients: u32) -> Beat {
-        let mut beat = Beat::new(12 * MS);
+        let mut beat = Beat::new(20 * MS);
         for _ in 0..clients {
             let mut counted_in = 0;
             (0..3).for_each(|_| beat.count(&mut counted_in));
@@ -116,16 +109,24 @@ mod tests {
     #[test]
     fn the_period_follows_the_number_of_active_clients() {
         assert_eq!(
-            [8, 30, 100, 5000].map(|clients| beat_for(clients).period),
-            [Duration::ZERO, 3 * MS, 6 * MS, 12 * MS]
+            [8, 50, 100, 5000].map(|clients| beat_for(clients).period),
+            [Duration::ZERO, 5 * MS, 10 * MS, 20 * MS]
         );
     }
 
     #[test]
     fn beats_fall_on_the_wall_clock_whenever_the_node_started() {
         let mut beat = beat_for(5000);
-        assert!(beat.strikes(Instant(0) + 100 * MS, 1205 * MS));
-        assert_eq!(beat.due(), Instant(0) + 107 * MS);
-        assert!(!beat.strikes(Instant(0) + 106 * MS, 1211 * MS));
+        let mut strike_at = |ms: u32| beat.strike(Instant(0) + ms * MS, (1201 + ms) * MS);
+        assert_eq!(strike_at(0), Some(Stroke::Beat(Instant(0) + 3 * MS)));
+        assert_eq!([8, 9, 18].map(&mut strike_at), [None, Some(Stroke::Offbeat), None]);
+        assert_eq!(strike_at(19), Some(Stroke::Beat(Instant(0) + 23 * MS)));
+    }
+
+    #[test]
+    fn a_beat_that_was_slept_through_is_struck_late() {
+        let mut beat = beat_for(5000);
+        beat.strike(Instant(0), 1210 * MS);
+        assert_eq!(beat.strike(Instant(0) + 25 * MS, 1235 * MS), Some(Stroke::Beat(Instant(0) + 25 * MS)));
     }
 }

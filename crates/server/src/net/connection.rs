@@ -49,9 +49,9 @@ pub(super) struct Connection {
     pub hung_up: bool,
     pub in_read_queue: bool,
     pub in_write_queue: bool,
-    /// What it has to send waits for the beat.
+    /// What it has to send waits for the next stroke of the beat.
     pub is_held: bool,
-    /// What it has to send must not wait for the beat.
+    /// What it has to send must not wait for one.
     pub is_hurried: bool,
     /// What a courier is sending for it. Nothing else may be written until that is back.
     pub lent_bytes: usize,

@@ -36,7 +36,7 @@ use tidelog_protocol::{CredentialId, Instant, Now};
 
 use crate::clock::Clock;
 use crate::mailbox::MAIL;
-use beat::Beat;
+use beat::{Beat, Stroke};
 use connection::Party;
 use crowd::{CROWD, Crowd};
 use delivery::Delivery;
@@ -73,8 +73,11 @@ pub(crate) struct Traffic {
 pub(crate) trait Service: Endpoint {
     fn on_accepted(&mut self, now: Now, conn: ConnId);
 
-    /// Passes on what is meant for other nodes, and leaves all else to the next turn.
-    fn relay(&mut self, now: Now, net: &mut dyn Network);
+    /// From now on there is a beat at every multiple of `period`, unless that is zero.
+    fn set_beat(&mut self, period: Duration);
+
+    /// Passes on what has waited for the beat, and leaves all else to the next turn.
+    fn on_beat(&mut self, now: Now, net: &mut dyn Network);
 
     /// From its greeting on, the client on `conn` may do only what this credential allows.
     fn restrict(&mut self, conn: ConnId, id: CredentialId);
@@ -85,8 +88,9 @@ pub(crate) struct Sockets {
     events: Events,
     crowd: Crowd,
     beat: Beat,
-    /// Clients that will be written to on the beat.
+    /// Clients whose answers wait for the next stroke.
     held: Vec<ConnId>,
+    answers_are_due: bool,
     couriers: Couriers,
     door: Door,
     table: Table,
@@ -112,6 +116,7 @@ impl Sockets {
             crowd,
             beat: Beat::new(longest_beat),
             held: Vec::new(),
+            answers_are_due: false,
             couriers,
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
@@ -132,24 +137,29 @@ impl Sockets {
         self.table.open.len()
     }
 
-    /// Sleeps until `due`, unless a socket is ready, mail arrives or the last turn left work. If the beat
-    /// comes first, this serves the crowd and waits for the other nodes to have done the same.
+    /// The time between beats, or zero while clients are served at once.
+    pub fn beat(&self) -> Duration {
+        self.beat.period()
+    }
+
+    /// Sleeps until `due`, unless a socket is ready, mail arrives, the last turn left work or it is time to
+    /// serve the crowd.
     pub fn wait(&mut self, clock: &Clock, due: Instant, service: &mut impl Service) -> io::Result<()> {
         self.beat.adapt(clock.instant());
+        service.set_beat(self.beat.period());
         self.crowd.set_waking(!self.beat.is_on(), self.poll.registry())?;
-        if !self.held.is_empty() && self.beat.releases(clock.instant()) {
-            self.release_held()?;
-        }
         let is_busy = self.table.has_work() || self.relieved;
         let due = if is_busy { Instant(0) } else { due.min(self.door.due()).min(self.beat.due()) };
-        self.poll_until(if self.held.is_empty() { due } else { due.min(self.beat.write_due()) }, clock)?;
-        if self.beat.strikes(clock.instant(), clock.wall()) {
-            self.release_held()?;
-            self.crowd.drain(|event| self.table.on_event(event))?;
+        self.poll_until(due, clock)?;
+        let Some(stroke) = self.beat.strike(clock.instant(), clock.wall()) else { return Ok(()) };
+        self.crowd.drain(|event| self.table.on_event(event))?;
+        self.answers_are_due = true;
+        if let Stroke::Beat(gathered_at) = stroke {
             self.hear_clients(clock.now(), service);
-            service.relay(clock.now(), &mut self.table);
-            self.flush();
-            std::thread::sleep(self.beat.gathered_at() - clock.instant());
+            service.on_beat(clock.now(), &mut self.table);
+            self.flush()?;
+            // Otherwise this node's own few writes would make one entry, and each other node's another.
+            std::thread::sleep(gathered_at - clock.instant());
             self.poll_until(Instant(0), clock)?;
         }
         Ok(())

@@ -1,37 +1,43 @@
-//! Sending what a turn has produced: to nodes at once, and to a crowd of clients on the beat.
+//! Sending what a turn has produced. Nodes and readers get theirs at once. Receipts come back from the leaders
+//! in dribs and drabs, and a send is dear, so a crowd's wait for the next stroke of the beat.
 
 use std::io;
 
-use tidelog_protocol::net::ConnId;
+use tidelog_protocol::net::{ConnId, Network};
 
 use super::Sockets;
 use super::connection::Party;
 use super::couriers::{MIN_ROUND, Parcel};
 
-/// This much is sent without waiting for the beat. The endpoint then gets another turn, as it may have been
+/// This much is sent without waiting for a stroke. The endpoint then gets another turn, as it may have been
 /// holding back.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
 
 impl Sockets {
     /// Writes at most once to each connection.
-    pub fn flush(&mut self) {
+    pub fn flush(&mut self) -> io::Result<()> {
         self.relieved = false;
         self.take_back_parcels();
-        let mut to_write = std::mem::take(&mut self.table.to_write);
+        let (mut to_write, mut clients) = (std::mem::take(&mut self.table.to_write), Vec::new());
         for conn in to_write.drain(..) {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.in_write_queue = false;
             if connection.party == Party::Client {
                 self.beat.count(&mut connection.counted_in);
-                let is_hurried = std::mem::take(&mut connection.is_hurried);
-                if self.beat.is_on() && !is_hurried && connection.backlog() < LARGE_WRITE_BYTES {
-                    self.held.extend((!std::mem::replace(&mut connection.is_held, true)).then_some(conn));
-                    continue;
-                }
             }
-            self.write(conn);
+            if connection.party != Party::Client || connection.backlog() >= LARGE_WRITE_BYTES {
+                self.write(conn);
+            } else if std::mem::take(&mut connection.is_hurried) || !self.beat.is_on() {
+                clients.push(conn);
+            } else if !std::mem::replace(&mut connection.is_held, true) {
+                self.held.push(conn);
+            }
         }
         self.table.to_write = to_write;
+        if std::mem::take(&mut self.answers_are_due) || !self.beat.is_on() {
+            clients.append(&mut self.held);
+        }
+        self.write_to_clients(clients)
     }
 
     fn write(&mut self, conn: ConnId) {
@@ -48,10 +54,10 @@ impl Sockets {
         }
     }
 
-    pub(super) fn release_held(&mut self) -> io::Result<()> {
-        let use_couriers = self.held.len() >= MIN_ROUND && self.couriers.are_available();
+    fn write_to_clients(&mut self, clients: Vec<ConnId>) -> io::Result<()> {
+        let use_couriers = clients.len() >= MIN_ROUND && self.couriers.are_available();
         let mut parcels = Vec::new();
-        for conn in std::mem::take(&mut self.held) {
+        for conn in clients {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.is_held = false;
             match use_couriers.then(|| connection.lend(conn)).flatten() {
@@ -73,7 +79,7 @@ impl Sockets {
                 // room again could have come and gone while the parcel was on its way back.
                 self.write(conn);
             } else if connection.backlog() > 0 {
-                self.table.queue_write(conn);
+                self.table.hurry(conn);
             }
         }
     }

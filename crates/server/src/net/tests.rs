@@ -50,7 +50,9 @@ impl Endpoint for Echo {
 impl Service for Echo {
     fn on_accepted(&mut self, _: Now, _: ConnId) {}
 
-    fn relay(&mut self, _: Now, _: &mut dyn Network) {}
+    fn set_beat(&mut self, _: Duration) {}
+
+    fn on_beat(&mut self, _: Now, _: &mut dyn Network) {}
 
     fn restrict(&mut self, _: ConnId, _: CredentialId) {}
 }
@@ -72,7 +74,7 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<Conn
         loop {
             sockets.wait(&clock, Instant::NEVER, &mut echo).unwrap();
             sockets.receive(clock.now(), &mut echo);
-            sockets.flush();
+            sockets.flush().unwrap();
         }
     });
     (address, closures)

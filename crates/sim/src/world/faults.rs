@@ -49,7 +49,8 @@ impl World {
         let local = self.cpu(host).moment(now).local;
         let server = &mut self.servers[node];
         match Node::start(server.config.clone(), server.disk.clone(), self.random.fork(), local) {
-            Ok(started) => {
+            Ok(mut started) => {
+                started.set_beat(self.setup.beat);
                 let process = server.process.insert(Process::new(started));
                 tracing::info!("{host} is {}", process.id);
                 self.checker.uptime.on_started(process.id);

@@ -19,6 +19,8 @@ pub struct Setup {
     pub disk_speed: DiskSpeed,
     /// The longest that a process takes to get round to something.
     pub reaction_time: Duration,
+    /// The time between beats, which a real node takes from the size of its crowd. Zero is none.
+    pub beat: Duration,
     /// Nodes are dealt out over this many zones.
     pub zones: usize,
     /// The nodes that clients are given as seeds. If this is empty, they are given all.
@@ -53,6 +55,7 @@ impl Default for Setup {
             weather: Weather::FAIR,
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },
             reaction_time: Duration::from_micros(50),
+            beat: Duration::ZERO,
             zones: 1,
             client_seeds: Vec::new(),
             config: Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) },
@@ -99,6 +102,7 @@ impl Setup {
             },
             reaction_time: random.span(Duration::from_micros(10), ms(2)),
             zones: random.random_range(1..=3),
+            beat: if random.chance(0.3) { random.span(ms(1), ms(20)) } else { Duration::ZERO },
             client_seeds: Vec::new(),
             config,
         }

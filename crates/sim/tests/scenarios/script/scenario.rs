@@ -1,5 +1,7 @@
 //! Running a script: with every rule in force, and then without each rule that it is said to need.
 
+use std::time::Duration;
+
 use std::panic::{self, AssertUnwindSafe, Location};
 
 use tidelog_protocol::StreamSettings;
@@ -61,6 +63,12 @@ impl Scenario {
     /// Deals the nodes out over this many zones. Clients are given only the founders as seeds.
     pub fn in_zones(mut self, zones: usize) -> Self {
         (self.setup.zones, self.setup.client_seeds) = (zones, (0..FOUNDERS).collect());
+        self
+    }
+
+    /// Has every node hold its clients' writes for a beat, as if they were a crowd.
+    pub fn with_beat(mut self, beat: Duration) -> Self {
+        self.setup.beat = beat;
         self
     }
 

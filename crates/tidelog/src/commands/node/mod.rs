@@ -43,9 +43,9 @@ pub struct Args {
     /// Near this much memory, producers are slowed down. It is not a hard limit [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
-    /// Serve a crowd of clients in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
+    /// Pass on a crowd of clients' writes in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
     #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = units::short_wait)]
-    #[arg(default_value = "10ms")]
+    #[arg(default_value = "16ms")]
     beat: Duration,
     /// Work in turns at least this far apart, such as 3ms. It saves packets, and adds to each hop's wait
     #[arg(long, env = "TIDELOG_PACE", value_name = "TIME", value_parser = units::short_wait)]
