@@ -20,6 +20,8 @@ use crate::Membership;
 /// time that peers have to come forward with a sign of rollback.
 const PATIENCE: Duration = Duration::from_millis(1000);
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A member that has not asked again by then has caught up, or has gone.
+pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
 
 /// How far a replica's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +42,7 @@ pub(crate) struct Standing {
     /// The last entry that it knows to be committed.
     pub committed: LogPosition,
     pub lost: Lost,
-    /// It reaches too few others, or its disk is stalled or damaged, so it cannot lead, however long its log.
+    /// Too few others would back it, or its disk is stalled or damaged, so it cannot lead, however long its log.
     pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
     pub members: (LogPosition, Membership),
@@ -140,6 +142,16 @@ impl Inquiry {
         };
         let best = self.answers.iter().filter_map(demand).max();
         best.filter(|_| marks::rule("no vote goes to a log behind the best answer")).unwrap_or_default()
+    }
+
+    /// The least log that doubt alone lets this replica back. Nothing will do until it has heard every member,
+    /// which a cut link may prevent for ever.
+    pub fn demand(&self) -> LogPosition {
+        match (self.doubted, self.concluded) {
+            (false, _) => LogPosition::default(),
+            (true, false) => LogPosition { term: u64::MAX, index: u64::MAX },
+            (true, true) => self.floor(|_| true),
+        }
     }
 
     /// Whether a log that ends at `last` lacks an entry that damage has taken from others, and that either was

@@ -64,7 +64,10 @@ pub(crate) enum Body {
     /// The sender's term, and what it says.
     Raft(u64, Raft),
     /// "I have just started. Where do you stand?"
-    Inquire,
+    Inquire {
+        /// See [`Inquiry::demand`](crate::inquiry::Inquiry::demand).
+        demand: LogPosition,
+    },
     Standing(Box<Standing>),
     /// The group has committed up to `index`, and the receiver is not part of it there.
     Dismissed {

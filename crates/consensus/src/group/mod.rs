@@ -8,7 +8,7 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
@@ -54,6 +54,8 @@ pub struct Group {
     unsynced: VecDeque<Unsynced>,
     /// Present from a start until the replica has caught up.
     inquiry: Option<Inquiry>,
+    /// The least log that each member would back when it last inquired, and when that was.
+    demands: BTreeMap<NodeId, (LogPosition, Instant)>,
     /// Present while it leads.
     tenure: Option<Tenure>,
     leaderless_since: Instant,
@@ -110,6 +112,7 @@ impl Group {
             restored,
             unsynced: VecDeque::new(),
             inquiry: None,
+            demands: BTreeMap::new(),
             tenure: None,
             leaderless_since: around.now.instant,
             term_began: Default::default(),
@@ -126,12 +129,12 @@ impl Group {
 
     /// Takes a message from the replica on `from`.
     pub fn receive(&mut self, from: NodeId, Message(body): Message, around: &mut Surroundings<'_>) {
-        let seeks_group = matches!(body, Body::Inquire | Body::Raft(_, Raft::AskVote { .. }));
+        let seeks_group = matches!(body, Body::Inquire { .. } | Body::Raft(_, Raft::AskVote { .. }));
         if seeks_group && !self.members.contains(from) && self.may_dismiss() {
             self.send(from, Body::Dismissed { index: self.applied.index }, around.peers);
         }
         match body {
-            Body::Inquire => self.on_inquire(around.now.instant, from, around.peers),
+            Body::Inquire { demand } => self.on_inquire(around.now.instant, from, demand, around.peers),
             Body::Standing(standing) => self.on_standing(from, *standing),
             Body::Dismissed { index } => {
                 self.dismissed_at = Some(index).filter(|at| *at >= self.log.last_index())
@@ -240,7 +243,9 @@ impl Group {
     pub fn ask_if_dismissed(&self, voters: &[NodeId], peers: &mut dyn Peers) {
         // A leader that asked would be taken for having resigned.
         if !self.is_leader() {
-            voters.iter().for_each(|voter| self.send(*voter, Body::Inquire, peers));
+            voters
+                .iter()
+                .for_each(|voter| self.send(*voter, Body::Inquire { demand: LogPosition::default() }, peers));
         }
     }
 

@@ -3,7 +3,7 @@
 use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
 
 use super::Group;
-use crate::inquiry::{Inquiry, Standing};
+use crate::inquiry::{DEMAND_LASTS, Inquiry, Standing};
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
 use crate::{Membership, Peers, Surroundings, Trust};
@@ -48,14 +48,23 @@ impl Group {
         }
     }
 
-    pub(super) fn on_inquire(&mut self, now: Instant, from: NodeId, peers: &mut dyn Peers) {
+    pub(super) fn on_inquire(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        demand: LogPosition,
+        peers: &mut dyn Peers,
+    ) {
         self.note_not_leading(from);
+        self.demands.retain(|_, (_, heard_at)| now - *heard_at < DEMAND_LASTS);
+        self.demands.insert(from, (demand, now));
         // The asker may be waiting for this replica to stand, while it trusts a leader that has resigned.
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
             self.send(leader, Body::StillLeading, peers);
         }
         let misses_a_member = || self.peers().any(|member| !peers.is_reachable(member));
-        let is_stranded = !self.members.has_majority(|node| node == self.me || is_able(node, peers))
+        let would_back = |node| is_able(node, peers) && !self.falls_short_for(node);
+        let is_stranded = !self.members.has_majority(|node| node == self.me || would_back(node))
             || (self.is_demoted() && misses_a_member())
             || self.awaits_mending(now)
             || self.has_stalled_disk(now)
@@ -70,6 +79,11 @@ impl Group {
             members: self.newest_members(),
         };
         self.send(from, Body::Standing(Box::new(standing)), peers);
+    }
+
+    fn falls_short_for(&self, member: NodeId) -> bool {
+        self.demands.get(&member).is_some_and(|(demand, _)| self.last() < *demand)
+            && marks::rule("a candidate does not count on a doubted replica that will not back it")
     }
 
     pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing) {
@@ -112,7 +126,7 @@ impl Group {
             return;
         }
         for member in inquiry.ask(around.now.instant) {
-            self.send(member, Body::Inquire, around.peers);
+            self.send(member, Body::Inquire { demand: inquiry.demand() }, around.peers);
         }
         self.inquiry = Some(inquiry);
     }
@@ -136,7 +150,7 @@ impl Group {
             Some(inquiry) if !inquiry.concluded => {
                 // A newcomer learns who the members are from the first one that calls.
                 if !inquiry.has_asked(from) {
-                    self.send(from, Body::Inquire, peers);
+                    self.send(from, Body::Inquire { demand: inquiry.demand() }, peers);
                 }
                 !marks::rule("a replica acknowledges nothing until it knows the term")
             }
