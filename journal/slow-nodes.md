@@ -55,3 +55,11 @@ that timed a node must agree, each needs three timings, and at most a third of t
 A shunned node had no traffic, so nobody could tell whether it had got better. After a minute it was given work again, and the same
 few seconds were lost again. Now it keeps pinging eight peers, and tells them how long its one sync a second takes. Each verdict starts the
 minute afresh. In a cluster that is idle there is nothing to compare it with, and it is let back.
+
+## Under a light load
+
+The simulator can now slow one node's sending or its syncs, and a scenario demands that after 5 s no record waits 50 ms, and that the node
+leads nothing and feeds no reader. With 100 records a second that failed in one seed of about 175. A report in which a peer had fewer than three
+timings cleared the suspect, and the slower the node, the fewer timings there were. One timing is now enough to keep up an accusation.
+
+In 500 seeds the last slow record then came after about 2 s, and at worst after 4.5 s. The worst still have a report with no timing at all.

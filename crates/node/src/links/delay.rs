@@ -56,10 +56,11 @@ impl Delay {
         }
     }
 
-    /// The least delay since the last call. A peer that is shunned has no work, and gives few timings.
-    pub fn take(&mut self, is_shunned: bool) -> Option<Duration> {
+    /// The least delay since the last call. One timing is enough to keep a suspect under suspicion, since a
+    /// slow peer is given little to do.
+    pub fn take(&mut self, is_suspect: bool) -> Option<Duration> {
         let timings = std::mem::take(&mut self.timings);
-        self.least.take().filter(|_| is_shunned || timings >= ENOUGH_TIMINGS)
+        self.least.take().filter(|_| is_suspect || timings >= ENOUGH_TIMINGS)
     }
 
     /// Compares the peer's disk with this node's own. Returns whether the verdict has changed.

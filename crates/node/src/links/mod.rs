@@ -66,6 +66,8 @@ pub(crate) struct Links {
     budget: Budget,
     /// The nodes that the map says are slow.
     shunned: BTreeSet<NodeId>,
+    /// Those that this node found slow at its last report.
+    accused: Vec<NodeId>,
     seed_dial: Option<ConnId>,
     /// Messages that this node has sent itself.
     pub to_self: VecDeque<PeerMessage>,
@@ -100,6 +102,7 @@ impl Links {
             waiting_bytes: 0,
             budget,
             shunned: BTreeSet::new(),
+            accused: Vec::new(),
             seed_dial,
             to_self,
             events,
@@ -140,10 +143,12 @@ impl Links {
 
     /// The peers that have been much slower than the others ever since the last call, and the others.
     pub fn take_verdicts(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let is_suspect = |node| self.shunned.contains(node) || self.accused.contains(node);
         let links = self.links.iter_mut();
-        let delays =
-            links.filter_map(|(node, link)| Some((link.delay.take(self.shunned.contains(node))?, *node)));
-        delay::outliers(delays.collect())
+        let delays = links.filter_map(|(node, link)| Some((link.delay.take(is_suspect(node))?, *node)));
+        let (slow, quick) = delay::outliers(delays.collect());
+        self.accused.clone_from(&slow);
+        (slow, quick)
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
