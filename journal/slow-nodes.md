@@ -53,8 +53,9 @@ that timed a node must agree, each needs three timings, and at most a third of t
 ## A node that stays slow
 
 A shunned node had no traffic, so nobody could tell whether it had got better. After a minute it was given work again, and the same
-few seconds were lost again. Now it keeps pinging eight peers, and tells them how long its one sync a second takes. Each verdict starts the
-minute afresh. In a cluster that is idle there is nothing to compare it with, and it is let back.
+few seconds were lost again. Now it keeps pinging eight peers, and tells them how long its one sync a second takes. Each accusation starts the
+minute afresh. We first wanted a second of them without a break, as for a new verdict, but a node that is 500 ms away answers too few pings for that.
+In a cluster that is idle there is nothing to compare it with, and it is let back.
 
 ## Under a light load
 

@@ -124,9 +124,11 @@ impl Census {
         let patience = self.policy.slow_after.max(map.report_interval() * 2);
         for (id, heard) in &mut self.heard {
             heard.accused_since = accused.contains(id).then(|| heard.accused_since.unwrap_or(now));
+            // One that is shunned already is timed too seldom to be accused without a break.
+            let is_shunned = shunned.contains_key(id);
             // Each node that is shunned makes the others busier, and so likelier to be accused in turn.
-            let has_room = shunned.contains_key(id) || 3 * (shunned.len() + 1) <= map.nodes().len();
-            if heard.accused_since.is_some_and(|since| now - since >= patience)
+            let has_room = is_shunned || 3 * (shunned.len() + 1) <= map.nodes().len();
+            if heard.accused_since.is_some_and(|since| is_shunned || now - since >= patience)
                 && has_room
                 && shunned.insert(*id, now + self.policy.quarantine).is_none()
             {

@@ -214,7 +214,7 @@ fn is_spared_while_slow(s: &mut Stage, group: LogId, slow_down: fn(&mut Stage, u
     s.wait(secs(1));
     let (slow, began) = (s.leader(group), s.now());
     slow_down(s, slow);
-    while s.now() - began < secs(15) {
+    while s.now() - began < secs(25) {
         let wait = fleet.round(s);
         let (since, vitals) = (s.now() - began, s.node(slow).unwrap().vitals());
         let is_spared = wait < ms(50) && vitals.leading == 0 && vitals.subscriptions == 0;
