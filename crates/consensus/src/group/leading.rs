@@ -13,6 +13,9 @@ use crate::{Peers, Surroundings};
 
 /// How long a follower that lacks something may stand still before it is sent a heartbeat.
 const NUDGE_EVERY: Duration = Duration::from_millis(50);
+/// The heartbeats then thin out, to one in this many nudges. Each draws entries, which a follower that has no
+/// room only drops.
+const SPARSEST_NUDGES: u32 = 8;
 /// How many nudges a snapshot may go unanswered.
 const SNAPSHOT_NUDGES: u32 = 40;
 /// How long writes wait for a successor to take over.
@@ -290,7 +293,9 @@ impl Group {
         let mut lost_snapshots = Vec::new();
         for (follower, progress) in self.wanting(peers) {
             let idle = tenure.idle_nudges(follower, progress);
-            stalled |= idle > 0;
+            let is_due = idle.is_power_of_two() || idle % SPARSEST_NUDGES == 0;
+            stalled |=
+                idle > 0 && (is_due || !marks::rule("a follower that stands still is nudged less and less"));
             if progress.state == ProgressState::Snapshot && idle > 0 && idle % SNAPSHOT_NUDGES == 0 {
                 lost_snapshots.push(follower);
             }

@@ -60,7 +60,8 @@ fn a_lagging_follower_answers_many_heartbeats_at_once_over_a_slow_link() {
             s.wait(ms(200));
             // It rejects this entry, so the probe becomes all that it lacks. Its answers to heartbeats come after.
             s.save(Van(1));
-            s.wait(secs(2));
+            // Long enough for forty, as they thin out.
+            s.wait(secs(16));
             s.release(answers);
             s.wait(ms(100));
             s.kill(follower);

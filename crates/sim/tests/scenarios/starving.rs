@@ -58,6 +58,34 @@ fn five_hundred_producers_wait_for_one_partition() {
 }
 
 #[test]
+fn five_hundred_producers_meet_full_disks() {
+    Scenario::of(4, 1).needs("one lane asks for all that wait for a partition").play(|s| {
+        let (members, home) = (s.members::<3>(P1), s.outsider(P1));
+        let producers = crowded_gateways(s, 1, Some(home));
+        members.into_iter().for_each(|node| s.fill_disk(node, 0));
+        s.wait(secs(2));
+        (0..).zip(producers).for_each(|(van, it)| _ = s.write(it, Van(van), None));
+        s.wait(ms(100));
+        let asked = s.count(errands(P1));
+        s.wait(secs(4));
+        s.expect(Promise::Overload, asked.get() < 100, format_args!("they ask {} times", asked.get()));
+    });
+}
+
+#[test]
+fn a_follower_has_no_room_for_what_it_is_sent() {
+    Scenario::of(3, 1).needs("a follower that stands still is nudged less and less").play(|s| {
+        let [_, full, _] = s.members(P1);
+        s.fill_disk(full, 0);
+        s.wait(secs(2));
+        s.save(Van(1));
+        let sent = s.count(appends(P1).to(full));
+        s.wait(secs(4));
+        s.expect(Promise::Overload, sent.get() < 40, format_args!("it is sent {} messages", sent.get()));
+    });
+}
+
+#[test]
 fn a_child_is_slow_to_take_its_key_table() {
     Scenario::of(5, 1)
         .with_nodes(|config| config.tuning.piece_bytes = 64)

@@ -3,7 +3,7 @@
 //! Thousands of a pool's lanes may lead to one partition, and they all get the same news. If each asked for
 //! itself, the asking would grow with the backlog, and be heaviest when the cluster could least bear it. So
 //! the first lane to meet trouble is the *scout*. It alone goes on trying, and the others send nothing until
-//! the partition has answered.
+//! the partition has settled something.
 
 use std::collections::BTreeMap;
 

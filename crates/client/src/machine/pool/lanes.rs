@@ -80,12 +80,12 @@ impl<T> Lanes<T> {
         lane
     }
 
-    /// The lane has met trouble. Until its partition answers, only one lane will try it.
+    /// The lane has met trouble. Until its partition settles something, only one lane will try it.
     pub fn hold_up(&mut self, tag: Tag) {
         self.holdups.begin(self[tag].partition, tag);
     }
 
-    /// The partition has answered.
+    /// The partition has settled something.
     pub fn release(&mut self, partition: PartitionId) {
         for tag in self.holdups.end(partition) {
             self.slots[tag as usize].is_detained = false;

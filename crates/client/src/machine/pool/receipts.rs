@@ -11,7 +11,8 @@ use crate::Reason;
 
 impl<T> Pool<T> {
     pub(super) fn on_receipt(&mut self, now: Instant, Receipt { session, verdict }: Receipt) {
-        if !matches!(verdict, Verdict::Pending | Verdict::Busy | Verdict::Unavailable) {
+        // A gap shows only that there is a leader. One with no room gives that answer too.
+        if !matches!(verdict, Verdict::Pending | Verdict::Gap { .. } | Verdict::Busy | Verdict::Unavailable) {
             self.lanes.release(session.partition);
         }
         let in_flight = self.lanes.flowing_lanes();

@@ -22,7 +22,6 @@ const EVIDENCE_LASTS: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Throttle {
     lanes: usize,
-    /// In which a receipt that was not marked counts as no wait at all.
     usual_wait: Duration,
     heard_at: Instant,
 }
@@ -38,15 +37,13 @@ impl Throttle {
 
     /// Takes in a receipt that a lane has `waited` for, while so many lanes were in flight.
     pub fn on_receipt(&mut self, now: Instant, waited: Duration, is_strained: bool, in_flight: usize) {
-        let is_strained = is_strained && marks::rule("a pool heeds a strained node");
-        if !is_strained {
+        if !is_strained || !marks::rule("a pool heeds a strained node") {
             self.lanes = self.lanes.saturating_add(1);
         } else if waited > LATE {
             marks::reached("pool throttled itself");
             self.lanes = FEWEST_LANES.max(self.lanes.min(in_flight).saturating_sub(1));
         }
-        let wait = if is_strained { waited } else { Duration::ZERO };
-        self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + wait) / AVERAGED_OVER;
+        self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
         self.heard_at = now;
     }
 
