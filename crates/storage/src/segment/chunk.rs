@@ -7,6 +7,7 @@
 //! Each of those is a piece. The buckets hold the records in hash order, and the index has each bucket's
 //! first hash. The entry table holds all else, so that the entries can be put together again exactly.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use crate::{Entry, Unreadable, piece};
 
 /// About what a bucket adds to the index.
 const INDEX_BYTES_A_BUCKET: usize = 10;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Where a chunk is and what it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,10 +88,10 @@ impl Chunk {
         let first_block = entries.iter().find_map(|entry| Block::parse(&entry.block).ok());
         let base = first_block.map(|block| (block.first_offset, block.saved_at)).unwrap_or_default();
         let mut index = Index { base, buckets: Vec::new() };
-        let mut records = Vec::new();
+        let mut records = Vec::with_capacity(fetch(entries));
         let rows: Vec<_> =
             entries.iter().map(|entry| index.row(entry, &mut end_offset, &mut records)).collect();
-        records.sort_unstable_by_key(|record| (record.hash, record.offset));
+        let records = by_hash(&records);
 
         let buckets = index.fill(&records);
         out.clear();
@@ -162,6 +164,31 @@ impl Chunk {
     pub fn read_index(&self, file: &SegmentFile) -> Result<Index, Unreadable> {
         Ok(codec::decode(&file.read_piece(self.region.at, self.index_bytes)?)?)
     }
+}
+
+/// Brings the entries' blocks into the processor's cache, and says about how many records they have.
+///
+/// They have gone cold since they were appended. A walk from record to record would wait for memory at each
+/// step, since it cannot know where the next is. These reads can all be under way at once.
+fn fetch(entries: &[Entry]) -> usize {
+    let blocks = entries.iter().filter_map(|entry| Block::parse(&entry.block).ok());
+    let count = |block: Block| {
+        black_box(block.records.chunks_exact(CACHE_LINE_BYTES).fold(0, |all, line| all ^ line[0]));
+        block.records.len().min(block.count as usize)
+    };
+    blocks.map(count).sum()
+}
+
+/// Sorts by hash and then offset. Plain numbers sort several times faster than records do, so each record is
+/// stood in for by its hash, with its place for the low bits.
+fn by_hash<'a>(records: &[Stored<'a>]) -> Vec<Stored<'a>> {
+    let low_bits = records.len().next_power_of_two() as u64 - 1;
+    let mut keys: Vec<_> = records.iter().zip(0..).map(|(it, place)| it.hash.0 & !low_bits | place).collect();
+    keys.sort_unstable();
+    let mut sorted: Vec<_> = keys.iter().map(|key| records[(key & low_bits) as usize]).collect();
+    // This finds them in order, unless two hashes differ in those bits alone.
+    sorted.sort_unstable_by_key(|record| (record.hash, record.offset));
+    sorted
 }
 
 impl Index {
