@@ -76,6 +76,8 @@ pub struct State {
     pub synced_chunks: usize,
     /// Chunks that are synced after those, and whose entries are not all committed. Each has its last entry.
     pub placed: VecDeque<(LogPosition, Chunk)>,
+    /// The settled entries up to this one are counted against the cache.
+    pub noted_settled: u64,
     /// The index of its last large entry, or zero.
     pub last_large: u64,
     /// The writes that wait for this log's next job to place their large entries.
@@ -106,6 +108,7 @@ impl State {
             content,
             cutter: Cutter::default(),
             placed: VecDeque::new(),
+            noted_settled: 0,
             last_large: 0,
             holds: Vec::new(),
             file_after_write: 0,

@@ -66,15 +66,6 @@ impl Tail {
         }
     }
 
-    /// Drops entries up to `index`, but for about the last `kept_bytes` of them.
-    pub fn trim(&mut self, index: u64, kept_bytes: usize) {
-        let mut first_kept = self.before;
-        while first_kept < index && self.memory_bytes(first_kept, index) > kept_bytes {
-            first_kept += 1;
-        }
-        self.drop_through(first_kept);
-    }
-
     /// The entries after `after`, up to and including `through`.
     pub fn between(&self, after: u64, through: u64) -> impl Iterator<Item = &Entry> {
         self.held
@@ -94,9 +85,10 @@ impl Tail {
             return None;
         }
         let skipped = self.held.partition_point(|held| held.totals.end_offset <= query.from) as u64;
-        let entries = self.between((self.before + skipped).min(committed), committed);
-        let (mut page, mut next, mut bytes) = (PageWriter::new(query.from, 0), query.from, 0);
-        for block in entries.filter_map(|entry| Block::parse(&entry.block).ok()) {
+        let after = (self.before + skipped).min(committed);
+        let room = self.memory_bytes(after, committed).min(query.max_bytes) * 17 / 16;
+        let (mut page, mut next, mut bytes) = (PageWriter::new(query.from, room), query.from, 0);
+        for block in self.between(after, committed).filter_map(|entry| Block::parse(&entry.block).ok()) {
             bytes += block.records.len() as u64;
             for (offset, record, encoded) in block.iter() {
                 if offset >= next && query.range.contains(record.hash) {

@@ -5,6 +5,7 @@ mod flush;
 mod open;
 mod placing;
 mod reads;
+mod recent;
 mod refill;
 mod repairs;
 mod replay;
@@ -22,6 +23,7 @@ use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 
 use self::basics::Boot;
 use self::reads::Shelf;
+use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
 pub use self::scrub::{Glance, Scrubbed};
@@ -90,6 +92,7 @@ pub struct Store {
     held_removals: BTreeMap<u64, Hold>,
     sealed: BTreeSet<PartitionId>,
     shelf: Shelf,
+    recent: Recent,
     room: Room,
     next_snapshot_file: u64,
     jobs: Vec<Job>,
@@ -220,6 +223,7 @@ impl Store {
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
         self.free_old_writes();
         self.start_segment_jobs();
+        self.forget_oldest_entries();
         self.start_wal_write();
         self.start_counts();
         self.delete_doomed_files();

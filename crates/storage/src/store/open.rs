@@ -40,6 +40,7 @@ impl Store {
             held_removals: Default::default(),
             sealed: salvage.sealed,
             shelf: Shelf::new(&options),
+            recent: Default::default(),
             wal_capacity_bytes: writer.capacity_bytes(),
             writer: Some(writer),
             shared,

@@ -46,8 +46,7 @@ impl Store {
         let (has_room, holds) = (!self.room.is_exhausted(), std::mem::take(&mut state.holds));
         if let Some(partition) = state.partition() {
             state.settle_placed(shared);
-            let kept_bytes = shared.options.cache_bytes / 2 / self.logs.len().max(4);
-            state.content.tail.trim(state.content.outline.settled(), kept_bytes);
+            self.recent.note(state);
             if has_room && self.start_placing(partition, state, holds) {
                 return;
             }
