@@ -1,9 +1,9 @@
 //! The threads that wait for the disk, so that the node's loop never does.
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc::Receiver;
 
+use crossbeam_channel::Sender;
 use tidelog_storage::{Done, Job, Lane};
 
 use crate::mailbox::Mailbox;
@@ -51,14 +51,12 @@ impl Lanes {
 }
 
 fn start_lane(name: &str, threads: usize, niceness: i32, mailbox: &Mailbox<Done>) -> io::Result<Sender<Job>> {
-    let (sender, jobs) = mpsc::channel::<Job>();
-    let jobs = Arc::new(Mutex::new(jobs));
+    let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
     for _ in 0..threads {
         let (jobs, mailbox) = (jobs.clone(), mailbox.clone());
-        let next_job = move || jobs.lock().ok()?.recv().ok();
         std::thread::Builder::new().name(name.into()).spawn(move || {
             process::lower_thread_priority(niceness);
-            while let Some(job) = next_job() {
+            for job in jobs {
                 mailbox.post(job.run());
             }
         })?;
