@@ -18,8 +18,14 @@ pub struct Message(pub(crate) Body);
 impl Message {
     /// Whether it carries records. A node that is short of room drops these, and still hears of seals.
     pub fn carries_records(&self) -> bool {
-        let Body::Raft(_, Raft::Append { entries, .. }) = &self.0 else { return false };
-        entries.iter().any(|entry| !entry.block.is_empty())
+        self.blocks().any(|block| !block.is_empty())
+    }
+
+    /// The blocks of its entries, in order.
+    pub fn blocks(&self) -> impl Iterator<Item = &Bytes> {
+        let entries =
+            if let Body::Raft(_, Raft::Append { entries, .. }) = &self.0 { &entries[..] } else { &[] };
+        entries.iter().map(|entry| &entry.block)
     }
 
     /// What a node answers that has no replica of the group. The asker may still take it for the leader.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
 use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Request};
 use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId};
-use tidelog_replica::{Errand, Signal};
+use tidelog_replica::{Errand, Signal, Task};
 use tidelog_storage::Mark;
 
 /// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
@@ -82,6 +82,18 @@ pub(crate) enum PeerMessage {
     Map(MapUpdate),
     /// About copying or mending a partition's file.
     Archive(tidelog_archive::Message),
+}
+
+impl PeerMessage {
+    /// The runs of records inside it, in order.
+    pub fn records(&self) -> impl Iterator<Item = &Bytes> {
+        let (blocks, batch) = match self {
+            Self::Raft(_, message) => (Some(message.blocks()), None),
+            Self::Errand(Errand { task: Task::Write(batch), .. }) => (None, Some(&batch.records)),
+            _ => (None, None),
+        };
+        blocks.into_iter().flatten().chain(batch)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

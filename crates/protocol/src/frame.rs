@@ -4,6 +4,8 @@
 //! length of body: 4 bytes | CRC-32C of body: 4 bytes | body
 //! ```
 
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 
 use crate::codec;
@@ -43,14 +45,19 @@ pub fn write_with(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
     fill(out);
-    fill_header(&mut out[start..]);
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    header.copy_from_slice(&header_for(body.len(), codec::checksum(body)));
 }
 
-/// Makes a frame of a body that has room for the header before it.
-pub fn fill_header(frame: &mut [u8]) {
-    let (header, body) = frame.split_at_mut(HEADER_BYTES);
-    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&codec::checksum(body).to_le_bytes());
+/// The header for a body that is in pieces.
+pub(crate) fn header_of(pieces: &[Bytes]) -> [u8; HEADER_BYTES] {
+    let mut checksum = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    pieces.iter().for_each(|piece| checksum.update(piece));
+    header_for(checksum.get_amount() as usize, checksum.finalize() as u32)
+}
+
+fn header_for(body_bytes: usize, checksum: u32) -> [u8; HEADER_BYTES] {
+    (body_bytes as u64 | u64::from(checksum) << 32).to_le_bytes()
 }
 
 /// Takes the body of the frame at the front of `bytes`, or `None` if it has not all arrived.

@@ -5,6 +5,7 @@ pub mod codec;
 pub mod frame;
 pub mod marks;
 pub mod net;
+pub mod parcel;
 pub mod wire;
 
 mod access;

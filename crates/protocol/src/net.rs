@@ -23,13 +23,13 @@ pub trait Network {
         self.dial(address)
     }
 
-    /// The buffer to append whole frames to, or `None` if the connection is gone.
+    /// The buffer to append frames to, or `None` if the connection is gone.
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>>;
 
-    /// Sends a whole frame, after what is in the outbox. A network may keep it instead of copying it.
-    fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+    /// Appends to the outbox. A network may keep the bytes instead of copying them.
+    fn send_bytes(&mut self, conn: ConnId, bytes: Bytes) {
         if let Some(outbox) = self.outbox(conn) {
-            outbox.extend_from_slice(&frame);
+            outbox.extend_from_slice(&bytes);
         }
     }
 

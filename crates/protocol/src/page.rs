@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
+use crate::parcel::SHARED_FROM_BYTES;
 use crate::{Offset, Record, Timestamp};
 
 /// A record and what the log added to it.
@@ -74,7 +75,11 @@ impl PageWriter {
     }
 
     /// The page, which claims to hold every record of its range below `next`.
-    pub fn finish(self, next: Offset) -> Page {
+    pub fn finish(mut self, next: Offset) -> Page {
+        // A large page waits for its socket as it is, and only its length is counted there.
+        if self.bytes.len() >= SHARED_FROM_BYTES {
+            self.bytes.shrink_to(2 * self.bytes.len());
+        }
         Page { from: self.from, next, bytes: self.bytes.into() }
     }
 }

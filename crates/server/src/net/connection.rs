@@ -121,7 +121,7 @@ impl Connection {
         Some(Parcel { conn, socket: socket.clone(), bytes })
     }
 
-    /// Writes once for each buffer, until the socket is full, and says how much it took.
+    /// Writes until the socket is full, and says how much it took.
     pub fn write(&mut self) -> io::Result<usize> {
         let Some(transport) = self.transport.as_mut().filter(|_| self.writable && self.lent_bytes == 0)
         else {
@@ -129,7 +129,7 @@ impl Connection {
         };
         let before = self.outbox.len();
         loop {
-            let sent = transport.write(self.outbox.front())?;
+            let sent = transport.write(self.outbox.pieces())?;
             self.outbox.advance(sent.bytes);
             self.writable = !sent.blocked;
             if sent.blocked || sent.bytes == 0 || self.outbox.len() == 0 {

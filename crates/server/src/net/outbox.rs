@@ -41,23 +41,25 @@ impl Outbox {
         self.closed_bytes + self.open.len()
     }
 
-    /// The first of the unsent bytes.
-    pub fn front(&self) -> &[u8] {
-        self.closed.front().map_or(&self.open, |bytes| bytes)
+    /// The unsent bytes, in order.
+    pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        self.closed.iter().map(|bytes| &bytes[..]).chain((!self.open.is_empty()).then_some(&self.open[..]))
     }
 
-    /// Forgets the first `count` bytes of the [`front`](Self::front).
-    pub fn advance(&mut self, count: usize) {
-        if self.closed.is_empty() && count == self.open.len() {
-            *self = Self { last_bytes: count, ..Self::default() };
-        } else if count > 0 {
-            if self.closed.is_empty() {
-                self.close();
-            }
-            self.closed_bytes -= count;
-            self.closed[0].advance(count);
-            self.closed.pop_front_if(|bytes| bytes.is_empty());
+    /// Forgets the first `count` bytes.
+    pub fn advance(&mut self, mut count: usize) {
+        if count == self.len() {
+            *self = Self { last_bytes: self.open.len(), ..Self::default() };
+            return;
         }
+        if count > self.closed_bytes {
+            self.close();
+        }
+        self.closed_bytes -= count;
+        while let Some(sent) = self.closed.pop_front_if(|bytes| bytes.len() <= count) {
+            count -= sent.len();
+        }
+        self.closed.front_mut().into_iter().for_each(|bytes| bytes.advance(count));
     }
 
     /// Gives up everything for someone else to send, if it is all in one buffer.
@@ -77,6 +79,30 @@ impl Outbox {
             self.last_bytes = self.open.len();
             self.closed_bytes += self.open.len();
             self.closed.push_back(std::mem::take(&mut self.open).into());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn bytes_leave_in_order_however_much_the_socket_takes(
+            steps in vec((vec(any::<u8>(), 1..9), any::<bool>(), 0..12usize), 0..30),
+        ) {
+            let (mut outbox, mut unsent) = (Outbox::default(), Vec::new());
+            for (bytes, is_shared, taken) in steps {
+                unsent.extend_from_slice(&bytes);
+                if is_shared { outbox.push(bytes.into()) } else { outbox.buffer().extend(bytes) }
+                outbox.advance(unsent.drain(..taken.min(unsent.len())).len());
+                prop_assert_eq!(outbox.len(), unsent.len());
+                prop_assert_eq!(&outbox.pieces().collect::<Vec<_>>().concat(), &unsent);
+            }
         }
     }
 }

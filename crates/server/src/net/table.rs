@@ -171,9 +171,9 @@ impl Network for Table {
         self.queue_write(conn).map(|connection| connection.outbox.buffer())
     }
 
-    fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+    fn send_bytes(&mut self, conn: ConnId, bytes: Bytes) {
         if let Some(connection) = self.queue_write(conn) {
-            connection.outbox.push(frame);
+            connection.outbox.push(bytes);
         }
     }
 

@@ -1,6 +1,6 @@
 //! One socket, which never blocks, with or without TLS.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
@@ -9,6 +9,9 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::tls::Session;
+
+/// Well under what any system allows, since a short write is taken for a full socket.
+const MAX_PIECES_A_WRITE: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Transport {
@@ -73,13 +76,22 @@ impl Transport {
         Ok(Received { bytes, more: count == limit })
     }
 
-    /// One system call, or with TLS a few.
-    pub fn write(&mut self, bytes: &[u8]) -> io::Result<Sent> {
+    /// Sends from the front of `pieces`, in one system call, or with TLS a few.
+    pub fn write<'a>(&mut self, mut pieces: impl Iterator<Item = &'a [u8]>) -> io::Result<Sent> {
+        let (first, mut socket) = (pieces.next().unwrap_or_default(), &*self.socket);
         if let Some(session) = &mut self.session {
-            return session.send(bytes, &mut &*self.socket);
+            return session.send(first, &mut socket);
         }
-        let count = if bytes.is_empty() { 0 } else { zero_if_blocked((&*self.socket).write(bytes))? };
-        Ok(Sent { bytes: count, blocked: count < bytes.len() })
+        let (offered, result) = match pieces.next() {
+            None if first.is_empty() => (0, Ok(0)),
+            None => (first.len(), socket.write(first)),
+            Some(second) => {
+                let pieces = [first, second].into_iter().chain(pieces).take(MAX_PIECES_A_WRITE);
+                let slices: Vec<_> = pieces.map(IoSlice::new).collect();
+                (slices.iter().map(|slice| slice.len()).sum(), socket.write_vectored(&slices))
+            }
+        };
+        zero_if_blocked(result).map(|bytes| Sent { bytes, blocked: bytes < offered })
     }
 
     /// The socket, if its bytes can be written by anyone, as they are.

@@ -1,0 +1,170 @@
+//! A frame in the making, which refers to large runs of records instead of copying them.
+//!
+//! A leader's block thereby goes to every follower's socket from the one buffer that is also in its log.
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::net::{ConnId, Network};
+use crate::{codec, frame};
+
+/// A shorter byte string is cheaper to copy than to keep track of.
+pub const SHARED_FROM_BYTES: usize = 16 << 10;
+/// From this size on, the network is given the parcel's own buffer instead of a copy.
+const HANDED_OVER_FROM_BYTES: usize = 64 << 10;
+
+/// Encoded messages.
+#[derive(Debug, Default)]
+pub struct Parcel {
+    own: Vec<u8>,
+    /// The large byte strings, each with its place in `own`.
+    shared: Vec<(usize, Bytes)>,
+    shared_bytes: usize,
+}
+
+impl Parcel {
+    /// An empty parcel, with room for messages like this one's.
+    #[must_use]
+    pub fn sequel(&self) -> Self {
+        Self {
+            own: Vec::with_capacity(self.own.capacity().min(2 * HANDED_OVER_FROM_BYTES)),
+            ..Self::default()
+        }
+    }
+
+    /// The size of the messages.
+    pub fn bytes(&self) -> usize {
+        self.own.len() + self.shared_bytes
+    }
+
+    /// Adds `message`. `records` are byte strings inside it, in order, that need not be copied.
+    pub fn add<'a>(&mut self, message: &impl Serialize, records: impl Iterator<Item = &'a Bytes>) {
+        postcard::serialize_with_flavor(message, Packing { parcel: self, records })
+            .expect("every type that we encode has a known length");
+    }
+
+    /// Sends `label` and then the messages, as one frame. The parcel is left empty.
+    pub fn send(&mut self, label: &impl Serialize, conn: ConnId, net: &mut dyn Network) {
+        if self.shared.is_empty() && self.own.len() < HANDED_OVER_FROM_BYTES {
+            if let Some(out) = net.outbox(conn) {
+                frame::write_with(out, |body| {
+                    codec::encode_into(label, body);
+                    body.extend_from_slice(&self.own);
+                });
+            }
+            return self.own.clear();
+        }
+        let Self { own, shared, .. } = std::mem::take(self);
+        let (own, mut at) = (Bytes::from(own), 0);
+        let mut pieces = vec![Bytes::from(codec::encode(label))];
+        for (place, bytes) in shared {
+            pieces.extend([own.slice(at..place), bytes]);
+            at = place;
+        }
+        pieces.push(own.slice(at..));
+        net.outbox(conn).into_iter().for_each(|out| out.extend(frame::header_of(&pieces)));
+        for piece in pieces {
+            if piece.len() >= SHARED_FROM_BYTES {
+                net.send_bytes(conn, piece);
+            } else if let Some(out) = net.outbox(conn) {
+                out.extend_from_slice(&piece);
+            }
+        }
+    }
+}
+
+/// The encoder shows only slices, so records are recognised by where they lie in memory.
+struct Packing<'a, I> {
+    parcel: &'a mut Parcel,
+    records: I,
+}
+
+impl<'a, I: Iterator<Item = &'a Bytes>> Packing<'_, I> {
+    #[cold]
+    fn share(&mut self, bytes: &[u8]) {
+        let known = self.records.find(|records| std::ptr::eq(&records[..], bytes));
+        let shared = known.map_or_else(|| Bytes::copy_from_slice(bytes), Bytes::clone);
+        self.parcel.shared_bytes += shared.len();
+        self.parcel.shared.push((self.parcel.own.len(), shared));
+    }
+}
+
+impl<'a, I: Iterator<Item = &'a Bytes>> postcard::ser_flavors::Flavor for Packing<'_, I> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.parcel.own.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() < SHARED_FROM_BYTES {
+            codec::append(bytes, &mut self.parcel.own);
+        } else {
+            self.share(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Address;
+
+    /// All that was sent, and the pieces of it that were handed over.
+    #[derive(Default)]
+    struct Wire(Vec<u8>, Vec<Bytes>);
+
+    impl Network for Wire {
+        fn dial(&mut self, _: &Address) -> ConnId {
+            ConnId(0)
+        }
+
+        fn outbox(&mut self, _: ConnId) -> Option<&mut Vec<u8>> {
+            Some(&mut self.0)
+        }
+
+        fn send_bytes(&mut self, _: ConnId, bytes: Bytes) {
+            self.0.extend_from_slice(&bytes);
+            self.1.push(bytes);
+        }
+
+        fn backlog(&self, _: ConnId) -> usize {
+            0
+        }
+
+        fn close(&mut self, _: ConnId) {}
+    }
+
+    proptest! {
+        #[test]
+        fn it_sends_the_usual_frame_and_copies_no_large_records(
+            sizes in vec((0..2 * SHARED_FROM_BYTES, any::<bool>()), 0..9),
+        ) {
+            let (mut parcel, mut wire, mut large) = (Parcel::default(), Wire::default(), Vec::new());
+            let mut body = codec::encode(&"label");
+            for (number, (size, is_declared)) in (1u8..).zip(sizes) {
+                let message = (number, Bytes::from(vec![number; size]), number);
+                parcel.add(&message, is_declared.then_some(&message.1).into_iter());
+                codec::encode_into(&message, &mut body);
+                large.extend((is_declared && size >= SHARED_FROM_BYTES).then_some(message.1));
+            }
+            parcel.send(&"label", ConnId(0), &mut wire);
+
+            let mut expected = Vec::new();
+            frame::write_with(&mut expected, |out| out.extend(body));
+            prop_assert!(wire.0 == expected && parcel.bytes() == 0);
+            prop_assert!(large.iter().all(|it| wire.1.iter().any(|sent| sent.as_ptr() == it.as_ptr())));
+        }
+    }
+}
