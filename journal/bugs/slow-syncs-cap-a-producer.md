@@ -58,3 +58,19 @@ How far behind the producer is after 12 s at 0.8 MB/s, in simulated seconds, ove
 | **all** | **2.7 to 3.6** | **2.8 to 4.9** |
 
 That is why each cure had failed by itself. What is left is two commits: a batch waits for the one before it.
+
+On real processes, on a busy machine, with three runs each, the longest wait for an acknowledgement in the second 12 s was:
+
+| syncs | before | after |
+|---|---|---|
+| 450 ms | 1.4, 1.4 and 9.2 s | 1.4, 2.3 and 3.1 s |
+| 700 ms | over 12 s, which was the end of the fault | 4.4 to 4.7 s |
+
+## And a group's member delivered nothing
+
+Those runs had a consumer group, and in most of them it delivered nothing until the disks recovered. This was the second cause again. A heartbeat
+took over a second, so the member left each home before the answer came, and lost its lease. A coordinator whose commits are slow now says that a
+call is pending. Scenario: `a_groups_member_reads_on_while_every_disk_is_slow`.
+
+With 450 ms syncs, records are now delivered as soon as they are acknowledged. With 700 ms some wait 3 s more. We think that two heartbeats
+can then outlast the lease of 5 s.

@@ -18,6 +18,7 @@ use crate::ledger::{Command, Effect, Ledger, Step};
 const EXPIRE_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(1));
 /// However many members there are, the log gets at most one entry in this time.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(20);
+const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 const BETWEEN_CHECKS: Duration = Duration::from_millis(250);
 /// When there are no members, only deleted streams are looked for.
 const BETWEEN_IDLE_CHECKS: Duration = Duration::from_secs(5);
@@ -46,6 +47,8 @@ pub struct Coordinator {
     /// The calls that go with the steps of the command that has been proposed and not applied.
     proposed: Option<Vec<Option<Call>>>,
     propose_from: Instant,
+    /// What `propose_from` was before the last proposal.
+    earlier_propose_from: Instant,
     last_heard: BTreeMap<GroupKey, FastMap<MemberId, Instant>>,
     check_at: Instant,
 }
@@ -64,6 +67,7 @@ impl Coordinator {
             waiting_weight: 0,
             proposed: None,
             propose_from: now,
+            earlier_propose_from: now,
             last_heard,
             check_at: now,
         }
@@ -86,6 +90,11 @@ impl Coordinator {
             return orders.push(Order::Reply(call, Err(busy)));
         }
         self.enqueue(Some(call), Step::Request(request));
+    }
+
+    /// Whether commands are taking so long that a new request's caller should be told to wait.
+    pub fn is_held_up(&self, now: Instant) -> bool {
+        self.proposed.is_some() && now - self.earlier_propose_from >= HELD_UP_AFTER
     }
 
     /// The command that it proposed has just been applied to `ledger`.
@@ -136,7 +145,7 @@ impl Coordinator {
         if self.propose_from > now {
             return self.check_at.min(self.propose_from);
         }
-        self.propose_from = now + BETWEEN_ENTRIES;
+        self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
         orders.push(Order::Propose(self.next_command()));
         self.check_at
     }

@@ -117,7 +117,13 @@ impl Node {
             if hops > 1 {
                 base.links.post(call.caller.node, PeerMessage::Leads(log));
             }
-            return coordinator.on_request(base.now.instant, call, request, &mut shard.orders);
+            coordinator.on_request(base.now.instant, call, request, &mut shard.orders);
+            if coordinator.is_held_up(base.now.instant)
+                && marks::rule("a coordinator says that a call is pending")
+            {
+                self.answer(call.caller, NodeFrame::Pending(call.id));
+            }
+            return;
         }
         let next = shard.seat.route(base).filter(|next| *next != base.me && hops < MAX_HOPS);
         if let Some(next) = next.filter(|next| base.links.has_room_to_relay(*next)) {

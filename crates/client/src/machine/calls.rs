@@ -64,6 +64,11 @@ impl Calls {
         }
     }
 
+    /// The way to the one who will answer works, so the wait so far is no fault of the node's.
+    pub fn on_pending(&mut self, now: Instant, id: CallId) {
+        self.open.entry(id).and_modify(|call| call.asked_at = Some(now));
+    }
+
     /// There is a new connection, which has been asked nothing.
     pub fn start_over(&mut self) {
         for call in self.open.values_mut() {

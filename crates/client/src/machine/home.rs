@@ -174,6 +174,7 @@ impl Home {
                 self.on_reply(now, id, answer, net);
             }
             NodeFrame::Pong => self.backoff.reset(),
+            NodeFrame::Pending(id) => self.calls.on_pending(now, id),
             NodeFrame::Slow => self.escape(now, net),
             NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
                 if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }) = frame {

@@ -57,4 +57,6 @@ pub enum NodeFrame {
     Denied(String),
     /// The cluster has found this node slow. It goes on serving, but another would do better.
     Slow,
+    /// The call has reached the one who will answer it, which may take a while.
+    Pending(CallId),
 }

@@ -273,3 +273,19 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
         });
     }
 }
+
+#[test]
+fn a_groups_member_reads_on_while_every_disk_is_slow() {
+    Scenario::of(3, 1).needs("a coordinator says that a call is pending").play(|s| {
+        s.slow_all_disks(ms(700));
+        s.add_worker(STREAM, Default::default());
+        s.wait(secs(15));
+        for _ in 0..5 {
+            s.save(Van(1));
+            let is_delivered = s.comes_true(secs(5), |world| world.consumer_lag().is_none());
+            s.expect(Promise::Recovery, is_delivered, "the member delivers nothing");
+            s.wait(secs(2));
+        }
+        s.slow_all_disks(ms(1));
+    });
+}
