@@ -42,6 +42,20 @@ we saw that only because the test insists on both branches.
 ## Limits
 - If the lost nodes are in fact running, cut off together with a producer, they go on acknowledging writes that will be
   thrown away. No protocol can reach them. The command says to switch them off.
-- It needs the metadata group. A cluster of three that loses two nodes has lost that too, and has no remedy yet.
+- It needs the metadata group. A cluster of three that loses two nodes has lost that too, and has no remedy.
 - It does nothing for a *sealed* partition that has lost every holder. The chosen survivor is the only holder until the
   file has been copied.
+
+## No force for the metadata group
+
+Every node has the map, so it looks easy to found the group again from the newest copy. We did not build it, for three reasons.
+
+- **The newest copy may be on a node that is down.** It may know of a split that has since been decided in a partition's own log. The new
+  group would hand out the children's ids again, and nodes would take one partition's saved records for another's.
+- **Nothing fences the old voters.** A forced seal is safe because the map overrules the partition. Nothing overrules the map. If two old
+  voters came back, there would be two maps with the same indexes, and nodes tell which is newer by the index alone.
+- **A ledger has no other copy.** A lagging survivor would move commits back, and give out a fence that is already in use.
+
+A safe command needs a generation in every map index, hello and fence, and the word of every node that is left. That is a change to the whole
+protocol, for a case that five voters make rare. [The operators' page](../docs/operations.md#losing-the-metadata-groups-majority-for-good)
+says what to do instead.
