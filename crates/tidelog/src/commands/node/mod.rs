@@ -40,7 +40,7 @@ pub struct Args {
     /// Names the nodes that may fail together. A partition's replicas go to different zones
     #[arg(long, env = "TIDELOG_ZONE")]
     zone: Option<String>,
-    /// Near this much memory, producers are slowed down. It is not a hard limit [default: 512MiB]
+    /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
     /// Pass on a crowd of clients' writes in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
