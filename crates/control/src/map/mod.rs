@@ -8,6 +8,7 @@
 
 mod answers;
 mod apply;
+mod for_clients;
 mod force_seal;
 mod keyring;
 mod lineage;
@@ -18,10 +19,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Founding, HistoryPage, LineagePage, Nonce, Routes};
+use tidelog_protocol::wire::{Founding, Nonce};
 use tidelog_protocol::{
-    Checkpoint, Child, Intent, IntentId, KeyHash, Located, LogId, Member, NodeId, Partition, PartitionId,
-    Stream, StreamId, Timestamp,
+    Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Partition, PartitionId, Stream, StreamId,
+    Timestamp,
 };
 
 pub(crate) use answers::Answer;
@@ -246,51 +247,6 @@ impl Map {
     /// How many open partitions there are, in all streams.
     pub fn count_open(&self) -> usize {
         self.lineages().map(|lineage| lineage.open().len()).sum()
-    }
-
-    /// The open partitions that opened after `since_epoch`. Epochs start at 1, so zero gives them all.
-    pub fn routes(&self, stream: StreamId, since_epoch: u64) -> Option<Routes> {
-        Some(self.streams.get(&stream)?.routes(since_epoch))
-    }
-
-    /// A partition with its replicas' addresses. Superseded nodes have none.
-    pub fn locate(&self, partition: &Partition) -> Located {
-        let nodes = partition.replicas.iter().filter_map(|id| self.node(*id));
-        let holders = nodes.filter(|node| !node.superseded).map(|node| node.member.clone()).collect();
-        Located { partition: partition.clone(), holders }
-    }
-
-    /// Up to `limit` of the partitions above `after` that a reader at `from` has yet to finish.
-    pub fn lineage(&self, from: &Checkpoint, after: PartitionId, limit: usize) -> Option<LineagePage> {
-        let lineage = self.streams.get(&from.stream)?;
-        let mut unread = lineage.unread(from, after).filter_map(|id| self.entry(id));
-        let partitions = unread.by_ref().take(limit).map(|entry| self.locate(&entry.partition)).collect();
-        Some(LineagePage {
-            partitions,
-            more: unread.next().is_some(),
-            floor: lineage.floor_within(from.range),
-        })
-    }
-
-    /// Up to `limit` of the partitions that were sealed after `after`, or else of the oldest that are kept.
-    pub fn history(&self, stream: StreamId, after: Option<PartitionId>, limit: usize) -> Option<HistoryPage> {
-        let lineage = self.streams.get(&stream)?;
-        let is_news = |id: &PartitionId| Some(*id) != after;
-        let newer = match after.map(|id| self.standing(id)) {
-            None | Some(Standing::Gone) => lineage.sealed().len(),
-            Some(Standing::Sealed(_)) => lineage.sealed().rev().take_while(is_news).count(),
-            // Whoever asks has seen a later map than this one.
-            Some(_) => 0,
-        };
-        let ids = lineage.sealed().skip(lineage.sealed().len() - newer).take(limit);
-        let sealed =
-            ids.filter_map(|id| self.entry(id)).map(|it| (it.partition.clone(), it.opened_at..it.sealed_at));
-        Some(HistoryPage {
-            stream,
-            sealed: sealed.collect(),
-            more: newer > limit,
-            oldest: lineage.sealed().next(),
-        })
     }
 
     pub(crate) fn entry(&self, id: PartitionId) -> Option<&Entry> {

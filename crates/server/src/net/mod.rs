@@ -15,6 +15,7 @@ mod delivery;
 mod door;
 mod inbox;
 mod listener;
+mod nonblocking;
 mod outbox;
 mod ration;
 mod resolver;

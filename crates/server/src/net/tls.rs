@@ -8,7 +8,7 @@ use tidelog_protocol::frame;
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_security::{ClusterKey, NodeIdentity, node_name};
 
-use super::transport::{Sent, zero_if_blocked};
+use super::nonblocking::{Sent, zero_if_blocked};
 
 /// What is encrypted ahead of the socket. The rest waits in the outbox, where it counts as backlog.
 const SEND_AHEAD_BYTES: usize = 256 << 10;

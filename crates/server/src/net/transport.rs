@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
+use super::nonblocking::{Sent, zero_if_blocked};
 use super::tls::Session;
 
 /// Well under what any system allows, since a short write is taken for a full socket.
@@ -30,13 +31,6 @@ pub(super) struct Received<'a> {
     pub bytes: &'a [u8],
     /// Whether more may be waiting. If not, the next bytes will bring an event.
     pub more: bool,
-}
-
-/// What one write took.
-pub(super) struct Sent {
-    pub bytes: usize,
-    /// Whether the socket is full. If so, room will bring an event.
-    pub blocked: bool,
 }
 
 impl Transport {
@@ -107,12 +101,5 @@ impl Transport {
     /// Whether a read may leave it with something to write, and cost far more than its bytes suggest.
     pub fn is_handshaking(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_handshaking())
-    }
-}
-
-pub(super) fn zero_if_blocked(result: io::Result<usize>) -> io::Result<usize> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-        result => result,
     }
 }
