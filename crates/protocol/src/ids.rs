@@ -107,10 +107,10 @@ impl From<PartitionId> for LogId {
 pub struct Address(Arc<str>);
 
 impl Address {
-    /// The address that a person has written, if it has a host and a port.
+    /// The address that a person has written, if it is a host and a port. A URL is not.
     pub fn parse(text: &str) -> Option<Self> {
         let (host, port) = text.trim().rsplit_once(':')?;
-        (!host.is_empty() && port.parse::<u16>().is_ok()).then(|| text.trim().into())
+        (!host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()).then(|| text.trim().into())
     }
 
     /// The address as it was written.

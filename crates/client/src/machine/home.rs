@@ -311,7 +311,11 @@ impl Endpoint for Home {
     /// Other connections than its own are ignored.
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         if self.conn() == Some(conn) {
-            self.leave(now.instant, "cannot be reached: check that it is running", net);
+            self.leave(
+                now.instant,
+                "cannot be reached: check that it is running, and that this is its --listen port",
+                net,
+            );
         }
     }
 

@@ -126,6 +126,7 @@ fn wrong_usage_exits_with_2_and_a_missing_cluster_with_1() {
     for (args, words) in [
         ("status", "--cluster"),
         ("status --cluster nowhere", "HOST:PORT"),
+        ("status --cluster http://127.0.0.1:7451", "HOST:PORT"),
         ("frobnicate", "unrecognized"),
         ("stream create s --autoscale 9..2", "MIN..MAX"),
         ("stream create s --partitions 0", "--partitions"),
