@@ -57,7 +57,8 @@ stall it each time that the leader is out of its reach. Now it pings the leader,
 ## Memory
 
 A reader gives each subscription *credit* for so many bytes. That alone does not bound its memory, since each of thousands
-of subscriptions may overdraw by a record of a megabyte. Half the buffer is dealt out as credit, or [all of it](bugs/small-buffer-half-used.md) while the application is waiting. A page that arrives when
+of subscriptions may overdraw by a record of a megabyte. Half the buffer is dealt out as credit, or [all of
+it](bugs/small-buffer-half-used.md) while the application is waiting. A page that arrives when
 the whole buffer is full is dropped, and fetched again later.
 
 ## Measured on real nodes

@@ -25,7 +25,8 @@ the search found broke one of these two, or was a panic.
 
 ## What it found
 Some thirty bugs in its first hour, all in `bugs/`. One could have given a wrong answer, and it came with an optimisation of
-storage (`hollow-entry-taken-for-an-empty-one`). A later search found another (`returning-voter-had-forgotten`). The rules that came from models held. The other bugs were in what had only been reasoned: changes of voters, links between nodes, and
+storage (`hollow-entry-taken-for-an-empty-one`). A later search found another (`returning-voter-had-forgotten`). The rules
+that came from models held. The other bugs were in what had only been reasoned: changes of voters, links between nodes, and
 how long a client takes to find a node that works. The two that could stop a cluster for good showed once in
 12,000 and in 17,000 seeds, which is the case for running many.
 
