@@ -29,6 +29,10 @@ pub(super) struct Link {
     pub outbox: Parcels,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
+    /// All that has ever been put in the outbox.
+    pub posted_bytes: usize,
+    /// Where among those the last bulky message ends.
+    bulk_ends_at: usize,
     pub owes_envelope: bool,
     /// The mark in the last envelope, and when that was sent.
     pub told: Option<(Mark, Instant)>,
@@ -47,6 +51,8 @@ impl Link {
             failed_dials: 0,
             outbox: Parcels::default(),
             backlog: 0,
+            posted_bytes: 0,
+            bulk_ends_at: 0,
             owes_envelope: false,
             told: None,
             pulse: Pulse::new(now),
@@ -60,6 +66,16 @@ impl Link {
 
     pub fn waiting_bytes(&self) -> usize {
         self.outbox.len() + self.backlog
+    }
+
+    /// Lets a bulky message be posted next, unless the last one is still waiting.
+    pub fn admit_bulk(&mut self, bytes: usize) -> bool {
+        let has_left = self.waiting_bytes() <= self.posted_bytes.saturating_sub(self.bulk_ends_at);
+        let is_admitted = has_left || self.bulk_ends_at == 0;
+        if is_admitted {
+            self.bulk_ends_at = self.posted_bytes + bytes;
+        }
+        is_admitted
     }
 
     /// Two followers have nothing to say to each other, but each is a witness of the other's disk.

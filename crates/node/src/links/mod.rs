@@ -171,6 +171,12 @@ impl Links {
             && self.waiting_bytes < self.budget.for_all_peers()
     }
 
+    /// Bulky messages go to a peer one at a time, since Raft's must wait behind them.
+    pub fn admit_bulk(&mut self, node: NodeId, bytes: usize) -> bool {
+        self.links.get_mut(&node).is_none_or(|link| link.admit_bulk(bytes))
+            || !marks::rule("bulky answers are relayed one at a time")
+    }
+
     /// The memory held by what waits to be sent.
     pub fn waiting_bytes(&self) -> usize {
         self.waiting_bytes
@@ -194,6 +200,7 @@ impl Links {
         }
         let before = link.outbox.len();
         link.outbox.add(&message);
+        link.posted_bytes += link.outbox.len() - before;
         self.waiting_bytes += link.outbox.len() - before;
         if !matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..)) {
             self.busy.extend((self.busy.last() != Some(&to)).then_some(to));

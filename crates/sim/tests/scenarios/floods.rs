@@ -1,6 +1,7 @@
 //! More than a queue can hold. The random search has too little data to fill one.
 
 use tidelog_protocol::wire::{AdminRequest, Request};
+use tidelog_sim::Weather;
 
 use crate::script::*;
 
@@ -34,5 +35,22 @@ fn more_calls_come_at_once_than_the_controller_can_queue() {
         s.wait(secs(5));
         let are_answered = calls.iter().all(|call| s.reply(*call).is_some_and(Result::is_ok));
         s.expect(Promise::Majority, are_answered, "a call that was dropped is not made again");
+    });
+}
+
+#[test]
+fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
+    Scenario::of(3, 1).needs("bulky answers are relayed one at a time").play(|s| {
+        (0..100).fold(P1, |parent, _| s.rolled(parent));
+        let [leader, home, other] = s.members(METADATA);
+        s.kill(other);
+        s.set_weather(Weather { bytes_per_ms: 500, window_bytes: 64 << 10, ..Weather::FAIR });
+        s.seat_operator(Some(home));
+        for _ in 0..150 {
+            s.call(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));
+        }
+        s.wait(secs(3));
+        s.write_through(leader);
+        s.save(Van(1));
     });
 }
