@@ -4,7 +4,8 @@
 //! as long as the zone is large. So each try is as unlike the last ones as can be. It is in another zone, and
 //! every second time it is a node that the last home could not reach, in case that home is the one cut off.
 //!
-//! The tries since things last went well make a *lap*, in which no node is tried twice.
+//! The tries since things last went well make a *lap*, in which no node is tried twice. Once every node of a
+//! small cluster has been, the one that failed longest ago is the likeliest to be well again.
 
 use std::sync::Arc;
 
@@ -79,7 +80,9 @@ impl Directory {
     /// The node to try now.
     pub fn next(&mut self, random: &mut Random) -> Address {
         let next = self.appointed.take().or_else(|| self.untried(random)).unwrap_or_else(|| {
-            self.begin_lap();
+            if self.lap.len() >= CONTACTS_A_LAP {
+                self.begin_lap();
+            }
             self.untried(random).unwrap_or_else(|| self.lap.remove(0))
         });
         let address = next.address.clone();
@@ -111,5 +114,20 @@ impl Directory {
         let seed =
             self.seeds.iter().filter(|seed| is_new(seed) && self.lap.len() < LONGEST_LAP).choose(random)?;
         Some(Try { address: seed.clone(), zone: None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn once_every_node_has_failed_the_one_that_failed_longest_ago_is_next() {
+        let seeds: Vec<_> = (0..8).map(|node| Address::from(&*format!("n{node}:1"))).collect();
+        let (mut directory, mut random) = (Directory::new(seeds.into()), Random::seed_from_u64(1));
+        let mut lap = || (0..8).map(|_| directory.next(&mut random)).collect::<Vec<_>>();
+        assert_eq!(lap(), lap());
     }
 }
