@@ -14,3 +14,8 @@ commit there were two voters. One of them lost its disk just then. The first cam
 
 **Fix.** A voter whose disk is known to be gone still leaves first. Any other leaves after its replacement votes. So no single lost
 disk can end the group. The price is that the newcomer has to stay up for that one commit.
+
+**The fix had a gap**, which a later search found. The list of voters that were gone was made only when the map changed. A node that had just
+started made it before replaying its log, and so from an old set of voters. Elected at once, it promoted a newcomer beside the wiped voter of
+the same machine. That machine was wiped again, and two of four votes were lost for good. The leader now asks the map at each step.
+Scenario: `a_leader_that_has_just_started_replaces_a_wiped_voter`.

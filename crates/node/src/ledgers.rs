@@ -148,6 +148,7 @@ impl Node {
     pub(crate) fn turn_ledgers(&mut self) -> Instant {
         let (now, mut wake_at) = (self.base.now.instant, Instant::NEVER);
         for shard in &mut self.ledgers.shards {
+            shard.seat.steer(self.map.map(), &mut self.base);
             wake_at = wake_at.min(shard.advance(&mut self.base));
             if shard.take_office(now) {
                 self.reporter.report_soon(now);

@@ -19,8 +19,6 @@ pub(crate) struct Seat<M: StateMachine, Office> {
     office: Option<(u64, Office)>,
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
-    /// The group's voters whose machines have come back with another disk.
-    gone: Vec<NodeId>,
     /// The group has let it go during this boot. Its log stays on disk: a lagging member may still count this
     /// node as a voter, and if the seat came back without the log, the two would make a majority.
     is_given_up: bool,
@@ -35,7 +33,6 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             replica: None,
             office: None,
             wanted: Vec::new(),
-            gone: Vec::new(),
             is_given_up: false,
             snapshot_after_bytes,
             ask_at: Instant(0),
@@ -64,8 +61,14 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             replica.group.peers().for_each(|peer| base.links.watch(peer));
             self.replica = Some(replica);
         }
-        let voters = self.group().into_iter().flat_map(|group| &group.members().voters);
-        self.gone = voters.copied().filter(|id| map.node(*id).is_none_or(|node| node.superseded)).collect();
+    }
+
+    /// If it leads, proposes the next step towards the voters that are wanted. Advance it afterwards.
+    pub fn steer(&mut self, map: &Map, base: &mut Base) {
+        if let Some(replica) = &mut self.replica {
+            let is_gone = |voter| map.node(voter).is_none_or(|node| node.superseded);
+            replica.group.move_members_towards(&self.wanted, is_gone, &base.around());
+        }
     }
 
     /// Advances the replica, shows each change to `observe`, and says when it next has work.
@@ -81,7 +84,6 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             observe(state, transition, self.office.as_mut().map(|(_, office)| office))
         };
         let mut around = base.around();
-        replica.group.move_members_towards(&self.wanted, |voter| self.gone.contains(&voter), &around);
         let applied = replica.group.applied();
         replica.advance(&mut around, &mut observe);
         if replica.group.applied() != applied && replica.group.leading_term().is_some() {

@@ -87,6 +87,7 @@ impl Node {
     fn advance_metadata(&mut self) -> Instant {
         let MetadataHost { seat, orders, .. } = &mut self.metadata;
         let (now, copy) = (self.base.now, &mut self.map);
+        seat.steer(copy.map(), &mut self.base);
         seat.advance(&mut self.base, |Metadata(map), transition, office| match transition {
             Transition::Restored => copy.replace(map),
             Transition::Applied(index, change, (after, applied)) => {

@@ -205,6 +205,33 @@ fn a_voter_is_wiped_while_one_that_is_down_is_being_replaced() {
     });
 }
 
+/// Empties a machine's disk, and waits until the map wants the newcomer to vote.
+fn reincarnate(s: &mut Stage, node: usize) {
+    s.wipe(node);
+    s.start(node);
+    s.until("the newcomer is to vote", |it| it.map().voters().iter().any(|id| Some(*id) == it.id_of(node)));
+}
+
+#[test]
+fn a_leader_that_has_just_started_replaces_a_wiped_voter() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, wiped] = s.members(METADATA);
+        // The voter that is lost next is in no snapshot, so the others learn of it only as they replay.
+        reincarnate(s, wiped);
+        s.until_healthy();
+        s.wait(secs(2));
+        let lag = s.hold(acks(METADATA).from(wiped));
+        reincarnate(s, wiped);
+        s.wait(secs(2));
+        [a, b].into_iter().for_each(|node| s.kill(node));
+        s.lift(lag);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        // With four voters, of which two are one machine's, that machine's next loss would end the group.
+        let has_four = s.comes_true(secs(5), |world| world.nodes().any(|node| voters_on(world, node) == 4));
+        s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
+    });
+}
+
 #[test]
 fn one_voter_is_wiped_while_another_drains() {
     Scenario::of(4, 1).play(|s| {
