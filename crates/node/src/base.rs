@@ -2,6 +2,7 @@
 
 use rand::seq::IteratorRandom;
 use tidelog_consensus::Surroundings;
+use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{FastMap, LogId, NodeId, Now, Random, codec, marks};
 use tidelog_storage::Store;
 
@@ -11,6 +12,8 @@ use crate::suspicion::Suspicion;
 
 /// Two nodes that are each partly cut off may have no neighbour in common.
 const MAX_DETOURS: u8 = 2;
+/// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
+const BULKY_BYTES: usize = 8 << 10;
 
 pub(crate) struct Base {
     pub me: NodeId,
@@ -48,13 +51,26 @@ impl Base {
     }
 
     /// The same for a message that has been through this many others already.
-    pub fn pass_on(&mut self, to: NodeId, detours: u8, message: PeerMessage) {
+    pub fn pass_on(&mut self, to: NodeId, detours: u8, mut message: PeerMessage) {
         if self.links.is_reachable(to) || !marks::rule("signals and answers take a detour round a cut link") {
+            self.put_off_if_bulky(to, &mut message);
             self.links.post(to, message);
         } else if detours < MAX_DETOURS
             && let Some(other) = self.links.connected().choose(&mut self.random)
         {
+            self.put_off_if_bulky(other, &mut message);
             self.links.post(other, PeerMessage::Detour(to, detours + 1, codec::encode(&message).into()));
+        }
+    }
+
+    /// A caller asks again while its answer is on the way, so large answers would pile up on a narrow link.
+    fn put_off_if_bulky(&mut self, via: NodeId, message: &mut PeerMessage) {
+        let PeerMessage::Answer(_, NodeFrame::Reply(_, reply @ Ok(Response::Admin(_)))) = message else {
+            return;
+        };
+        let bytes = codec::encoded_bytes(reply);
+        if bytes >= BULKY_BYTES && !self.links.admit_bulk(via, bytes) {
+            *reply = Err(Refusal::Unavailable("another large answer is on its way between the nodes".into()));
         }
     }
 

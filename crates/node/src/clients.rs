@@ -4,10 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{
-    Call, Caller, ClientFrame, Greeting, NodeFrame, Receipt, Refusal, Response, Role, Verdict,
-};
-use tidelog_protocol::{FastSet, Instant, NodeId, codec};
+use tidelog_protocol::wire::{Call, Caller, ClientFrame, Greeting, NodeFrame, Receipt, Role, Verdict};
+use tidelog_protocol::{FastSet, Instant, codec};
 use tidelog_replica::{Errand, Task};
 
 use crate::Node;
@@ -19,8 +17,6 @@ use crate::message::PeerMessage;
 const GREETING_TIME: Duration = Duration::from_secs(10);
 /// A client that lets this much pile up is not reading, and is cut off.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
-const BULKY_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub(crate) struct Clients {
@@ -79,19 +75,9 @@ impl Node {
             *is_strained |= self.is_strained();
         }
         if caller.node != self.base.me {
-            self.put_off_if_bulky(caller.node, &mut frame);
             self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
             self.clients.gatherings.add(caller.conn, frame, &mut self.clients.answers);
-        }
-    }
-
-    /// A caller asks again while its answer is on the way, so large answers would pile up on a narrow link.
-    fn put_off_if_bulky(&mut self, home: NodeId, frame: &mut NodeFrame) {
-        let NodeFrame::Reply(_, reply @ Ok(Response::Admin(_))) = frame else { return };
-        let bytes = codec::encoded_bytes(reply);
-        if bytes >= BULKY_BYTES && !self.base.links.admit_bulk(home, bytes) {
-            *reply = Err(Refusal::Unavailable("another large answer is on its way to this node".into()));
         }
     }
 

@@ -122,7 +122,10 @@ impl Node {
                 Verdict::Gap { .. } if partition.replicas.contains(&from) => {
                     _ = self.base.leader_hints.insert(log, from)
                 }
-                Verdict::Unavailable => self.base.try_another(log, &partition.replicas, from),
+                Verdict::Unavailable => {
+                    self.base.try_another(log, &partition.replicas, from);
+                    self.with_group(log, |group, around| group.ask_if_still_leading(from, around.peers));
+                }
                 _ => {}
             }
         }

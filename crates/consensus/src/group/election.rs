@@ -156,6 +156,15 @@ impl Group {
         }
     }
 
+    /// `node` has turned work away. If this replica cannot hear its successor, nothing else would tell it.
+    pub fn ask_if_still_leading(&self, node: NodeId, peers: &mut dyn Peers) {
+        if self.leader() == Some(node)
+            && marks::rule("a leader that turns work away is asked if it still leads")
+        {
+            self.send(node, Body::StillLeading, peers);
+        }
+    }
+
     /// A leader that loses its majority resigns in silence, and may still be in reach of some followers.
     pub(super) fn on_still_leading(&self, follower: NodeId, peers: &mut dyn Peers) {
         if !self.is_leader() && marks::rule("a leader that has resigned says so when asked") {

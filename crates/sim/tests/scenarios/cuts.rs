@@ -1,5 +1,7 @@
 //! Links that fail while the nodes at both ends are well, and every group has a majority.
 
+use tidelog_node::Purpose;
+
 use crate::script::*;
 
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +83,22 @@ fn a_leader_that_has_resigned_is_still_in_reach_of_one_follower() {
             s.save(Van(1));
             s.kill(dead);
             s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
+            s.save(Van(1));
+        });
+}
+
+#[test]
+fn a_home_hears_the_leader_that_has_resigned_and_not_its_successor() {
+    Scenario::of(5, 1)
+        .with_stream(|stream| stream.replicas = 5)
+        .needs("a leader that turns work away is asked if it still leads")
+        .play(|s| {
+            let [old, home, new, a, b] = s.members(P1);
+            s.write_through(home);
+            s.save(Van(1));
+            s.hold(raft_to(Purpose::Stand, P1).except(raft(P1).from(new)));
+            s.cut(&[Host::Node(home)], &[Host::Node(new)]);
+            s.cut(&[Host::Node(old)], &[new, a, b].map(Host::Node));
             s.save(Van(1));
         });
 }

@@ -214,7 +214,8 @@ fn reincarnate(s: &mut Stage, node: usize) {
 
 #[test]
 fn a_leader_that_has_just_started_replaces_a_wiped_voter() {
-    Scenario::of(3, 1).play(|s| {
+    // Its first step races its first change to the map.
+    Scenario::of(3, 1).on_seeds(16).play(|s| {
         let [a, b, wiped] = s.members(METADATA);
         // The voter that is lost next is in no snapshot, so the others learn of it only as they replay.
         reincarnate(s, wiped);

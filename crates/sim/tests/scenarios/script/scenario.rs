@@ -88,6 +88,11 @@ impl Scenario {
         Self { name: format!("{name}, "), takes: 1, ..self }
     }
 
+    /// What it is after is a race, so it must pass on this many seeds.
+    pub fn on_seeds(self, takes: usize) -> Self {
+        Self { takes, ..self }
+    }
+
     /// A promise must be broken when this `marks::rule` is switched off.
     pub fn needs(mut self, rule: &'static str) -> Self {
         self.needed_rules.push(rule);
