@@ -1,0 +1,19 @@
+# What the third search found
+
+Each of these missed the five seconds of P4 in one or two of some 100,000 seeds. None lost anything. The same search found
+[a majority that counted a doubted replica](longest-log-could-not-lead.md).
+
+**Descriptions filled a link.** An operator kept asking for a lineage of 90 kB over links of 500 kB/s. A caller asks again after 300 ms, and each
+asking was answered, so megabytes of answers stood in front of Raft's messages. A large answer to an operator is now relayed only once the
+last has left the node. Otherwise the caller is told to ask again. Our first version did that only on the direct link, and the second seed
+then filled the detours instead. We did not limit by the link's whole backlog, since then a busy cluster could never be described.
+Scenario: `many_large_descriptions_are_asked_for_over_the_only_link_that_is_left`.
+
+**A home stayed loyal to a leader that had resigned.** With five replicas, a follower could hear the old leader and not the new. It sent every
+write to the old one, which said that it was unavailable, and the follower drew no conclusion. Its other partitions worked, so the client was
+slow to leave. It now asks a leader that turns work away whether it still leads.
+Scenario: `a_home_hears_the_leader_that_has_resigned_and_not_its_successor`.
+
+**A client tried the two good nodes last.** Six nodes of eight were cut off or dead. The two had failed it seconds earlier, so they counted as
+tried. When it had tried all, it began again in a random order, with five that had only just failed. It now goes back first to the one that failed
+longest ago. It still tries one node at a time, at up to a second each, so six bad nodes in a row can come close to the limit.
