@@ -8,3 +8,6 @@ run one at a time. Now the first job does both. The limit in the test is unchang
 
 The change shifts that seed's timing, so its passing proves little by itself. The simulator's windows are a few hundred
 bytes and real ones 640 KiB, so a real node gains much less.
+
+A later seed ran out of time with 6 replicas to go. Each window is a round trip, and they were about 1 kB. A copy's window now grows by a quarter
+at each step, up to 16 KiB. This changes nothing at the default sizes. The first steps stay small, so the search still strikes in mid-copy.

@@ -17,3 +17,7 @@ Scenario: `a_home_hears_the_leader_that_has_resigned_and_not_its_successor`.
 **A client tried the two good nodes last.** Six nodes of eight were cut off or dead. The two had failed it seconds earlier, so they counted as
 tried. When it had tried all, it began again in a random order, with five that had only just failed. It now goes back first to the one that failed
 longest ago. It still tries one node at a time, at up to a second each, so six bad nodes in a row can come close to the limit.
+
+**A cut-off leader said that it was busy.** It was also the client's home. Before it resigned it said "pending", and then "busy", which buys a
+home another 1.5 s. The client stayed for 3.8 s. A home that then finds no leader now loses that grace.
+Test: `having_been_busy_excuses_no_home_that_finds_no_leader`.

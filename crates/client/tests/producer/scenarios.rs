@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Routing, Write};
-use tidelog_protocol::wire::{ClientFrame, NodeFrame, Refusal, Request};
+use tidelog_protocol::wire::{ClientFrame, NodeFrame, Receipt, Refusal, Request, Verdict};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, marks};
 
 use crate::model::STREAM;
@@ -202,6 +202,20 @@ fn a_silent_home_is_left_within_a_second_and_a_cut_off_one_within_two() {
     let second = world.submit(producer, Write::new("van", "x"));
     world.run_ms(1800);
     assert!(is_saved(&world, second));
+}
+
+#[test]
+fn having_been_busy_excuses_no_home_that_finds_no_leader() {
+    let (mut world, producer) = start(1);
+    world.cut_off.insert(NODES[0].into());
+    let token = world.submit(producer, Write::new("van", "x"));
+    world.run_ms(10);
+    let session = world.batches().next().unwrap().1.session;
+    for verdict in [Verdict::Busy, Verdict::Unavailable] {
+        world.tell(&NodeFrame::Receipt(Receipt { session, verdict }));
+    }
+    world.run_ms(1800);
+    assert!(is_saved(&world, token));
 }
 
 #[test]

@@ -18,6 +18,8 @@ use crate::{FileName, Unreadable};
 const MAX_PART_BYTES: usize = 64 << 20;
 /// A copy is synced as it goes, so that no one sync holds up other writes for long.
 const SYNC_BYTES: usize = 8 << 20;
+/// Each window of a copy costs a round trip. However small the chunks, it grows to this.
+const COPY_WINDOW_BYTES: usize = 16 << 10;
 
 /// Some of a partition's file. It is the same on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +128,9 @@ impl Repair {
             };
             self.expect(&footer.chunks, footer.regions().skip(footer.chunks.len()));
             self.footer = Some(footer);
+        }
+        if self.is_copy() && answer.is_some() && self.window_bytes < COPY_WINDOW_BYTES {
+            self.window_bytes += self.window_bytes / 4;
         }
         let mut unchecked = self.unchecked.take().unwrap_or_default();
         let progress = match self.check_window(&mut unchecked, answer) {

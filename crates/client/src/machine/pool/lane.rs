@@ -56,6 +56,8 @@ pub(super) struct Lane<T> {
     window_bytes: usize,
     /// The window of a lane that has not been told to slow down.
     full_window_bytes: usize,
+    /// Its home has found no leader since it last got a receipt, or was told to slow down.
+    is_leaderless: bool,
     pace: Pace,
     backoff: Backoff,
     /// When a pause ends, or a receipt is overdue.
@@ -123,6 +125,7 @@ impl<T> Lane<T> {
             in_flight_bytes: 0,
             window_bytes,
             full_window_bytes: window_bytes,
+            is_leaderless: false,
             pace: Pace::Flowing,
             backoff: Backoff::default(),
             due: Instant::NEVER,
@@ -163,7 +166,11 @@ impl<T> Lane<T> {
 
     /// Since when it has had cause to blame the home node.
     pub fn stalled_since(&self) -> Instant {
-        if self.is_slowed_down() { self.progress_at + BUSY_GRACE } else { self.progress_at }
+        if self.is_slowed_down() && !self.is_leaderless {
+            self.progress_at + BUSY_GRACE
+        } else {
+            self.progress_at
+        }
     }
 
     fn is_slowed_down(&self) -> bool {
@@ -264,7 +271,7 @@ impl<T> Lane<T> {
             self.settle(record, place, buffer);
         }
         if count > 0 {
-            (self.progress_at, self.waiting_since) = (now, now);
+            (self.progress_at, self.waiting_since, self.is_leaderless) = (now, now, false);
             self.backoff.reset();
             if self.pace == Pace::Flowing {
                 self.due = if self.cursor > 0 { now + RECEIPT_WITHIN } else { Instant::NEVER };
@@ -335,11 +342,18 @@ impl<T> Lane<T> {
         }
     }
 
+    /// Pauses, since its home can find no leader.
+    pub fn on_unavailable(&mut self, now: Instant, random: &mut Random) {
+        self.is_leaderless = true;
+        self.pause(now, random);
+    }
+
     /// Pauses, and keeps less in flight afterwards.
     pub fn slow_down(&mut self, now: Instant, random: &mut Random) {
         if self.pace != Pace::Paused {
             self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes.min(self.in_flight_bytes) / 2);
         }
+        self.is_leaderless = false;
         self.pause(now, random);
     }
 

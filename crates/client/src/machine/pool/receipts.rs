@@ -62,7 +62,7 @@ impl<T> Pool<T> {
             }
             Verdict::Unavailable => {
                 self.direct.forget_leader(session.partition);
-                lane.pause(now, self.home.random());
+                lane.on_unavailable(now, self.home.random());
                 self.lanes.hold_up(tag);
             }
             Verdict::StreamDeleted => {
