@@ -31,6 +31,8 @@ ten seeds before, and twenty after.
 | a zone of 20, the same | 2.8 to 5.9 | 1.5 to 2.6 |
 | 12 nodes of 36, with no zones named | 2.6 to 8.2 | 2.4 to 3.4 |
 
+Both zone scenarios were also played once with larger zones. With 100 nodes they took 1.7 and 2.1 s, and with 333 they took 1.5 and 1.6 s.
+
 A client that has never had an answer knows only its seeds, and tries them at random.
 
 ## A new home does not know who is dead
