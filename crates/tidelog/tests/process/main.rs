@@ -10,6 +10,7 @@ mod force_seal;
 mod groups;
 mod hostile_client;
 mod library;
+mod lost_parent;
 mod nodes;
 mod records;
 mod scaling;

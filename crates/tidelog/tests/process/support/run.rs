@@ -1,7 +1,8 @@
 //! Running the program, and reading what it prints.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::Instant;
@@ -122,14 +123,20 @@ impl Running {
         self.lines.try_iter().map(|(at, line)| (at, parse(&line)))
     }
 
+    /// All that it has said on standard error so far.
+    pub fn stderr(&self) -> String {
+        // The program shares this file's position, which must stay where it is.
+        let mut bytes = vec![0; self.stderr.metadata().unwrap().len() as usize];
+        self.stderr.read_exact_at(&mut bytes, 0).unwrap();
+        String::from_utf8_lossy(&bytes).into()
+    }
+
     /// Waits for it to exit, and gives the lines that have not been taken.
     #[track_caller]
     pub fn finish(mut self) -> Ran {
         let stdout = std::iter::from_fn(|| Some(self.next_line()?.1)).collect();
         let code = eventually("the program exits", || self.child.try_wait().unwrap()).code();
-        let mut stderr = String::new();
-        self.stderr.rewind().and_then(|()| self.stderr.read_to_string(&mut stderr)).unwrap();
-        Ran { code, stdout, stderr }
+        Ran { code, stdout, stderr: self.stderr() }
     }
 }
 
