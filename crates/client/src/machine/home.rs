@@ -26,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_WITH_A_LONER: Duration = Duration::from_millis(200);
 /// One that gets other things done is given this many times as long. The fault is likelier a partition's.
 const PATIENCE_WITH_THE_USEFUL: u32 = 2;
+/// A node has only to say who its peers are, so one that takes this long over its first word is ailing.
+const FIRST_WORD_WITHIN: Duration = Duration::from_millis(200);
 /// A slow node may be the only one in reach, so it is not left oftener than this.
 const BETWEEN_ESCAPES: Duration = Duration::from_secs(5);
 /// A home that has lasted this long has worked, so the failures before it say nothing any more.
@@ -45,6 +47,7 @@ pub struct Home {
     has_spoken: bool,
     patience: Duration,
     is_loner: bool,
+    is_hasty: bool,
     /// It is left as soon as it has named the other nodes once more.
     is_leaving: bool,
     /// When it last passed on word that records were saved.
@@ -85,6 +88,7 @@ impl Home {
             has_spoken: false,
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
             is_loner: false,
+            is_hasty: false,
             is_leaving: false,
             useful_at: None,
             redial_at: Instant(0),
@@ -102,6 +106,13 @@ impl Home {
     /// Talks to this one node and no other.
     pub fn pinned(address: Address, random: Random) -> Self {
         Self { discovery: Discovery::Off, ..Self::new([address], random) }
+    }
+
+    /// For an owner that begins with several questions in a row, and would pay for a slow node with each.
+    /// It leaves a node that is late with its first word. It does so only once, as all may be far or busy.
+    #[must_use]
+    pub fn hasty(self) -> Self {
+        Self { is_hasty: true, ..self }
     }
 
     /// Asks `request`, again and again and of other nodes if need be, until it is answered or cancelled.
@@ -209,18 +220,29 @@ impl Home {
         if let Some(since) = self.calls.owed_since() {
             self.complain(now, since, net);
         }
+        if self.first_word_due() <= now {
+            marks::reached("client left a home that was late with its first word");
+            self.is_hasty = false;
+            self.hang_up(net);
+        }
         if self.link.is_none() && waiting && self.redial_at <= now {
             self.dial(now, net);
         }
+        let first_word_due = self.first_word_due();
         let Some(link) = &mut self.link else { return if waiting { self.redial_at } else { Instant::NEVER } };
         match link.watch(now, waiting, net) {
-            Ok(wake) => wake.min(self.calls.ask(now, link.conn(), &mut self.random, net)),
+            Ok(wake) => wake.min(first_word_due).min(self.calls.ask(now, link.conn(), &mut self.random, net)),
             Err(_) => {
                 marks::reached("client left a silent home");
                 self.leave(now, "does not answer", net);
                 self.tend(now, waiting, net)
             }
         }
+    }
+
+    fn first_word_due(&self) -> Instant {
+        let is_owed = self.is_hasty && self.link.is_some() && !self.has_spoken && self.directory.len() > 1;
+        if is_owed { self.dialled_at + FIRST_WORD_WITHIN } else { Instant::NEVER }
     }
 
     fn on_reply(&mut self, now: Instant, id: CallId, answer: Answer, net: &mut dyn Network) {

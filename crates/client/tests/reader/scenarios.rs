@@ -109,6 +109,17 @@ fn a_holder_that_is_slow_paused_or_dead_costs_under_a_second_however_deep_the_li
 }
 
 #[test]
+fn a_paused_node_that_is_a_new_readers_home_as_well_as_a_holder_costs_it_under_a_second() {
+    let read_with = |ailment: Option<Ailment>| {
+        let mut world = World::new(1, daily_cycles(20, 4, 50));
+        world.cluster.ailing.extend(ailment.map(|ailment| (NodeId(1), ailment)));
+        let readers: Vec<_> = (0..20).map(|_| world.read(until_end())).collect();
+        world.run_until(10_000, |world| readers.iter().all(|reader| world.app(*reader).ended.is_some()))
+    };
+    assert!(read_with(Some(Ailment::Paused)) < read_with(None) + 800);
+}
+
+#[test]
 fn a_tail_leaves_a_paused_leader_and_finds_the_next() {
     let mut world = World::new(1, Lineage::new(1, 1, 16));
     let reader = world.read(ReaderOptions::default());

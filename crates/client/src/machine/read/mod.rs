@@ -43,7 +43,7 @@ impl Reader {
     /// A reader of the stream named `stream`.
     pub fn new(home: Home, stream: &str, options: ReaderOptions) -> Self {
         let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
-        Self { home, options, opening, open: None, failure: None }
+        Self { home: home.hasty(), options, opening, open: None, failure: None }
     }
 
     /// The stream, once the place to start from is fixed.
