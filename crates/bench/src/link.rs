@@ -18,11 +18,20 @@ use crate::clock::Micros;
 use crate::fleet::{Lane, Shard};
 use crate::measure::{Seal, Tick};
 
-/// A worker does one or the other, so that busy readers cannot make the load late.
+/// A worker has only one, so that busy readers cannot make the load late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Producers,
     Readers,
+    /// These read as fast as they can, so a live reader on their thread would be timing the benchmark.
+    HistoryReaders,
+}
+
+impl Role {
+    /// Whether an order to this role is for a worker of `other` too.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || (self, other) == (Self::Readers, Self::HistoryReaders)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -119,7 +119,7 @@ impl Crew {
     }
 
     fn with(&self, role: Role) -> impl Iterator<Item = &Hand> {
-        self.hands.iter().filter(move |hand| hand.role == role)
+        self.hands.iter().filter(move |hand| role.includes(hand.role))
     }
 }
 

@@ -13,37 +13,69 @@ const DELIVERIES_PER_WORKER: f64 = 40_000.0;
 /// A process may have 20,000 files open, and a connection that is being replaced takes two.
 const CONNECTIONS_PER_WORKER: u32 = 12_000;
 
+/// What one role asks of the workers.
+struct Need {
+    /// For its load.
+    wanted: f64,
+    /// For its connections.
+    least: u32,
+    /// That it could give work to.
+    most: u32,
+}
+
+impl Need {
+    fn of_producers(workload: &Workload, options: &Options) -> Self {
+        let Workload { fleet, cluster, events, .. } = workload;
+        let clients = fleet.clients.min(fleet.producers);
+        let connections_each = if options.dial_leaders { 1 + cluster.nodes as u32 } else { 1 };
+        // A key that has two producers, or moves between them, needs both in one worker.
+        let pairs = fleet.shared_keys > 0 || events.iter().any(|e| e.action == Action::RestartProducers);
+        Self {
+            wanted: heaviest_rate(workload) / SENDS_PER_WORKER,
+            least: clients.saturating_mul(connections_each).div_ceil(CONNECTIONS_PER_WORKER),
+            most: clients.min(if pairs { fleet.producers / 2 } else { clients }).max(1),
+        }
+    }
+
+    fn of_readers(workload: &Workload, role: Role) -> Self {
+        let Workload { readers, cluster, stream, .. } = workload;
+        let readers = readers.iter().filter(|readers| readers.history == (role == Role::HistoryReaders));
+        let partitions = stream.autoscale.map_or(stream.partitions, |autoscale| autoscale.max);
+        let connections = readers.clone().map(|readers| {
+            let slices = if readers.mode == Mode::All { 1 } else { readers.members };
+            readers.members * (1 + (cluster.nodes as u32).min(8 + partitions / slices))
+        });
+        let copies: u32 = readers.clone().map(|readers| readers.copies()).sum();
+        Self {
+            wanted: heaviest_rate(workload) * f64::from(copies) / DELIVERIES_PER_WORKER,
+            least: connections.sum::<u32>().div_ceil(CONNECTIONS_PER_WORKER),
+            most: readers.map(|readers| readers.members).sum(),
+        }
+    }
+}
+
 /// Enough workers for the load if there are the cores, and always enough for the connections.
 pub(super) fn places(workload: &Workload, options: &Options) -> Result<Vec<(Role, Shard)>> {
-    let Workload { fleet, readers, cluster, .. } = workload;
-    let (clients, nodes) = (fleet.clients.min(fleet.producers), cluster.nodes as u32);
-    let members: u32 = readers.iter().map(|readers| readers.members).sum();
-    let partitions = workload.stream.autoscale.map_or(workload.stream.partitions, |autoscale| autoscale.max);
-    let reader_connections = readers.iter().map(|readers| {
-        let slices = if readers.mode == Mode::All { 1 } else { readers.members };
-        readers.members * (1 + nodes.min(8 + partitions / slices))
-    });
-    let client_connections = clients.saturating_mul(if options.dial_leaders { 1 + nodes } else { 1 });
-    let least = [client_connections, reader_connections.sum()].map(|n| n.div_ceil(CONNECTIONS_PER_WORKER));
+    let needs = [
+        (Role::Producers, Need::of_producers(workload, options)),
+        (Role::Readers, Need::of_readers(workload, Role::Readers)),
+        (Role::HistoryReaders, Need::of_readers(workload, Role::HistoryReaders)),
+    ];
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let wanted: f64 = needs.iter().map(|(_, need)| need.wanted.ceil()).sum();
+    let total = options.workers.unwrap_or((wanted as u32).min(cores as u32 / 2));
 
-    let sends = heaviest_rate(workload);
-    let deliveries = sends * f64::from(readers.iter().map(|readers| readers.copies()).sum::<u32>());
-    let wanted = [sends / SENDS_PER_WORKER, deliveries / DELIVERIES_PER_WORKER];
-    let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
-    let total = options.workers.map_or((wanted[0].ceil() + wanted[1].ceil()).min(cores / 2.0), f64::from);
-
-    // A key that has two producers, or moves between them, needs both in one worker.
-    let pairs = fleet.shared_keys > 0 || workload.events.iter().any(|e| e.action == Action::RestartProducers);
-    let most_producers = clients.min(if pairs { fleet.producers / 2 } else { clients }).max(1);
-    let fair =
-        (total * wanted[0] / (wanted[0] + wanted[1])).round().min(total - members.min(1) as f64) as u32;
-    let producers = fair.max(least[0]).min(most_producers);
-    let readers = (total as u32).saturating_sub(producers).max(least[1]).min(members);
-    let enough = options.workers.is_none_or(|given| producers + readers <= given);
-    ensure!(enough, "this workload needs --workers {} or more", producers + readers);
-    let shards = |role, of| (0..of).map(move |index| (role, Shard { index, of }));
-    let mut places: Vec<_> =
-        shards(Role::Producers, producers).chain(shards(Role::Readers, readers)).collect();
+    let mut places = Vec::new();
+    for (at, (role, need)) in needs.iter().enumerate() {
+        let later = needs[at + 1..].iter().map(|(_, need)| need);
+        let left = total.saturating_sub(places.len() as u32);
+        let share = need.wanted / later.clone().fold(need.wanted, |sum, need| sum + need.wanted);
+        let spare = left.saturating_sub(later.map(|need| need.least).sum());
+        let of = ((f64::from(left) * share).round() as u32).min(spare).max(need.least).min(need.most);
+        places.extend((0..of).map(|index| (*role, Shard { index, of })));
+    }
+    let enough = options.workers.is_none_or(|given| places.len() <= given as usize);
+    ensure!(enough, "this workload needs --workers {} or more", places.len());
     let way_through = |Shard { index, of }| (f64::from(index) + 0.5) / f64::from(of);
     places.sort_by(|a, b| way_through(a.1).total_cmp(&way_through(b.1)));
     Ok(places)

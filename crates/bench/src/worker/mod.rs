@@ -55,7 +55,7 @@ async fn serve(stream: TcpStream) -> Result<bool> {
     let worker = Rc::new(Worker::new(&share)?);
     let team = match share.role {
         Role::Producers => Team::Producers(Producers::connect(worker.clone()).await?),
-        Role::Readers => Team::Readers(Readers::new(worker.clone())),
+        Role::Readers | Role::HistoryReaders => Team::Readers(Readers::new(worker.clone(), share.role)),
     };
     outbox.send(&News::Done).await?;
     tokio::select! {

@@ -12,7 +12,7 @@ use tokio::task::spawn_local;
 use super::Worker;
 use crate::check::{Extent, Trail};
 use crate::clock::{Micros, SECOND};
-use crate::link::{AuditId, News, Order};
+use crate::link::{AuditId, News, Order, Role};
 use crate::measure::{Delivery, NearSeal, Tick};
 use crate::workload::{self, Mode};
 
@@ -43,14 +43,16 @@ struct Slot {
 }
 
 impl Readers {
-    pub(super) fn new(worker: Rc<Worker>) -> Rc<Self> {
+    pub(super) fn new(worker: Rc<Worker>, role: Role) -> Rc<Self> {
         let Worker { workload, shard, .. } = &*worker;
         let members = workload.readers.iter().enumerate().flat_map(|(readers, spec)| {
             (0..)
                 .zip(HashRange::ALL.slices(spec.members))
                 .map(move |(member, slice)| (readers, spec, member, slice))
         });
-        let own = members.enumerate().filter(|(number, _)| shard.owns(*number as u32));
+        let own = members.enumerate().filter(|(number, (_, spec, ..))| {
+            spec.history == (role == Role::HistoryReaders) && shard.owns(*number as u32)
+        });
         let slots = own.map(|(number, (readers, spec, member, slice))| {
             let range = if spec.mode == Mode::Ranges { slice } else { HashRange::ALL };
             let trail = Trail::new(workload, range);
