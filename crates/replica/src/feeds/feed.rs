@@ -9,6 +9,7 @@ use tidelog_protocol::wire::Push;
 use tidelog_protocol::{Block, Instant, Offset, PageWriter, RangeMap, marks};
 
 use super::Supply;
+use super::reads::Reads;
 use super::subscriber::{Key, Subscriber};
 
 /// How long readers wait here for a partition to open, or to find a leader, before they are sent away.
@@ -24,6 +25,9 @@ pub(super) struct Feed {
     fresh: Vec<Bytes>,
     /// Since when nothing more can be expected from the replica.
     stuck_since: Option<Instant>,
+    /// It has had readers since before the seal. They are about to go on to the children, and must not queue
+    /// behind the readers of history for the last few records.
+    is_live: bool,
     pub due_at: Instant,
 }
 
@@ -40,7 +44,7 @@ enum Draft {
 impl Feed {
     pub fn new() -> Self {
         let (subscribers, audience, fresh, stuck_since) = Default::default();
-        Self { subscribers, audience, fresh, stuck_since, due_at: Instant::NEVER }
+        Self { subscribers, audience, fresh, stuck_since, is_live: false, due_at: Instant::NEVER }
     }
 
     pub fn add(&mut self, subscriber: Subscriber) {
@@ -69,9 +73,11 @@ impl Feed {
         &mut self,
         now: Instant,
         supply: &Supply,
-        reads: &mut VecDeque<Key>,
+        reads: &mut Reads,
         net: &mut dyn Network,
     ) -> (Instant, Vec<Key>) {
+        self.is_live |= !matches!(supply, Supply::Sealed(..));
+        let reads = if self.is_live { &mut reads.live } else { &mut reads.history };
         let is_stuck = matches!(supply, Supply::Coming | Supply::Stranded(_));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let offsets = match supply {
@@ -197,4 +203,47 @@ fn audience_of(subscribers: &[Subscriber]) -> RangeMap<Vec<usize>> {
         audience.update(subscriber.range, |slots| slots.push(slot));
     }
     audience
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::net::ConnId;
+    use tidelog_protocol::wire::{Subscription, SubscriptionId, Succession};
+    use tidelog_protocol::{Address, HashRange, PartitionId};
+
+    use super::*;
+
+    struct Void;
+
+    impl Network for Void {
+        fn dial(&mut self, _: &Address) -> ConnId {
+            ConnId(0)
+        }
+
+        fn outbox(&mut self, _: ConnId) -> Option<&mut Vec<u8>> {
+            None
+        }
+
+        fn backlog(&self, _: ConnId) -> usize {
+            0
+        }
+
+        fn close(&mut self, _: ConnId) {}
+    }
+
+    /// The reads that a subscriber from offset 0 leads to, when its partition goes through `supplies`.
+    fn reads_after(supplies: &[Supply]) -> Reads {
+        let (mut feed, mut reads, now) = (Feed::new(), Reads::default(), Instant(0));
+        let (id, partition, range) = (SubscriptionId(1), PartitionId(1), HashRange::ALL);
+        feed.add(Subscriber::new(now, ConnId(1), &Subscription { id, partition, range, from: 0, credit: 1 }));
+        supplies.iter().for_each(|supply| _ = feed.serve(now, supply, &mut reads, &mut Void));
+        reads
+    }
+
+    #[test]
+    fn a_reader_that_was_there_before_the_seal_does_not_queue_with_history() {
+        let sealed = || Supply::Sealed(0, Succession { end: 10, children: Vec::new() });
+        assert_eq!(reads_after(&[sealed()]).history.len(), 1);
+        assert_eq!(reads_after(&[Supply::Open(0..0, None), sealed()]).live.len(), 1);
+    }
 }

@@ -89,7 +89,6 @@ impl Feeds {
 
     /// A block has been committed.
     pub fn on_committed(&mut self, now: Instant, partition: PartitionId, block: Bytes) {
-        self.reads.on_committed(now);
         if let Some(feed) = self.feeds.get_mut(&partition) {
             feed.on_committed(block);
             self.look_at(partition, now);
@@ -103,8 +102,7 @@ impl Feeds {
 
     /// Takes the answer to a read, which is `None` if it failed. Tickets that are not its own are ignored.
     pub fn on_read(&mut self, now: Instant, ticket: u64, page: Option<Page>, net: &mut dyn Network) {
-        let bytes = page.as_ref().map_or(0, |page| page.bytes.len());
-        let Some(key) = self.reads.end(now, ticket, bytes) else { return };
+        let Some(key) = self.reads.end(ticket) else { return };
         let Some((partition, subscriber)) = self.find(key) else { return };
         match page {
             Some(page) => subscriber.on_read(now, page, net),
@@ -130,24 +128,18 @@ impl Feeds {
                 continue;
             };
             feed.due_at = Instant::NEVER;
-            let supply = supply(partition, store);
-            let queue = if matches!(supply, Supply::Sealed(..)) {
-                &mut self.reads.history
-            } else {
-                &mut self.reads.live
-            };
-            let (again_at, ended) = feed.serve(now, &supply, queue, net);
+            let (again_at, ended) = feed.serve(now, &supply(partition, store), &mut self.reads, net);
             self.look_at(partition, again_at);
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
-        while let Some((key, kind)) = self.reads.next(now) {
-            let Some((partition, subscriber)) = self.find(key) else { continue };
-            let (range, from, max_bytes) = subscriber.wanted();
+        self.reads.start(|key| {
+            let partition = *self.partition_of.get(&key)?;
+            let (range, from, max_bytes) = self.feeds.get_mut(&partition)?.find(key)?.wanted();
             *next_ticket += 1;
-            self.reads.begin(*next_ticket, key, kind);
             store.read(*next_ticket, partition, range, from, max_bytes);
-        }
-        self.due.first().map_or(Instant::NEVER, |(at, _)| *at).min(self.reads.history_due_at())
+            Some(*next_ticket)
+        });
+        self.due.first().map_or(Instant::NEVER, |(at, _)| *at)
     }
 
     /// How many subscriptions there are.
