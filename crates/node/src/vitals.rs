@@ -52,6 +52,8 @@ pub struct Vitals {
     pub is_controller: bool,
     /// If it does lead that group: how many things keep the cluster from being healthy.
     pub cluster_problems: Option<usize>,
+    /// Whether it is short of processor time, and is having producers hold back.
+    pub is_strained: bool,
     /// How far its map has got.
     pub map_index: u64,
     /// The open partitions in its map.
@@ -117,6 +119,7 @@ impl Node {
             is_disk_full: self.base.store.is_full(),
             is_controller: self.metadata.is_in_office(),
             cluster_problems: self.metadata.count_problems(self.base.now),
+            is_strained: self.is_strained(),
             map_index: self.map().index(),
             open_partitions: self.map().count_open(),
             reshards_begun: self.map().intents_begun(),

@@ -119,6 +119,11 @@ impl Group {
         self.unsynced.front().is_some_and(|oldest| now - oldest.since >= STALL_TIME)
     }
 
+    /// Whether the next [`advance`](Self::advance) will replay some of the log, which is slow.
+    pub fn is_replaying(&self, now: Instant) -> bool {
+        now >= self.replay_at
+    }
+
     /// Whether replay has stopped at a damaged entry.
     pub(super) fn awaits_mending(&self, now: Instant) -> bool {
         now < self.replay_at && self.replay_at != Instant::NEVER

@@ -8,10 +8,23 @@ use super::Visible;
 use crate::Node;
 use crate::message::{PeerMessage, Petition};
 
+/// After a start every replica has megabytes to replay, and a node that did all that at once would be silent.
+const REPLAY_BYTES_PER_TURN: u64 = 2 << 20;
+
 impl Node {
     pub(crate) fn turn_partitions(&mut self) {
-        for id in self.partitions.take_due(self.base.now.instant) {
-            self.advance_replica(id);
+        let (now, mut replayed_bytes) = (self.base.now.instant, 0);
+        for id in self.partitions.take_due(now) {
+            let replaying = self.partitions.replica(id).filter(|replica| replica.group.is_replaying(now));
+            match replaying.map(Replica::bytes) {
+                None => self.advance_replica(id),
+                Some(_) if replayed_bytes >= REPLAY_BYTES_PER_TURN => self.partitions.ready.push(id),
+                Some(before) => {
+                    self.advance_replica(id);
+                    replayed_bytes +=
+                        self.partitions.replica(id).map_or(0, |it| it.bytes().saturating_sub(before));
+                }
+            }
         }
     }
 

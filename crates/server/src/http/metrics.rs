@@ -98,6 +98,7 @@ impl Figures {
             ("ready", "Whether this node is in a cluster and not stopping", vitals.is_ready.into()),
             ("controller", "Whether it leads the metadata group", vitals.is_controller.into()),
             ("disk_full", "Whether its disk has no room for records", vitals.is_disk_full.into()),
+            ("strained", "Whether it is short of processor time", vitals.is_strained.into()),
             ("map_index", "How far its copy of the cluster map has got", vitals.map_index as usize),
             ("open_partitions", "The whole cluster's open partitions, by that map", vitals.open_partitions),
             ("pending_reshards", "The whole cluster's unfinished reshards", vitals.pending_reshards),
