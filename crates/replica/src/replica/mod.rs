@@ -6,6 +6,7 @@ mod serving;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::{
     Digest, Ending, HashFunction, HashRange, Instant, Intent, IntentId, LogId, NodeId, Offset, PartitionId,
@@ -38,7 +39,7 @@ pub struct Spec {
 /// Settings that trade one cost against another.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// The least that is applied between two snapshots, and so about what a restart must replay.
+    /// The least that is applied between two snapshots. A restart replays up to twice this.
     pub snapshot_after_bytes: u64,
     /// How much of a key table is sent to a child at a time.
     pub piece_bytes: usize,
@@ -91,7 +92,9 @@ pub struct Replica {
 
 impl Replica {
     /// Takes up the partition's log, or begins it.
-    pub fn open(spec: Spec, trust: Trust, tuning: Tuning, around: &mut Surroundings<'_>) -> Self {
+    pub fn open(spec: Spec, trust: Trust, mut tuning: Tuning, around: &mut Surroundings<'_>) -> Self {
+        // Partitions that opened together would otherwise all save their snapshots at the same moment.
+        tuning.snapshot_after_bytes += around.random.random_range(0..=tuning.snapshot_after_bytes);
         let group = Group::open(LogId::Partition(spec.id), &spec.replicas, trust, around);
         let state = State::new(spec.opens_at);
         Self {

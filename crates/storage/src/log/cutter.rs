@@ -24,19 +24,37 @@ pub struct Cutter {
 struct Filling {
     entries: usize,
     bytes: usize,
-    began_at: Option<Timestamp>,
+    beginning: Option<Beginning>,
+}
+
+#[derive(Clone, Copy)]
+struct Beginning {
+    at: Timestamp,
+    /// How much of the usual size and age this chunk gets. Partitions that opened together and are equally
+    /// busy would otherwise write all their chunks at the same moments, and hold up the write-ahead log.
+    percent: u32,
+}
+
+impl Beginning {
+    fn of(block: &Block<'_>) -> Self {
+        let chance = block.iter().next().map_or(0, |(_, record, _)| record.hash.0 % 32);
+        Self { at: block.saved_at, percent: 100 - chance as u32 }
+    }
 }
 
 impl Cutter {
     /// Takes the next entry.
     pub fn add(&mut self, entry: &Entry, options: &Options) {
-        let Filling { entries, bytes, began_at } = &mut self.filling;
+        let Filling { entries, bytes, beginning } = &mut self.filling;
         *entries += 1;
         *bytes += entry.bytes();
-        let age =
-            Block::parse(&entry.block).map(|block| block.saved_at - *began_at.get_or_insert(block.saved_at));
-        let is_old = age.is_ok_and(|age| age >= MAX_AGE) && *bytes >= options.chunk_bytes / LEAST_SHARE;
-        let is_full = *bytes >= options.chunk_bytes || *entries >= options.chunk_entries;
+        let age = Block::parse(&entry.block)
+            .map(|block| block.saved_at - beginning.get_or_insert_with(|| Beginning::of(&block)).at);
+        let percent = beginning.map_or(100, |beginning| beginning.percent);
+        let is_old = age.is_ok_and(|age| age >= MAX_AGE * percent / 100)
+            && *bytes >= options.chunk_bytes / LEAST_SHARE;
+        let is_full =
+            *bytes >= options.chunk_bytes * percent as usize / 100 || *entries >= options.chunk_entries;
         if is_old || is_full || options.is_large(entry) {
             self.ends.push_back(entry.index);
             self.filling = Filling::default();
