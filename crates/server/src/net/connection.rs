@@ -113,12 +113,23 @@ impl Connection {
     }
 
     /// Packs all that it has to send for a courier, if one could send it.
-    pub fn lend(&mut self, conn: ConnId) -> Option<Parcel> {
-        let socket =
-            self.transport.as_ref().filter(|_| self.writable && self.lent_bytes == 0)?.plain_socket()?;
-        let bytes = self.outbox.take()?;
+    pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<Parcel>> {
+        let is_free = self.writable && self.lent_bytes == 0;
+        let Some(transport) = self.transport.as_mut().filter(|it| is_free && it.is_flushed()) else {
+            return Ok(None);
+        };
+        let Some(bytes) = self.outbox.take() else { return Ok(None) };
+        let (socket, bytes) = transport.pack(bytes)?;
         self.lent_bytes = bytes.len();
-        Some(Parcel { conn, socket: socket.clone(), bytes })
+        Ok(Some(Parcel { conn, socket, bytes }))
+    }
+
+    /// Its parcel has come back, holding `unsent`. Says how large it was.
+    pub fn take_back(&mut self, unsent: Vec<u8>) -> usize {
+        if let Some(transport) = self.transport.as_mut().filter(|_| !unsent.is_empty()) {
+            transport.take_back(unsent);
+        }
+        std::mem::take(&mut self.lent_bytes)
     }
 
     /// Writes until the socket is full, and says how much it took.

@@ -68,12 +68,6 @@ impl Outbox {
         is_simple.then(|| std::mem::take(&mut self.open)).inspect(|bytes| self.last_bytes = bytes.len())
     }
 
-    /// Takes back what that someone could not send, ahead of whatever has been added since.
-    pub fn put_back(&mut self, bytes: Vec<u8>) {
-        self.closed_bytes += bytes.len();
-        self.closed.push_front(bytes.into());
-    }
-
     fn close(&mut self) {
         if !self.open.is_empty() {
             self.last_bytes = self.open.len();

@@ -60,9 +60,10 @@ impl Sockets {
         for conn in clients {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.is_held = false;
-            match use_couriers.then(|| connection.lend(conn)).flatten() {
-                Some(parcel) => parcels.push(parcel),
-                None => self.write(conn),
+            match if use_couriers { connection.lend(conn) } else { Ok(None) } {
+                Ok(Some(parcel)) => parcels.push(parcel),
+                Ok(None) => self.write(conn),
+                Err(error) => self.table.fail(conn, &error),
             }
         }
         self.couriers.dispatch(parcels)
@@ -71,10 +72,9 @@ impl Sockets {
     fn take_back_parcels(&mut self) {
         for Parcel { conn, bytes, .. } in self.couriers.returns() {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
-            self.table.traffic.sent_bytes +=
-                (std::mem::take(&mut connection.lent_bytes) - bytes.len()) as u64;
-            if !bytes.is_empty() {
-                connection.outbox.put_back(bytes);
+            let was_all_sent = bytes.is_empty();
+            self.table.traffic.sent_bytes += connection.take_back(bytes) as u64;
+            if !was_all_sent {
                 // Only the loop's own write may decide that the socket is full. The event that says it has
                 // room again could have come and gone while the parcel was on its way back.
                 self.write(conn);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{codec, frame};
+use tidelog_security::{Authority, node_name};
 
 use super::connection::Connection;
 use super::transport::Transport;
@@ -162,25 +163,55 @@ fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
 }
 
 /// A crowd seldom catches a parcel on its way, so this plays the courier.
-#[test]
-fn nothing_overtakes_a_parcel_that_is_out_or_has_come_back_half_sent() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (socket, poll) = (mio::net::TcpStream::from_std(listener.accept().unwrap().0), Poll::new().unwrap());
-    let transport = Transport::new(socket, None, poll.registry(), mio::Token(1)).unwrap();
-    let mut connection = Connection::new(Some(transport), Party::Client, Instant(0));
-
-    connection.outbox.buffer().extend(framed(b"first"));
-    let mut parcel = connection.lend(ConnId(1)).unwrap();
-    connection.outbox.buffer().extend(framed(b"second"));
-    assert!(connection.lend(ConnId(1)).is_none());
+fn half_send_a_parcel(connection: &mut Connection) {
+    connection.outbox.buffer().extend(b"first ");
+    let mut parcel = connection.lend(ConnId(1)).unwrap().unwrap();
+    connection.outbox.buffer().extend(b"second");
+    assert!(connection.lend(ConnId(1)).unwrap().is_none());
     assert_eq!(connection.write().unwrap(), 0);
     let unsent = parcel.bytes.split_off(3);
     (&*parcel.socket).write_all(&parcel.bytes).unwrap();
-    connection.lent_bytes = 0;
-    connection.outbox.put_back(unsent);
+    connection.take_back(unsent);
+    assert!(connection.lend(ConnId(1)).unwrap().is_none());
     connection.write().unwrap();
-    assert_eq!([read_frame(&mut client), read_frame(&mut client)], [&b"first"[..], b"second"]);
+}
+
+/// A client's socket, and the node's end of it.
+fn connected(session: Option<tls::Session>) -> (TcpStream, Connection) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (socket, poll) = (mio::net::TcpStream::from_std(listener.accept().unwrap().0), Poll::new().unwrap());
+    let transport = Transport::new(socket, session, poll.registry(), mio::Token(1)).unwrap();
+    (client, Connection::new(Some(transport), Party::Client, Instant(0)))
+}
+
+fn read_twelve_bytes(mut stream: impl Read) -> [u8; 12] {
+    let mut bytes = [0; 12];
+    stream.read_exact(&mut bytes).unwrap();
+    bytes
+}
+
+#[test]
+fn nothing_overtakes_a_parcel_that_is_out_or_has_come_back_half_sent() {
+    let (client, mut connection) = connected(None);
+    half_send_a_parcel(&mut connection);
+    assert_eq!(&read_twelve_bytes(client), b"first second");
+}
+
+#[test]
+fn a_parcel_that_has_come_back_half_sent_is_not_encrypted_twice() {
+    let authority = Authority::generate().unwrap();
+    let keys = Keys::new(&authority.issue("127.0.0.1").unwrap()).unwrap();
+    let (socket, mut connection) = connected(Some(keys.accept().unwrap()));
+    let tls = rustls::ClientConnection::new(authority.first_credentials().unwrap().tls(), node_name());
+    let client = std::thread::spawn(|| read_twelve_bytes(rustls::StreamOwned::new(tls.unwrap(), socket)));
+    let mut buffers = ReadBuffers { wire: vec![0; 4096], decrypted: Vec::new() };
+    while connection.is_handshaking() {
+        connection.read(Instant(0), &mut buffers, 4096).unwrap();
+        connection.write().unwrap();
+    }
+    half_send_a_parcel(&mut connection);
+    assert_eq!(&client.join().unwrap(), b"first second");
 }
 
 #[test]

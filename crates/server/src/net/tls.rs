@@ -54,6 +54,11 @@ impl Session {
         self.tls.is_handshaking()
     }
 
+    /// Whether nothing is waiting in it, to be encrypted or to be sent.
+    pub fn is_flushed(&self) -> bool {
+        !self.is_handshaking() && !self.tls.wants_write()
+    }
+
     /// Whether the other side has shown a certificate from our authority, which signs only nodes'.
     pub fn is_with_node(&self) -> bool {
         !self.is_handshaking() && self.tls.peer_certificates().is_some()

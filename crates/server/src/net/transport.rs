@@ -13,11 +13,15 @@ use super::tls::Session;
 
 /// Well under what any system allows, since a short write is taken for a full socket.
 const MAX_PIECES_A_WRITE: usize = 64;
+/// Enough for a message that fits one record.
+const TLS_OVERHEAD_BYTES: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Transport {
     socket: Arc<TcpStream>,
     session: Option<Box<Session>>,
+    /// What a courier brought back. It is ready for the wire, and nothing may overtake it.
+    returned: Vec<u8>,
 }
 
 /// Where every connection's reads land.
@@ -43,7 +47,7 @@ impl Transport {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { socket: Arc::new(socket), session: session.map(Box::new) })
+        Ok(Self { socket: Arc::new(socket), session: session.map(Box::new), returned: Vec::new() })
     }
 
     /// Has its events go to another poll. Whatever is ready already is reported there anew.
@@ -73,6 +77,12 @@ impl Transport {
     /// Sends from the front of `pieces`, in one system call, or with TLS a few.
     pub fn write<'a>(&mut self, mut pieces: impl Iterator<Item = &'a [u8]>) -> io::Result<Sent> {
         let (first, mut socket) = (pieces.next().unwrap_or_default(), &*self.socket);
+        if !self.returned.is_empty() {
+            self.returned = self.returned.split_off(zero_if_blocked(socket.write(&self.returned))?);
+            if !self.returned.is_empty() {
+                return Ok(Sent { bytes: 0, blocked: true });
+            }
+        }
         if let Some(session) = &mut self.session {
             return session.send(first, &mut socket);
         }
@@ -88,9 +98,22 @@ impl Transport {
         zero_if_blocked(result).map(|bytes| Sent { bytes, blocked: bytes < offered })
     }
 
-    /// The socket, if its bytes can be written by anyone, as they are.
-    pub fn plain_socket(&self) -> Option<&Arc<TcpStream>> {
-        self.session.is_none().then_some(&self.socket)
+    /// Whether all that it has been given has gone to the socket.
+    pub fn is_flushed(&self) -> bool {
+        self.returned.is_empty() && self.session.as_ref().is_none_or(|session| session.is_flushed())
+    }
+
+    /// Makes `bytes` ready for the wire, for someone else to write to the socket. It must be flushed.
+    pub fn pack(&mut self, bytes: Vec<u8>) -> io::Result<(Arc<TcpStream>, Vec<u8>)> {
+        let Some(session) = &mut self.session else { return Ok((self.socket.clone(), bytes)) };
+        let mut encrypted = Vec::with_capacity(bytes.len() + TLS_OVERHEAD_BYTES);
+        session.send(&bytes, &mut encrypted)?;
+        Ok((self.socket.clone(), encrypted))
+    }
+
+    /// Takes back what that someone could not send.
+    pub fn take_back(&mut self, unsent: Vec<u8>) {
+        self.returned = unsent;
     }
 
     /// Whether the other side has shown a node's certificate.
