@@ -1,6 +1,8 @@
 # 1,000 starved nodes take each other for dead
 
-This is not solved.
+The likely cause was [found and mended at nine nodes](bugs/starved-clusters-stall.md). The false alarms there were a symptom. Producers'
+probes grew with their backlog, until one turn of a node took longer than its peers would wait. We changed no time limit. What follows
+was written before that, and the run that it describes has not been repeated.
 
 ## What happened
 

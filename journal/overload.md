@@ -34,16 +34,27 @@ audit floods nodes that have 128 MiB and syncs of 300 ms. Its highest peaks, on 
 | a cut frame's buffer grows in fewer steps | 132, and the other passed |
 | 80 MiB set aside first | 130 in one run of four; the other three passed |
 
-So a small limit can still be passed by a little. It is kept by slack, not by measuring the process.
-At the default of 512 MiB, the highest peak in overload.toml was 474 MB.
+All of that was aimed at the wrong thing. When we at last counted what was allocated, it was 25 MiB, in a process of 121. mimalloc
+keeps a 4 MiB page for each size between 64 and 512 KiB, in each thread, and batches and entries come in all of those sizes.
+
+| peaks in MiB, sampled each second | 8 producers of 16 kB | 96 producers of 1 MB |
+|---|---|---|
+| allocated | 25 | 55 to 64 |
+| resident, as it was | 116 and 121 | 101 and 116 |
+| freed memory given back after 100 ms | 106 | |
+| given back at once | 91 | 58 |
+| **no 4 MiB pages** | 80 and 74 | 91 and 98 |
+
+Giving memory back at once would cost a system call and page faults for each large buffer. So `.cargo/config.toml` turns those pages off. We have not timed either.
+At the default of 512 MiB, overload.toml's highest peak had been 474 MB. In two runs since it was 163 and 239.
+
+The limit is still kept by slack, and not by measuring the process. Tables of keys and producers are outside it, since refusing
+records would not shrink them.
 
 ## What is left
 
 The workload first offered 6 GB in 4 s, on a guess that the cluster would take 400 MB/s. It took 250 to 260, so the backlog ran into the
-last phase, which failed. It now offers three times the rate that the cluster does take. A run of about that size, before the
-leaders were steadied, saved 279 MB/s against about 350 for bulk-16, and missed the last phase's p99 of 50 ms with 63.
+last phase, which failed. It now offers three times the rate that the cluster does take. On cores that others are using, it can still fail that way.
 
-A client leaves its home when any one lane has stalled, and under a flood that happened 200 to 800 times. Each time it sends records
-again. Single records waited 5 to 9 s.
-
-The workload has not been run to its end on an idle machine since the last of these changes.
+After the [loops of a starved cluster](bugs/starved-clusters-stall.md) were mended, it passed on a busy machine. It saved 155,000 to 270,000 a second,
+as the other work came and went. No election began during the flood, no record was sent twice, and no client left its home.

@@ -15,7 +15,7 @@ did not build it, so this is reasoning and not a measurement. On mio:
   brings no further event. So a hang-up is remembered, and reading goes on to the end.
 - All reads land in one buffer. Only a frame that is cut off is copied.
 - Nodes are heard in every turn. Clients share 1 MiB a turn in rotation. Under overload the queue forms in the clients'
-  sockets, and heartbeats do not wait in it.
+  sockets, and heartbeats do not wait in it. Bytes alone turned out [not to bound a turn](bugs/starved-clusters-stall.md).
 
 **Disk work on five threads, HTTP on a sixth.** HTTP asks the loop for its figures, so the hot path has no atomics, and
 `/healthz` proves that the loop turns.

@@ -204,3 +204,15 @@ fn a_new_controller_carries_on_without_a_jolt() {
     day.cluster.fail_over();
     assert_eq!(day.steady("after", 30, 100_000.0).reshards(), 0);
 }
+
+#[test]
+fn a_cluster_that_saves_less_because_it_is_overloaded_merges_and_shuns_nothing() {
+    let mut day = Day::new(9, 4, 256, 1000.0, 1);
+    day.steady("before", 40, 100_000.0);
+    day.cluster.nodes.iter_mut().for_each(|node| node.strained = true);
+    day.cluster.nodes[5].slow = true;
+    assert_eq!(day.steady("overloaded", 30, 30_000.0).tally.merges, 0);
+    assert!(day.cluster.map.slow().is_empty());
+    day.cluster.nodes.iter_mut().for_each(|node| node.strained = false);
+    assert!(day.steady("really quieter", 60, 30_000.0).count < 40);
+}

@@ -130,7 +130,7 @@ impl Cluster {
             map_index: self.map.index(),
             disk_full: node.disk_full,
             stopping: false,
-            strained: false,
+            strained: node.strained,
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),
