@@ -113,6 +113,11 @@ impl Address {
         (!host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()).then(|| text.trim().into())
     }
 
+    /// All but the port.
+    pub fn host(&self) -> &str {
+        self.0.rsplit_once(':').map_or(&self.0, |(host, _)| host)
+    }
+
     /// The address as it was written.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -120,7 +120,8 @@ fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) 
         let (id, crowding) = (node.member.id, taken.iter().filter(|zone| **zone == node.zone).count());
         (crowding, survey.fitness(id), inbound.is_full(survey, id), node.placed.len() + inbound.files(id))
     };
-    fit.iter().filter(|node| !holders.contains(&node.member.id)).min_by_key(rank).map(|node| node.member.id)
+    let may_hold = |id| !holders.contains(&id) && survey.may_join(id, &stayers, entry.copies.into());
+    fit.iter().filter(|node| may_hold(node.member.id)).min_by_key(rank).map(|node| node.member.id)
 }
 
 /// The holders that are to keep a file, the earliest first.

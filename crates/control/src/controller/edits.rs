@@ -22,8 +22,9 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             check_new_stream(map, &name, partitions)?;
             check_settings(&settings)?;
             check_replicas(map, settings.replicas)?;
-            let replicas =
-                (0..partitions).map(|_| placer.place(settings.replicas.into(), IDLE_WEIGHT)).collect();
+            let replicas = (0..partitions)
+                .map(|_| placer.place(survey, settings.replicas.into(), IDLE_WEIGHT))
+                .collect();
             Ok(Edit::CreateStream(NewStream { name, hash, settings, at: survey.clock, replicas }))
         }
         AdminChange::ConfigureStream(name, settings) => {

@@ -58,7 +58,7 @@ fn best_remains(survey: &Survey, placer: &mut Placer, partition: PartitionId) ->
     }
     tracing::warn!(%partition, ?remains, "sealing by force");
     let count = survey.map.stream(survey.map.entry(partition)?.partition.stream)?.settings.replicas;
-    let replicas = [(); 2].map(|()| placer.place(count.into(), IDLE_WEIGHT));
+    let replicas = [(); 2].map(|()| placer.place(survey, count.into(), IDLE_WEIGHT));
     Some(ForcedSeal { partition, remains, replicas, at: survey.clock })
 }
 

@@ -1,8 +1,8 @@
 //! Choosing nodes for new partitions.
 //!
-//! Each replica goes to the fittest node; among those, to the zone that the partition uses least; and
-//! there, to the node with the least load. Load is counted as it will be once every reshard under way
-//! has finished, so a hundred placements in one tick do not all pick the same node.
+//! Replicas have a machine each, if there are that many. Each goes to the fittest node; among those, to the
+//! zone that the partition uses least; and there, to the node with the least load. Load is counted as it will
+//! be once every reshard under way has finished, so a hundred placements in one tick do not all pick the same node.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,16 +37,18 @@ pub(super) struct Host {
     pub load: f64,
     pub leads: usize,
     zone: usize,
+    machine: usize,
 }
 
 impl Placer {
     pub fn new(survey: &Survey, random: &mut Random) -> Self {
-        let mut zones = BTreeMap::new();
+        let (mut zones, mut machines) = (BTreeMap::new(), BTreeMap::new());
         let mut hosts = Vec::new();
         for node in survey.map.nodes().filter(|node| !node.superseded) {
             let (id, unused) = (node.member.id, zones.len());
             let zone = *zones.entry(&node.zone).or_insert(unused);
-            hosts.push(Host { id, fitness: survey.fitness(id), load: 0.0, leads: 0, zone });
+            let machine = *machines.entry(node.member.address.host()).or_insert(hosts.len());
+            hosts.push(Host { id, fitness: survey.fitness(id), load: 0.0, leads: 0, zone, machine });
         }
         hosts.shuffle(random);
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
@@ -107,16 +109,18 @@ impl Placer {
         shape.parents.iter().for_each(|parent| self.release(survey, parent));
         let count = survey.map.stream(stream).map_or(0, |stream| stream.settings.replicas);
         let weight = self.child_weight(survey, parents(reshard), shape.ranges.len());
-        let replicas = shape.ranges.iter().map(|_| self.place(count.into(), weight)).collect();
+        let replicas = shape.ranges.iter().map(|_| self.place(survey, count.into(), weight)).collect();
         Ok(Plan { stream, reshard, replicas })
     }
 
     /// The replicas for one new partition, with its leader first.
-    pub fn place(&mut self, count: usize, weight: f64) -> Vec<NodeId> {
+    pub fn place(&mut self, survey: &Survey, count: usize, weight: f64) -> Vec<NodeId> {
+        let by_machine = survey.has_machines_for(count);
+        let are_apart = |a: &Host, b: &Host| if by_machine { a.machine != b.machine } else { a.id != b.id };
         let mut chosen: Vec<&Host> = Vec::with_capacity(count);
         for _ in 0..count {
             let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
-            let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| other.id != host.id));
+            let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
             let best = others.min_by(|a, b| {
                 let by_rank = (a.fitness, crowding(a)).cmp(&(b.fitness, crowding(b)));
                 by_rank.then(a.load.total_cmp(&b.load)).then(a.leads.cmp(&b.leads))

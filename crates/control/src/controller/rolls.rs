@@ -23,21 +23,33 @@ struct Supply {
     zones: usize,
 }
 
+impl Supply {
+    /// It counts nodes, or else machines, each of which is as good as its best node.
+    fn new(survey: &Survey, placer: &Placer, by_machine: bool) -> Self {
+        let at_least =
+            |fitness| placer.hosts().iter().filter(move |it| it.fitness <= fitness).map(|it| it.id);
+        let count = |fitness| match by_machine {
+            true => at_least(fitness).map(|id| survey.machine(id)).collect::<BTreeSet<_>>().len(),
+            false => at_least(fitness).count(),
+        };
+        let zones: BTreeSet<_> =
+            at_least(Fitness::Fit).filter(|id| survey.is_steady(*id)).map(|id| survey.zone(id)).collect();
+        Self { fit: count(Fitness::Fit), usable: count(Fitness::Slow), zones: zones.len() }
+    }
+}
+
 /// The rolls that are due, repairs first.
 pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
-    let fit: Vec<_> = placer.hosts().iter().filter(|it| it.fitness == Fitness::Fit).map(|it| it.id).collect();
-    let zones: BTreeSet<_> =
-        fit.iter().filter(|id| survey.is_steady(**id)).map(|id| survey.zone(*id)).collect();
-    let usable = placer.hosts().iter().filter(|host| host.fitness <= Fitness::Slow).count();
-    let supply = Supply { fit: fit.len(), usable, zones: zones.len() };
-
+    let [nodes, machines] = [false, true].map(|by_machine| Supply::new(survey, placer, by_machine));
     let (mut repairs, mut cuts) = (Vec::new(), Vec::new());
     for lineage in survey.map.lineages() {
         let (stream, settings) = (lineage.stream.id, &lineage.stream.settings);
+        let wanted = settings.replicas.into();
+        let supply = if survey.has_machines_for(wanted) { &machines } else { &nodes };
         let open = lineage.open().filter_map(|id| survey.map.entry(id));
         for entry in open.filter(|entry| survey.is_free(&entry.partition)) {
             let wish = |reason| Wish { stream, reshard: Reshard::Roll(entry.partition.id), reason };
-            match misplaced(survey, &entry.partition, settings.replicas.into(), &supply) {
+            match misplaced(survey, &entry.partition, wanted, supply) {
                 Some(reason) => repairs.push(wish(reason)),
                 None => cuts.extend(outgrown(survey, entry, settings, lineage.open().len()).map(wish)),
             }
@@ -55,12 +67,15 @@ fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Sup
     let complaint_below = |fitness| {
         replicas.iter().filter(|it| survey.fitness(**it) > fitness).find_map(|it| complaint(survey, *it))
     };
+    let is_doubled = |n: usize| !survey.may_join(replicas[n], &replicas[..n], wanted);
     if replicas.len() != wanted && supply.usable >= wanted {
         Some(format!("it has {} replicas, and its stream wants {wanted}", replicas.len()))
     } else if fit < wanted.min(supply.fit) {
         complaint_below(Fitness::Fit)
     } else if usable < wanted.min(supply.usable) {
         complaint_below(Fitness::Slow)
+    } else if supply.fit >= wanted && (1..replicas.len()).any(is_doubled) {
+        Some("its replicas share a machine, and another machine has room".into())
     } else {
         let is_crowded = fit == wanted && survey.spread(replicas) < wanted.min(supply.zones);
         is_crowded.then(|| "its replicas share a zone, and another zone has room".into())

@@ -81,5 +81,6 @@ fn newcomer(survey: &Survey, stayers: &[NodeId], sitting: &[NodeId], decided: &[
     let nodes = survey.map.nodes().map(|node| node.member.id);
     nodes
         .filter(|id| !sitting.contains(id) && survey.fitness(*id) <= Fitness::Slow)
+        .filter(|id| survey.may_join(*id, stayers, FEWEST_VOTERS.max(stayers.len() + 1)))
         .min_by_key(|id| (survey.fitness(*id), survey.crowding(survey.zone(*id), stayers), seats(id)))
 }

@@ -1,5 +1,6 @@
 //! What a policy may look at, and how it says what it wants.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
@@ -22,6 +23,7 @@ pub(super) struct Survey<'a> {
     pub agenda: &'a Agenda,
     /// The parents in plans that are on their way through the log.
     claimed: BTreeSet<PartitionId>,
+    machines: OnceCell<usize>,
 }
 
 /// A reshard that a policy wants, before its children are placed.
@@ -41,7 +43,8 @@ impl<'a> Survey<'a> {
         agenda: &'a Agenda,
     ) -> Self {
         let claimed = agenda.plans().flat_map(|plan| parents(plan.reshard)).collect();
-        Self { now: now.instant, clock: census.clock(now), map, policy, census, loads, agenda, claimed }
+        let (clock, machines) = (census.clock(now), OnceCell::new());
+        Self { now: now.instant, clock, map, policy, census, loads, agenda, claimed, machines }
     }
 
     pub fn fitness(&self, node: NodeId) -> Fitness {
@@ -70,6 +73,25 @@ impl<'a> Survey<'a> {
     /// How many zones `nodes` are spread over.
     pub fn spread(&self, nodes: &[NodeId]) -> usize {
         (0..nodes.len()).filter(|&n| self.crowding(self.zone(nodes[n]), &nodes[..n]) == 0).count()
+    }
+
+    /// Nodes whose addresses differ only in the port are on one machine.
+    pub fn machine(&self, node: NodeId) -> &'a str {
+        self.map.member(node).map_or("", |member| member.address.host())
+    }
+
+    /// Whether `wanted` replicas can each have a machine. If so they must, even while a machine is down: two
+    /// on one would be a majority that a single disk can take away.
+    pub fn has_machines_for(&self, wanted: usize) -> bool {
+        let staying = || self.map.nodes().filter(|node| !node.superseded && !node.draining);
+        let count = || staying().map(|node| node.member.address.host()).collect::<BTreeSet<_>>().len();
+        *self.machines.get_or_init(count) >= wanted
+    }
+
+    /// Whether `node` may join `others`, to make up `wanted` replicas.
+    pub fn may_join(&self, node: NodeId, others: &[NodeId], wanted: usize) -> bool {
+        let mut present = others.iter().filter(|id| self.map.node(**id).is_some_and(|it| !it.superseded));
+        !self.has_machines_for(wanted) || present.all(|other| self.machine(*other) != self.machine(node))
     }
 
     /// A partition's load, if a leader that is still up has reported it lately.

@@ -1,5 +1,7 @@
 //! Nodes die, restart, lose their disks, fill up, slow down, join and leave.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::wire::{AdminChange, NodeStatus, Refusal};
 use tidelog_protocol::{LogId, NodeId, StreamSettings};
 
@@ -46,6 +48,36 @@ fn partitions_span_the_zones_and_load_and_leaders_are_even() {
     );
     cluster.run(300);
     assert_eq!(cluster.tally, Tally::default());
+}
+
+#[test]
+fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
+    let mut cluster = Cluster::found(9, 1);
+    for (n, node) in cluster.nodes.iter_mut().enumerate().skip(3) {
+        node.member.address = format!("node{}:{}", n % 3, 7000 + n).as_str().into();
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.zone.clear());
+    cluster.run(5);
+    cluster.create(24, StreamSettings::default()).unwrap();
+    cluster.traffic.records_per_s = 4800.0;
+    cluster.make_history(1);
+    let assert_apart = |cluster: &Cluster| {
+        let groups = cluster.map.ledgers().iter().cloned().chain([cluster.map.voters().to_vec()]);
+        for nodes in cluster.open().iter().map(|open| open.replicas.clone()).chain(groups) {
+            let machines: BTreeSet<_> = nodes.iter().map(|id| (id.0 - 1) % 3).collect();
+            assert_eq!(machines.len(), 3, "{nodes:?}");
+        }
+    };
+
+    cluster.nodes[1].up = false;
+    cluster.run_until(120, |cluster| open_on(cluster, 1) == 0 && !has_seat(cluster, NodeId(2)));
+    cluster.run_until(120, Cluster::is_healthy);
+    assert_apart(&cluster);
+
+    (cluster.nodes[4].up, cluster.nodes[7].up, cluster.tally) = (false, false, Tally::default());
+    cluster.run(120);
+    assert_apart(&cluster);
+    assert_eq!(Tally { transfers: 0, ..cluster.tally }, Tally::default());
 }
 
 #[test]
