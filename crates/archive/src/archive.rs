@@ -21,7 +21,7 @@ pub struct Options {
     pub spot_check_bytes: u64,
     /// How fast it checks its files from then on.
     pub scrub_bytes_per_s: u64,
-    /// How much of that it may save up, and read at full speed.
+    /// How much of that it may save up, and read faster.
     pub scrub_burst_bytes: u64,
     /// The pause between one round of checking and the next.
     pub scrub_rest: Duration,

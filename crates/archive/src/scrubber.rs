@@ -20,11 +20,15 @@ use crate::Options;
 const LEAST_BYTES_A_FILE: u64 = 256 << 10;
 /// When files are sealed faster than they are read, the rest are left to the round.
 const MAX_FRESH: usize = 256;
+/// How many times the usual rate a burst goes at.
+const BURST_SPEED: u64 = 8;
 
 pub struct Scrubber {
     suspects: Pass,
     fresh: Pass,
     round: Pass,
+    /// Holds those two back while they spend their bursts, which would otherwise take the whole disk.
+    ceiling: Pace,
     round_at: Instant,
     rest: Duration,
     spot_check_bytes: u64,
@@ -59,6 +63,7 @@ impl Scrubber {
             },
             fresh: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             round: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
+            ceiling: Pace::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
             round_at: Instant::NEVER,
             rest: options.scrub_rest,
             spot_check_bytes: options.spot_check_bytes,
@@ -106,6 +111,7 @@ impl Scrubber {
     pub fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
         self.is_waiting = false;
         let was_suspect = self.suspects.files.contains(&partition);
+        self.ceiling.spend(now, if was_suspect { 0 } else { step.bytes });
         let passes = [&mut self.suspects, &mut self.fresh, &mut self.round];
         // If two passes are at the very same place, the step is as good for one as for the other.
         if let Some(pass) = passes.into_iter().find(|pass| pass.place == Some((partition, step.from))) {
@@ -127,13 +133,18 @@ impl Scrubber {
         if self.round.files.is_empty() {
             self.round_at = self.round_at.min(now + self.rest);
         }
-        let mut passes = [&mut self.suspects, &mut self.fresh, &mut self.round];
-        if let Some(pass) = passes.iter_mut().find(|pass| pass.due_at() <= now) {
+        let allowed_at = self.ceiling.ready_at();
+        let mut passes = [
+            (self.suspects.due_at(), &mut self.suspects),
+            (self.fresh.due_at().max(allowed_at), &mut self.fresh),
+            (self.round.due_at().max(allowed_at), &mut self.round),
+        ];
+        if let Some((_, pass)) = passes.iter_mut().find(|(due_at, _)| *due_at <= now) {
             pass.step(store);
             self.is_waiting = true;
             return Instant::NEVER;
         }
-        passes.iter().map(|pass| pass.due_at()).fold(self.round_at, Instant::min)
+        passes.iter().map(|(due_at, _)| *due_at).fold(self.round_at, Instant::min)
     }
 }
 
