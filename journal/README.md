@@ -59,6 +59,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
+- [One loop for a node, or partitions spread over cores](cores.md)
 - [Compression: measured, and left out](compression.md)
 - Bugs:
   - [The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)

@@ -104,7 +104,69 @@ a load average near 60** and no pinning, so the rates are rough and only the com
   233 splits. 675 took 10 to 30 ms, 60 took longer, and none took 100 ms. The longest stall was 155 ms, with the host short of
   CPU. By then chunks bypassed the page cache, so this does not say what caused the first version's stalls.
 
-## Still to do
+## Counting the copies
 
-At 256 partitions the entries are too small to be written once until a commit takes about 100 ms, and by then the p99 is
-over 250 ms. Below that, the shared log's one thread encodes, writes and syncs in turn. Overlapping those is the next step.
+With three nodes, a node sees every byte, leads a third of them, and relays two thirds of what its clients send.
+
+| step | for this share | copies, before | now | checksums | walks |
+|---|---|---|---|---|---|
+| from a client: frame put together, batch decoded | 1/3 | 2 | 2 | 1 | |
+| relayed: sent, and decoded by the leader | 2/9 | 2 | 1 | 2 | |
+| leader: checked, and put in a block | 1/3 | 1 | 1 | | 2 |
+| leader: sent to two followers | 1/3 | 2 | 0 | 2 | |
+| follower: decoded | 2/3 | 1 | 1 | 1 | |
+| applied: the digest | 1 | | | 1 | |
+| sorted into a chunk | 1 | 1 | 1 | 2 | 1 |
+| a page for one group, and its frame | 1/3 | 2 | 1 | 1 | 1 |
+| **a byte, on one node** | | **4.4** | **3.2** | **5.4** | **2** |
+| more, if its entry is small: payload, and sectors | 1 | 2 | 2 | 2, and parity | |
+
+The kernel's copies are not counted. Nor is the extra one for a peer's frame that is cut by the end of a read.
+
+The count matters less than what is in the cache. Copying a record into cold memory took 45 to 50 ns, whether by itself or in one
+large copy. Clearing the buffer first did not help. So we looked for waits on memory, and for work that was not needed at all:
+
+- **Blocks, batches and pages of 16 KiB go to the socket from where they lie,** in `df092e8`.
+- **Encoding a chunk** was a fifth of the profile, and half of that was sorting records and walking a cold block. Now it sorts plain
+  numbers, and reads the block through once before it walks it.
+- **Readers at the tail were served from the disk.** At 256 partitions each log could keep 64 KiB, which is less than one entry, and
+  a reader often had to wait for credit. Now the node keeps its newest 16 MiB, whichever logs they are in. Reads at 256 partitions
+  fell from 31 to 41 MB/s to under 10.
+- **A job woke two threads,** one to run it and one to wait for the next.
+
+Decoding into slices of the frame was not built. Those copies were 2% of the profile. The kernel would then be the one to write to
+cold memory, and one small entry could keep a whole read's buffer alive.
+
+## The disk is the limit
+
+One run each, in this order, on an idle AMD EPYC. Each is 2 s at half the rate and 4 s at the rate, which is 2.4 million a second at 16
+partitions and 1.8 million at 256. *Before* is `11e8a10`.
+
+| | partitions | saved, millions a second | records a CPU-second, thousands | loop, cores | the disk took, GB/s |
+|---|---|---|---|---|---|
+| before | 16 | 1.84 | 388 | 0.82 | 1.26 |
+| after | 16 | 1.94 | 462 | 0.71 | 1.30 |
+| before | 256 | 1.47 | 308 | 0.74 | 1.30 |
+| after | 256 | 1.38 | 336 | 0.61 | 1.14 |
+| after, under the profiler | 16 | 1.75 | 410 | 0.73 | 1.18 |
+| after, under the profiler | 256 | 1.46 | 322 | 0.67 | 1.14 |
+| huge pages | 16 | 1.93 | 467 | 0.65 | 1.07 |
+| huge pages | 256 | 1.60 | 377 | 0.67 | 1.44 |
+| an allocator that never gives memory back | 256 | 1.58 | 371 | 0.66 | 1.39 |
+| twice as much in flight from each client | 256 | 1.53 | 364 | 0.66 | 1.24 |
+| one small entry in flight instead of two | 256 | 1.41 | 350 | 0.57 | 1.11 |
+| 48 chunk threads instead of 16 | 256 | 1.22 | 297 | 0.61 | 1.28 |
+| 6 chunk threads | 256 | 0.97 | 280 | 0.55 | 1.15 |
+| written once from 32 KiB | 256 | 1.24 | 321 | 0.57 | 0.86 |
+| entries of up to 1 MiB | 16 | 1.42 | 431 | 0.58 | 0.98 |
+| dialling leaders | 256 | 1.46 | 374 | 0.61 | 1.18 |
+| before, again | 16 | 1.40 | 380 | 0.65 | 0.98 |
+| before, again | 256 | 1.30 | 301 | 0.64 | 1.15 |
+
+The changes save 8 to 16% of the CPU, and the rate does not follow. No core is full. The rate follows the disk, which three
+nodes share and which drifted by a quarter between the first run and its repeat. That hides whatever the variants did, so none was
+kept. Huge pages and the allocator's setting also cost 70 to 130 MB a node.
+
+Three times Kafka's rate at 256 partitions is 2.6 million records a second. Written only once on three replicas, that is 1.75 GB/s,
+and this disk never gave us more than 1.45. Kafka without fsync answers from the page cache, so a short run does not wait for
+the disk. **We guessed that copies were the limit, and on this machine they were not.**
