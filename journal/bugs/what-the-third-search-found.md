@@ -21,3 +21,8 @@ longest ago. It still tries one node at a time, at up to a second each, so six b
 **A cut-off leader said that it was busy.** It was also the client's home. Before it resigned it said "pending", and then "busy", which buys a
 home another 1.5 s. The client stayed for 3.8 s. A home that then finds no leader now loses that grace.
 Test: `having_been_busy_excuses_no_home_that_finds_no_leader`.
+
+**Two candidates tied for ever.** Replicas stand in the order of the voters that they can reach. With five replicas and one cut link, two each
+came second. They stood together and split the vote, and each one's request made the other drop its random wait and go by the order again. The
+term passed 45 in four seconds. A candidate that hears a rival now adds up to 150 ms by chance. This one would never have ended by itself.
+Scenario: `two_candidates_each_think_that_they_are_second_in_line`.

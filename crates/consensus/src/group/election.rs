@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use raft::StateRole;
 use rand::Rng;
 use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 
@@ -60,6 +61,11 @@ impl Group {
             let reluctance =
                 if around.reluctant || peers.is_slow(self.me) { RETRY.end } else { Duration::ZERO };
             self.stand_at = now.max(self.stands_aside_until) + STAGGER * ahead as u32 + courtesy + reluctance;
+            // Rivals that reach different voters may have the same place in the order, and would tie for ever.
+            if self.raw.raft.state == StateRole::Candidate && marks::rule("a split vote is settled by chance")
+            {
+                self.stand_at = self.stand_at + around.random.random_range(Duration::ZERO..RETRY.start);
+            }
         }
         if now >= self.stand_at || is_invited {
             self.invitation = None;

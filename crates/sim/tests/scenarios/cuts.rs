@@ -1,6 +1,8 @@
 //! Links that fail while the nodes at both ends are well, and every group has a majority.
 
+use tidelog_control::Standing;
 use tidelog_node::Purpose;
+use tidelog_sim::Weather;
 
 use crate::script::*;
 
@@ -99,6 +101,30 @@ fn a_home_hears_the_leader_that_has_resigned_and_not_its_successor() {
             s.hold(raft_to(Purpose::Stand, P1).except(raft(P1).from(new)));
             s.cut(&[Host::Node(home)], &[Host::Node(new)]);
             s.cut(&[Host::Node(old)], &[new, a, b].map(Host::Node));
+            s.save(Van(1));
+        });
+}
+
+#[test]
+fn two_candidates_each_think_that_they_are_second_in_line() {
+    Scenario::of(5, 1)
+        .with_stream(|stream| stream.replicas = 5)
+        .needs("a split vote is settled by chance")
+        .play(|s| {
+            let Standing::Open(partition) = s.map().standing(P1) else { unreachable!("it was just made") };
+            let [first, a, b, voter, dead] = s.nodes_of(&partition.replicas)[..] else { unreachable!() };
+            s.write_through(a);
+            s.save(Van(1));
+            s.set_weather(Weather { latency: ms(10), jitter: ms(0), ..Weather::FAIR });
+            // The first in line takes no part, and only `a` counts it.
+            s.hold(raft(P1).from(first).or(raft(P1).to(first)));
+            s.hold(raft_to(Purpose::Stand, P1).from(voter));
+            s.cut(&[Host::Node(first)], &[Host::Node(b)]);
+            [first, dead].into_iter().for_each(|node| s.kill(node));
+            s.start(first);
+            let votes = s.hold(raft(P1).to(voter));
+            s.wait(secs(3));
+            s.lift(votes);
             s.save(Van(1));
         });
 }
