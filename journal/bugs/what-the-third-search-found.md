@@ -26,3 +26,7 @@ Test: `having_been_busy_excuses_no_home_that_finds_no_leader`.
 came second. They stood together and split the vote, and each one's request made the other drop its random wait and go by the order again. The
 term passed 45 in four seconds. A candidate that hears a rival now adds up to 150 ms by chance. This one would never have ended by itself.
 Scenario: `two_candidates_each_think_that_they_are_second_in_line`.
+
+**A deposed leader kept saying "pending".** Its disk had stalled, so its followers elected another, which it could not hear. They had all its
+entries, so it had nothing to send them, and never learnt. It was a client's home, and kept that client waiting. A stalled leader now sends a
+heartbeat, at most twice a second. Scenario: `a_stalled_leader_is_a_home_and_cannot_hear_its_successor`.

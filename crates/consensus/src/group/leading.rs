@@ -20,6 +20,8 @@ const SPARSEST_NUDGES: u32 = 8;
 const SNAPSHOT_NUDGES: u32 = 40;
 /// How long writes wait for a successor to take over.
 const HANDOVER_TIME: Duration = Duration::from_millis(500);
+/// How often, at most, a leader whose disk has stalled asks whether it has been deposed.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// How far behind a follower may be and still count as keeping up, in entries.
 const KEEPING_UP: u64 = 64;
 
@@ -41,6 +43,7 @@ pub(super) struct Tenure {
     handover_until: Instant,
     /// Writes get a turn between a handover that failed and the next.
     no_handover_before: Instant,
+    no_check_before: Instant,
     last_change_of_members: u64,
     rounds_wanted: u64,
     rounds_begun: u64,
@@ -57,6 +60,7 @@ impl Tenure {
             probed_again: Vec::new(),
             handover_until: Instant::NEVER,
             no_handover_before: Instant::default(),
+            no_check_before: Instant::default(),
             last_change_of_members: 0,
             rounds_wanted: 0,
             rounds_begun: 0,
@@ -239,6 +243,7 @@ impl Group {
         if around.reluctant {
             self.hand_over(None, around);
         }
+        self.check_if_deposed(now);
         self.begin_round();
         if now >= self.tenure().nudge_at {
             self.tenure().nudge_at = Instant::NEVER;
@@ -247,6 +252,17 @@ impl Group {
         let owed = self.raw.raft.pending_read_count() > 0 || self.wanting(around.peers).next().is_some();
         if owed && self.tenure().nudge_at == Instant::NEVER {
             self.tenure().nudge_at = now + NUDGE_EVERY;
+        }
+    }
+
+    /// Followers depose a stalled leader. It has nothing more to send them, and may not hear its successor.
+    fn check_if_deposed(&mut self, now: Instant) {
+        if self.has_stalled_disk(now)
+            && now >= self.tenure().no_check_before
+            && marks::rule("a stalled leader asks whether it has been deposed")
+        {
+            self.tenure().no_check_before = now + CHECK_EVERY;
+            self.raw.ping();
         }
     }
 

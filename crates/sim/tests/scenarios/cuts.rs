@@ -128,3 +128,15 @@ fn two_candidates_each_think_that_they_are_second_in_line() {
             s.save(Van(1));
         });
 }
+
+#[test]
+fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
+    Scenario::of(3, 1).needs("a stalled leader asks whether it has been deposed").play(|s| {
+        let [old, new, other] = s.members(P1);
+        s.write_through(old);
+        s.save(Van(1));
+        s.hold(raft_to(Purpose::Stand, P1).from(other).or(raft(P1).from(new).to(old)));
+        s.stall_disk(old, secs(20));
+        s.save(Van(1));
+    });
+}
