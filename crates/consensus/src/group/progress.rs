@@ -44,11 +44,16 @@ pub(super) struct Unsynced {
 }
 
 impl Group {
-    /// Does all that can be done now, and hands whatever has been committed to `apply`.
-    pub fn advance(&mut self, around: &mut Surroundings<'_>, mut apply: impl FnMut(Committed<'_>)) {
+    /// Hands over the snapshot that [`applied`](Self::applied) already counts, unless that has been done.
+    pub fn restore(&mut self, apply: impl FnOnce(Committed<'_>)) {
         if let Some(state) = self.restored.take() {
             apply(Committed::Snapshot(&state));
         }
+    }
+
+    /// Does all that can be done now, and hands whatever has been committed to `apply`.
+    pub fn advance(&mut self, around: &mut Surroundings<'_>, mut apply: impl FnMut(Committed<'_>)) {
+        self.restore(&mut apply);
         self.replay(around.now.instant, &mut apply);
         self.mind_inquiry(around);
         if self.replay_at != Instant::NEVER {
@@ -73,9 +78,7 @@ impl Group {
                 return;
             }
             let committed = self.write_ready(around);
-            if let Some(state) = self.restored.take() {
-                apply(Committed::Snapshot(&state));
-            }
+            self.restore(&mut *apply);
             for entry in committed {
                 self.apply(&entry_from_library(entry), apply);
             }

@@ -95,8 +95,10 @@ impl Replica {
     pub fn open(spec: Spec, trust: Trust, mut tuning: Tuning, around: &mut Surroundings<'_>) -> Self {
         // Partitions that opened together would otherwise all save their snapshots at the same moment.
         tuning.snapshot_after_bytes += around.random.random_range(0..=tuning.snapshot_after_bytes);
-        let group = Group::open(LogId::Partition(spec.id), &spec.replicas, trust, around);
-        let state = State::new(spec.opens_at);
+        let mut group = Group::open(LogId::Partition(spec.id), &spec.replicas, trust, around);
+        let mut state = State::new(spec.opens_at);
+        // Its first turn may be put off, and the node looks at its state meanwhile.
+        group.restore(|snapshot| state.take_in(snapshot));
         Self {
             group,
             spec,
