@@ -1,6 +1,6 @@
 # What the third search found
 
-Each of these missed the five seconds of P4 in one or two of some 100,000 seeds. None lost anything. The same search found
+Each of the first six missed the five seconds of P4 in one or two of some 200,000 seeds. None lost anything. The same search found
 [a majority that counted a doubted replica](longest-log-could-not-lead.md).
 
 **Descriptions filled a link.** An operator kept asking for a lineage of 90 kB over links of 500 kB/s. A caller asks again after 300 ms, and each
@@ -30,3 +30,13 @@ Scenario: `two_candidates_each_think_that_they_are_second_in_line`.
 **A deposed leader kept saying "pending".** Its disk had stalled, so its followers elected another, which it could not hear. They had all its
 entries, so it had nothing to send them, and never learnt. It was a client's home, and kept that client waiting. A stalled leader now sends a
 heartbeat, at most twice a second. Scenario: `a_stalled_leader_is_a_home_and_cannot_hear_its_successor`.
+
+## Two that were worse
+
+**A replica had a snapshot's position and not its state.** A node had just been made to put off some replicas' first turns after a start. A
+snapshot was taken in only in that turn, so until then the replica looked empty. The check that replicas agree caught it in two seeds, within
+a quarter of an hour. We saw no client given a wrong answer. A replica now takes in its snapshot as it is opened. There is no scenario.
+
+**One machine got two votes again.** A voter was being replaced, another was wiped, and then the newcomer became unfit. The controller gave its
+place to the wiped machine's successor, beside the dead voter of that machine. Its next wipe ended the metadata group. A newcomer may now not
+share an address with a voter that stays. Scenario: `a_voter_is_wiped_while_another_waits_for_a_newcomer_that_then_dies`.

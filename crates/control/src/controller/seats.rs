@@ -2,7 +2,7 @@
 //!
 //! One seat changes at a time, and the next waits until Raft's membership has caught up.
 
-use tidelog_protocol::{LogId, NodeId};
+use tidelog_protocol::{LogId, NodeId, marks};
 
 use super::census::Fitness;
 use super::survey::Survey;
@@ -78,8 +78,15 @@ fn newcomer(survey: &Survey, stayers: &[NodeId], sitting: &[NodeId], decided: &[
             decided.iter().filter(|it| matches!(it, Change::Seat(_, voters) if voters.contains(id)));
         survey.map.groups().filter(|(_, voters)| voters.contains(id)).count() + promised.count()
     };
+    // A wiped voter's successor takes that voter's seat, and no other. Or the next wipe would cost two votes.
+    let address = |id: &NodeId| survey.map.member(*id).map(|member| &member.address);
+    let succeeds_a_stayer = |id: &NodeId| {
+        stayers.iter().any(|stayer| address(stayer) == address(id))
+            && marks::rule("a wiped voter's successor takes no other's seat")
+    };
     let nodes = survey.map.nodes().map(|node| node.member.id);
     nodes
+        .filter(|id| !succeeds_a_stayer(id))
         .filter(|id| !sitting.contains(id) && survey.fitness(*id) <= Fitness::Slow)
         .filter(|id| survey.may_join(*id, stayers, FEWEST_VOTERS.max(stayers.len() + 1)))
         .min_by_key(|id| (survey.fitness(*id), survey.crowding(survey.zone(*id), stayers), seats(id)))

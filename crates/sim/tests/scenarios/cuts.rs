@@ -120,11 +120,11 @@ fn two_candidates_each_think_that_they_are_second_in_line() {
             s.hold(raft(P1).from(first).or(raft(P1).to(first)));
             s.hold(raft_to(Purpose::Stand, P1).from(voter));
             s.cut(&[Host::Node(first)], &[Host::Node(b)]);
-            [first, dead].into_iter().for_each(|node| s.kill(node));
-            s.start(first);
-            let votes = s.hold(raft(P1).to(voter));
+            [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
+            [first, a, b, voter].into_iter().for_each(|node| s.start(node));
+            let votes = s.hold(raft_to(Purpose::TrialVote, P1));
             s.wait(secs(3));
-            s.lift(votes);
+            s.release(votes);
             s.save(Van(1));
         });
 }
@@ -135,8 +135,12 @@ fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
         let [old, new, other] = s.members(P1);
         s.write_through(old);
         s.save(Van(1));
-        s.hold(raft_to(Purpose::Stand, P1).from(other).or(raft(P1).from(new).to(old)));
+        s.hold(raft_to(Purpose::Stand, P1).from(other));
         s.stall_disk(old, secs(20));
-        s.save(Van(1));
+        let write = s.send(Van(1));
+        // Both followers hear that it is committed, so there is nothing more to tell them.
+        s.wait(ms(300));
+        s.hold(raft(P1).from(new).to(old));
+        s.saved(write);
     });
 }
