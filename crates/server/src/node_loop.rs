@@ -68,7 +68,7 @@ impl NodeLoop {
 
             // The disk goes first, so that it works while the sockets are written.
             self.gate.node.take_jobs(&mut jobs);
-            jobs.drain(..).for_each(|job| self.lanes.submit(job));
+            self.lanes.submit(&mut jobs, self.sockets.is_lull(now.instant));
             self.sockets.flush().context("cannot start a thread to send with")?;
             let took = self.clock.instant() - now.instant;
             self.busy += took;

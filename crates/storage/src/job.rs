@@ -21,6 +21,7 @@ pub enum Lane {
 /// Blocking work on the disk.
 pub struct Job {
     lane: Lane,
+    pub(crate) can_wait: bool,
     work: Box<dyn FnOnce() -> Outcome + Send>,
 }
 
@@ -29,12 +30,17 @@ pub struct Done(pub(crate) Outcome);
 
 impl Job {
     pub(crate) fn new(lane: Lane, work: impl FnOnce() -> Outcome + Send + 'static) -> Self {
-        Self { lane, work: Box::new(work) }
+        Self { lane, can_wait: false, work: Box::new(work) }
     }
 
     /// Where it must run.
     pub fn lane(&self) -> Lane {
         self.lane
+    }
+
+    /// Whether it only moves what is already safe, and so may be put off for a moment while the disk is needed.
+    pub fn can_wait(&self) -> bool {
+        self.can_wait
     }
 
     /// Does the work.

@@ -13,6 +13,8 @@ pub struct Options {
     /// An entry of this size ends its chunk, and is worth a sync of its own to keep it out of the
     /// write-ahead log.
     pub large_entry_bytes: usize,
+    /// That makes it wait for two syncs in a row, so it is done only while this much is unsynced.
+    pub placing_after_bytes: usize,
     /// Roughly the most that the write-ahead log keeps, and so the most that a restart reads. Its files
     /// start at a small fraction of this and grow with the load.
     pub wal_bytes: u64,
@@ -32,6 +34,7 @@ impl Default for Options {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
             large_entry_bytes: 64 << 10,
+            placing_after_bytes: 2 << 20,
             wal_bytes: 128 << 20,
             cache_bytes: 32 << 20,
             inline_snapshot_bytes: 16 << 10,
@@ -47,6 +50,7 @@ impl Options {
         chunk_bytes: 512,
         chunk_entries: 8,
         large_entry_bytes: 160,
+        placing_after_bytes: 0,
         wal_bytes: 64 << 10,
         cache_bytes: 2 << 10,
         inline_snapshot_bytes: 64,

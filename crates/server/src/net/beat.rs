@@ -1,9 +1,9 @@
 //! When a crowd of clients is served.
 //!
 //! A gateway sends one small record at a time, and waking, reading and answering for each would be most of a
-//! node's work. So a node with many active clients serves them together, in strokes. Some strokes are also
-//! beats, on which the node passes on the writes that it has been holding. The others let it send back early
-//! a write that has gone astray, so that its producer can still catch the beat.
+//! node's work. So a node with many active clients serves them together, in two strokes a period. On the beat
+//! it also passes on the writes that it has been holding. The offbeat lets it send back early a write that has
+//! gone astray, so that its producer can still catch the beat.
 //!
 //! A node with few active clients has little to gain, and serves each at once.
 
@@ -13,7 +13,8 @@ use tidelog_protocol::Instant;
 
 /// How much of a period each active client justifies.
 const PERIOD_PER_CLIENT: Duration = Duration::from_micros(100);
-const STROKES_PER_PERIOD: u32 = 2;
+/// How far into a period the offbeat comes. By then most of the beat's writes are saved.
+const OFFBEAT_PERCENT: u32 = 60;
 /// How much of a period a node waits for the writes that the others have passed on.
 const GATHERING_PERCENT: u32 = 20;
 /// How long active clients are counted before the period is reconsidered.
@@ -24,6 +25,7 @@ pub(super) struct Beat {
     /// Zero while clients are served at once.
     period: Duration,
     next_stroke_at: Instant,
+    lull_at: Instant,
     /// The last beat, in periods since the Unix epoch.
     last_beat: u128,
     /// Numbers the present count, so that each client is counted once.
@@ -42,8 +44,17 @@ pub(super) enum Stroke {
 
 impl Beat {
     pub fn new(longest: Duration) -> Self {
-        let (period, next_stroke_at, last_beat, census_ends_at, active_clients) = Default::default();
-        Self { longest, period, next_stroke_at, last_beat, census: 1, census_ends_at, active_clients }
+        let (period, next_stroke_at, lull_at, last_beat, census_ends_at, active_clients) = Default::default();
+        Self {
+            longest,
+            period,
+            next_stroke_at,
+            lull_at,
+            last_beat,
+            census: 1,
+            census_ends_at,
+            active_clients,
+        }
     }
 
     pub fn period(&self) -> Duration {
@@ -74,14 +85,20 @@ impl Beat {
         if now < self.due() {
             return None;
         }
-        let into = |span: Duration| Duration::from_nanos((wall.as_nanos() % span.as_nanos().max(1)) as u64);
-        let gap = self.period / STROKES_PER_PERIOD;
-        self.next_stroke_at = now + (gap - into(gap));
+        let into_period = Duration::from_nanos((wall.as_nanos() % self.period.as_nanos()) as u64);
+        let at = |percent: u32| now + (self.period * percent / 100).saturating_sub(into_period);
+        self.lull_at = at(OFFBEAT_PERCENT);
+        self.next_stroke_at = if now < self.lull_at { self.lull_at } else { at(100) };
         let beat = wall.as_nanos() / self.period.as_nanos();
         if std::mem::replace(&mut self.last_beat, beat) == beat {
             return Some(Stroke::Offbeat);
         }
-        Some(Stroke::Beat(now + (self.period * GATHERING_PERCENT / 100).saturating_sub(into(self.period))))
+        Some(Stroke::Beat(at(GATHERING_PERCENT)))
+    }
+
+    /// From the offbeat to the next beat, or always if there is none.
+    pub fn is_lull(&self, now: Instant) -> bool {
+        now >= self.lull_at
     }
 
     /// When it next strikes.
@@ -119,7 +136,7 @@ mod tests {
         let mut beat = beat_for(5000);
         let mut strike_at = |ms: u32| beat.strike(Instant(0) + ms * MS, (1201 + ms) * MS);
         assert_eq!(strike_at(0), Some(Stroke::Beat(Instant(0) + 3 * MS)));
-        assert_eq!([8, 9, 18].map(&mut strike_at), [None, Some(Stroke::Offbeat), None]);
+        assert_eq!([10, 11, 18].map(&mut strike_at), [None, Some(Stroke::Offbeat), None]);
         assert_eq!(strike_at(19), Some(Stroke::Beat(Instant(0) + 23 * MS)));
     }
 

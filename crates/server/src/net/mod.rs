@@ -143,6 +143,11 @@ impl Sockets {
         self.beat.period()
     }
 
+    /// Whether the last beat's writes have had their time to be synced, or there is no beat.
+    pub fn is_lull(&self, now: Instant) -> bool {
+        self.beat.is_lull(now)
+    }
+
     /// Sleeps until `due`, unless a socket is ready, mail arrives, the last turn left work or it is time to
     /// serve the crowd.
     pub fn wait(&mut self, clock: &Clock, due: Instant, service: &mut impl Service) -> io::Result<()> {

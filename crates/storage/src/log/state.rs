@@ -140,8 +140,11 @@ impl State {
     }
 
     /// Records entries of which the one at `index` is large. Their write waits for them to be placed, unless
-    /// that would leave it waiting for [`Lane::Write`].
+    /// the write-ahead log is keeping up, or that would leave it waiting for [`Lane::Write`].
     pub fn record_large(&mut self, append: Op, index: u64, shared: &Shared) {
+        if shared.wal.borrow().unsynced_bytes() < shared.options.placing_after_bytes {
+            return self.record(append, shared);
+        }
         self.last_large = index;
         if self.job == Some(Lane::Write) || !self.may_place(shared) {
             return self.record(append, shared);

@@ -91,6 +91,9 @@ impl Store {
             });
             Ok(())
         });
+        // A log has one job at a time, and one with large entries may soon need it to place them.
+        let can_wait = state.job == Some(Lane::Chunks) && state.last_large <= state.content.outline.settled();
+        self.jobs.last_mut().into_iter().for_each(|job| job.can_wait = can_wait);
     }
 
     pub(super) fn count_written(&mut self, chunks: &[Chunk]) {
