@@ -3,7 +3,7 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
-use tidelog_protocol::{Instant, Offset, Partition, PartitionId};
+use tidelog_protocol::{Instant, NodeId, Offset, Partition, PartitionId};
 use tidelog_replica::{Phase, Replica, Supply};
 use tidelog_storage::Store;
 
@@ -12,7 +12,7 @@ use crate::Node;
 impl Node {
     pub(crate) fn turn_feeds(&mut self, net: &mut dyn Network) -> Instant {
         let (base, map, partitions) = (&mut self.base, self.map.map(), &self.partitions);
-        let supply = |id, store: &Store| supply(id, partitions.replica(id), map, store);
+        let supply = |id, store: &Store| supply(id, store.node(), partitions.replica(id), map, store);
         self.feeds.turn(base.now.instant, supply, (&mut base.store, &mut base.last_ticket), net)
     }
 
@@ -22,7 +22,7 @@ impl Node {
     }
 }
 
-fn supply(id: PartitionId, replica: Option<&Replica>, map: &Map, store: &Store) -> Supply {
+fn supply(id: PartitionId, me: NodeId, replica: Option<&Replica>, map: &Map, store: &Store) -> Supply {
     let sealed =
         || succession(id, replica, map).map_or(Supply::Absent, |(start, it)| Supply::Sealed(start, it));
     match replica {
@@ -31,7 +31,7 @@ fn supply(id: PartitionId, replica: Option<&Replica>, map: &Map, store: &Store) 
         Some(replica) if replica.group.is_demoted() => Supply::Absent,
         Some(replica) if *replica.phase() == Phase::Reserved => Supply::Coming,
         Some(replica) => match replica.group.leader() {
-            Some(_) => Supply::Open(replica.offsets(), None),
+            Some(leader) => Supply::Open(replica.offsets(), (leader != me).then_some(leader)),
             None => Supply::Stranded(replica.offsets()),
         },
         None if map.standing(id) == Standing::Unborn => Supply::Coming,

@@ -157,7 +157,6 @@ impl Replica {
     /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
         let (state, mut phase_may_have_changed) = (&mut self.state, false);
-        let applied_before = self.group.applied().index;
         self.group.advance(around, |committed| match committed {
             Committed::Snapshot(bytes) => *state = codec::decode(bytes).expect(UNREADABLE),
             Committed::Entry { position, command, block } => {
@@ -167,8 +166,7 @@ impl Replica {
                 effects.extend((!block.is_empty()).then(|| Effect::Committed(block.clone())));
             }
         });
-        // Followers have readers, who should not wait for the next entry to hear of this one.
-        if phase_may_have_changed || (self.lead.is_some() && self.group.applied().index > applied_before) {
+        if phase_may_have_changed {
             self.group.announce_commit();
             self.commit(around, effects);
         }

@@ -208,15 +208,15 @@ impl Feed {
         from
     }
 
-    /// Readers are spread over the holders, and each keeps to as few nodes as it can.
+    /// A tail comes soonest from the leader, which is listed first. History is spread over the holders.
     fn choose<'k>(&self, known: &'k Known, supplies: &mut Supplies) -> Option<&'k Member> {
         let trusted = |holder: &Member| supplies.holders.trusts(supplies.now, holder.id);
         let is_picky = self.rounds.failures() < ROUNDS_OF_TRUSTED_ONLY && known.holders.iter().any(trusted);
         let untried = known.holders.iter().filter(|holder| !self.tried.contains(&holder.id));
         untried.filter(|holder| !is_picky || trusted(holder)).min_by_key(|holder| {
             let is_shunned = supplies.holders.shuns(supplies.now, holder.id);
-            let spread = (!supplies.holders.is_connected(holder.id), supplies.random.random::<u32>());
-            (is_shunned, !trusted(holder), spread)
+            let spread = || (!supplies.holders.is_connected(holder.id), supplies.random.random::<u32>());
+            (is_shunned, !trusted(holder), known.is_sealed().then(spread))
         })
     }
 
