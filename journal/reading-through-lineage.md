@@ -54,6 +54,17 @@ At first a reader dropped a hint that named a leader whom it distrusted. Reading
 once, so after a restart the reader would have stayed on a follower until the next reshard. Following the hint blindly would
 stall it each time that the leader is out of its reach. Now it pings the leader, and moves once that has answered.
 
+### The slow node is also a home
+
+On real nodes, readers that started just after a node was slowed by 500 ms lost 1.5 s, not 0.4. The model had not shown it,
+since its fault came after the start. A ninth of them had that node as their home, and a reader asks three questions in a row
+before it reads. Each answer came soon enough to pass for a sign of life.
+
+Merging the questions would still leave 500 ms on top of the holder's 400. So a reader now leaves a home that has not said its first
+word within 200 ms. It does so only once, since leaving again and again is how [a storm of handshakes](bugs/handshake-storm.md) began.
+The last of 50 narrow readers finished after 0.70 and 0.75 s, against 1.55 and 1.94. With the node paused it was 0.7 s against 1.1.
+Those are alternating runs on a busy machine, with no live writes.
+
 ## Memory
 
 A reader gives each subscription *credit* for so many bytes. That alone does not bound its memory, since each of thousands
