@@ -249,14 +249,19 @@ fn one_nodes_syncs_are_slow() {
 /// Found on real processes: `journal/bugs/slow-syncs-cap-a-producer.md`.
 #[test]
 fn a_producer_keeps_up_while_every_disk_is_slow() {
-    for sync_ms in [450, 700] {
+    for (sync_ms, always_places) in [(450, false), (450, true), (700, false), (700, true)] {
         let mut scenario = Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default());
-        if sync_ms == 700 {
-            scenario = scenario
-                .needs("a queue is given time for its syncs")
-                .needs("a leader says that a probe is pending");
+        // A placed entry takes two syncs on each replica, which makes for the longest silences.
+        if always_places {
+            scenario = scenario.with_nodes(|config| config.storage.placing_after_bytes = 0);
         }
-        scenario.variant(format!("{sync_ms} ms")).play(|s| {
+        if sync_ms == 700 {
+            scenario = scenario.needs("a queue is given time for its syncs");
+        }
+        if sync_ms == 700 && always_places {
+            scenario = scenario.needs("a leader says that a probe is pending");
+        }
+        scenario.variant(format!("{sync_ms} ms, always placing: {always_places}")).play(|s| {
             s.save(Van(1));
             s.slow_all_disks(ms(sync_ms));
             let mut writes = Vec::new();
