@@ -45,7 +45,8 @@ keeps a 4 MiB page for each size between 64 and 512 KiB, in each thread, and bat
 | given back at once | 91 | 58 |
 | **no 4 MiB pages** | 80 and 74 | 91 and 98 |
 
-Giving memory back at once would cost a system call and page faults for each large buffer. So `.cargo/config.toml` turns those pages off. We have not timed either.
+Giving memory back at once would cost a system call and page faults for each large buffer. So `.cargo/config.toml` turns those pages off.
+We have not timed either.
 At the default of 512 MiB, overload.toml's highest peak had been 474 MB. In two runs since it was 163 and 239.
 
 The limit is still kept by slack, and not by measuring the process. Tables of keys and producers are outside it, since refusing

@@ -80,4 +80,4 @@ We also tried a least window of 4 lanes instead of 16, with 4,000 pools. It wast
   once in each of two runs. First it was the restart of every node, at 10 s, which the change to replay brought to 4.6. Then it was
   a wipe, at 12 s, while the shared disk stalled under every node.
 - **One of the runs at the full rate missed it too**, with 7.3 s, when the shared disk stalled as a node was killed. An election takes
-  four syncs.
+  four syncs. The next two, with seeds 1 and 2 on ten shared cores, passed: writes resumed within 2.4 s.
