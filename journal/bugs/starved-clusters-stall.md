@@ -78,6 +78,6 @@ We also tried a least window of 4 lanes instead of 16, with 4,000 pools. It wast
   end. But it took 14 network bytes for each saved byte, and clients changed homes up to 3,000 times a second.
 - **The time limits need some processor.** `chaos.toml --rate-scale 0.1` on two shared cores kept up with its load, but missed the 5 s
   once in each of two runs. First it was the restart of every node, at 10 s, which the change to replay brought to 4.6. Then it was
-  a wipe, at 12 s, while the shared disk stalled under every node.
+  a wipe, at 12 s, while the shared disk stalled under every node. On three cores it passed, within 4.1 s.
 - **One of the runs at the full rate missed it too**, with 7.3 s, when the shared disk stalled as a node was killed. An election takes
   four syncs. The next two, with seeds 1 and 2 on ten shared cores, passed: writes resumed within 2.4 s.
