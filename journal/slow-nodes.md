@@ -64,3 +64,19 @@ leads nothing and feeds no reader. With 100 records a second that failed in one 
 timings cleared the suspect, and the slower the node, the fewer timings there were. One timing is now enough to keep up an accusation.
 
 In 500 seeds the last slow record then came after about 2 s, and at worst after 4.5 s. The worst still have a report with no timing at all.
+
+## On an idle machine
+
+The day's counts, at its peak of 300,000 records a second on 250 partitions. Delivery p99 in ms, one run each:
+
+| fault | before | 1st | 2nd | 3rd | 4th | 5th | 6th | next 5 s |
+|---|---|---|---|---|---|---|---|---|
+| a leader, by 500 ms | 104 | 2,458 | 1,958 | 991 | 504 | 215 | 115 | 135 |
+| a leader's syncs, by 200 ms | 32 | 33 | 971 | 440 | 53 | 39 | 39 | 68 |
+
+We do not know the cause of the 68. [The whole day](../docs/performance.md#one-slow-node) had 35 there. In both days the node was shunned once, and
+stayed so for the 75 s of its fault.
+
+We had not expected the first row's floor. A workload that slows or cuts the network has all its traffic passed through the benchmark's proxies from the
+start. All three such runs had a median wait of about 50 ms and took far more of the machine, and the three without had 21 ms. So the first row
+shows that the fault is over in 5 s, and cannot show 50 ms. That needs a delay in the network itself, on separate machines.
