@@ -16,6 +16,8 @@ const NUDGE_EVERY: Duration = Duration::from_millis(50);
 /// The heartbeats then thin out, to one in this many nudges. Each draws entries, which a follower that has no
 /// room only drops.
 const SPARSEST_NUDGES: u32 = 8;
+/// The same if all that it lacks is news of a commit. In a quiet group the next entry usually brings that.
+const NEWS_WITHIN: Duration = Duration::from_millis(500);
 /// How many nudges a snapshot may go unanswered.
 const SNAPSHOT_NUDGES: u32 = 40;
 /// How long writes wait for a successor to take over.
@@ -249,9 +251,8 @@ impl Group {
             self.tenure().nudge_at = Instant::NEVER;
             self.nudge(around.peers);
         }
-        let owed = self.raw.raft.pending_read_count() > 0 || self.wanting(around.peers).next().is_some();
-        if owed && self.tenure().nudge_at == Instant::NEVER {
-            self.tenure().nudge_at = now + NUDGE_EVERY;
+        if let Some(patience) = self.patience_with_followers(around.peers) {
+            self.tenure().nudge_at = self.tenure().nudge_at.min(now + patience);
         }
     }
 
@@ -264,6 +265,14 @@ impl Group {
             self.tenure().no_check_before = now + CHECK_EVERY;
             self.raw.ping();
         }
+    }
+
+    /// How soon to nudge, if any follower owes an answer.
+    fn patience_with_followers(&self, peers: &dyn Peers) -> Option<Duration> {
+        let last = self.raw.raft.raft_log.last_index();
+        let lags =
+            self.wanting(peers).map(|(_, it)| if it.matched < last { NUDGE_EVERY } else { NEWS_WITHIN });
+        lags.chain((self.raw.raft.pending_read_count() > 0).then_some(NUDGE_EVERY)).min()
     }
 
     fn begin_round(&mut self) {

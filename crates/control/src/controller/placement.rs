@@ -3,12 +3,15 @@
 //! Replicas have a machine each, if there are that many. Each goes to the fittest node; among those, to the
 //! zone that the partition uses least; and there, to the node with the least load. Load is counted as it will
 //! be once every reshard under way has finished, so a hundred placements in one tick do not all pick the same node.
+//!
+//! In a large cluster, nodes that already share a partition are put together again where their load
+//! allows. A node then replicates with a few *partners*, however many partitions it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 use tidelog_protocol::wire::{Refusal, Reshard};
-use tidelog_protocol::{FastMap, NodeId, Partition, PartitionId, Random, StreamId};
+use tidelog_protocol::{FastMap, FastSet, NodeId, Partition, PartitionId, Random, StreamId};
 
 use super::census::Fitness;
 use super::survey::{Survey, Wish, parents};
@@ -20,6 +23,10 @@ const TRICKLE_PER_S: f64 = 500.0;
 const BYTES_PER_RECORD: f64 = 1000.0;
 /// What a replica weighs before it has any load. One with the mean load weighs twice this.
 pub(super) const IDLE_WEIGHT: f64 = 1.0;
+/// Up to this many nodes are all each other's peers anyway, and mixing them spreads the work of a repair.
+const FEW_NODES: usize = 12;
+/// Sharing a partition with a stranger counts as this many times the replica's own weight.
+const STRANGER_COST: f64 = 1.5;
 
 #[derive(Debug)]
 pub(super) struct Placer {
@@ -38,6 +45,8 @@ pub(super) struct Host {
     pub leads: usize,
     zone: usize,
     machine: usize,
+    /// The nodes that it shares an open partition with, and itself.
+    partners: FastSet<NodeId>,
 }
 
 impl Placer {
@@ -48,7 +57,8 @@ impl Placer {
             let (id, unused) = (node.member.id, zones.len());
             let zone = *zones.entry(&node.zone).or_insert(unused);
             let machine = *machines.entry(node.member.address.host()).or_insert(hosts.len());
-            hosts.push(Host { id, fitness: survey.fitness(id), load: 0.0, leads: 0, zone, machine });
+            let (fitness, partners) = (survey.fitness(id), FastSet::default());
+            hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, partners });
         }
         hosts.shuffle(random);
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
@@ -118,14 +128,17 @@ impl Placer {
         let by_machine = survey.has_machines_for(count);
         let are_apart = |a: &Host, b: &Host| if by_machine { a.machine != b.machine } else { a.id != b.id };
         let mut chosen: Vec<&Host> = Vec::with_capacity(count);
+        let stranger_cost = if self.hosts.len() > FEW_NODES { STRANGER_COST * weight } else { 0.0 };
         for _ in 0..count {
             let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
             let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
-            let best = others.min_by(|a, b| {
+            let strangers = |host: &Host| chosen.iter().filter(|it| !it.partners.contains(&host.id)).count();
+            let costed = others.map(|host| (host, host.load + stranger_cost * strangers(host) as f64));
+            let best = costed.min_by(|(a, a_cost), (b, b_cost)| {
                 let by_rank = (a.fitness, crowding(a)).cmp(&(b.fitness, crowding(b)));
-                by_rank.then(a.load.total_cmp(&b.load)).then(a.leads.cmp(&b.leads))
+                by_rank.then(a_cost.total_cmp(b_cost)).then(a.leads.cmp(&b.leads))
             });
-            chosen.extend(best);
+            chosen.extend(best.map(|(host, _)| host));
         }
         self.settle(chosen.iter().map(|host| host.id).collect(), weight)
     }
@@ -165,7 +178,12 @@ impl Placer {
     }
 
     fn add(&mut self, replicas: &[NodeId], leader: Option<NodeId>, weight: f64) {
-        replicas.iter().for_each(|id| self.update(*id, |host| host.load += weight));
+        for id in replicas {
+            self.update(*id, |host| {
+                host.load += weight;
+                host.partners.extend(replicas);
+            });
+        }
         leader.into_iter().for_each(|id| self.update(id, |host| host.leads += 1));
     }
 

@@ -1,5 +1,7 @@
 //! The count follows the load both ways, and nothing moves while the load does not.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{Autoscale, HashRange, KeyHash, StreamSettings};
 
@@ -99,6 +101,13 @@ fn a_thousand_nodes_follow_a_ramp_at_eight_records_a_partition() {
     assert!(day.steady("later", 20, 32_000.0).reshards() < 40);
     let nodes = day.cluster.status().nodes;
     assert!(nodes.iter().all(|node| (5..=20).contains(&node.open_replicas) && node.leads <= 8));
+    let open = day.cluster.open();
+    let pairs: BTreeSet<_> = open
+        .iter()
+        .flat_map(|it| [0, 1, 2].map(|n| BTreeSet::from([it.replicas[n], it.replicas[(n + 1) % 3]])))
+        .collect();
+    println!("{} pairs", pairs.len());
+    assert!(2 * pairs.len() <= 4 * nodes.len(), "a node has at most four partners on average");
 }
 
 #[test]
