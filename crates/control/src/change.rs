@@ -56,6 +56,8 @@ pub enum Change {
     ForcedSeal(ForcedSeal),
     /// Names the nodes that are too slow to lead, or to be a client's home.
     Slow(BTreeSet<NodeId>),
+    /// These nodes, and no others, have stopped reporting.
+    Silent(BTreeSet<NodeId>),
 }
 
 /// One run of one node, as it described itself.

@@ -148,6 +148,13 @@ impl Census {
         self.shunned_until.iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
+    /// The nodes that have had time to report and have not. The last controller's word stands until they do.
+    pub fn silent(&self, now: Instant, map: &Map) -> BTreeSet<NodeId> {
+        let has_had_time = |id| map.silent().contains(&id) || !self.downtime(now, map, id).is_zero();
+        let ids = map.nodes().filter(|node| !node.superseded).map(|node| node.member.id);
+        ids.filter(|id| !self.is_up(now, map, *id) && has_had_time(*id)).collect()
+    }
+
     /// The time of day as most nodes have it.
     pub fn clock(&self, now: Now) -> Timestamp {
         self.clock.map_or(now.wall, |then| later(then.wall, now.instant - then.instant))

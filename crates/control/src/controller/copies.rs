@@ -4,7 +4,7 @@
 //! others have reported the file. So a copy that fails costs nothing, and a dead node that comes back in
 //! the middle still has its file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{NodeId, PartitionId};
 
@@ -15,6 +15,8 @@ use crate::{Change, NodeInfo};
 
 /// The most files that one tick looks at for one node, or finishes moving.
 const FILES_PER_TICK: usize = 1024;
+/// The most nodes that one tick sets copying. Each paces itself, but many may share a machine or a switch.
+const TARGETS_PER_TICK: usize = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Copier {
@@ -58,7 +60,7 @@ impl Copier {
         self.cursors.retain(|id, _| leavers.iter().any(|node| node.member.id == *id));
         let fit: Vec<_> =
             survey.map.nodes().filter(|it| survey.fitness(it.member.id) <= Fitness::Slow).collect();
-        let mut add = BTreeMap::new();
+        let (mut add, mut targets) = (BTreeMap::new(), BTreeSet::new());
         for node in leavers {
             let cursor = self.cursors.entry(node.member.id).or_default();
             // It comes to rest on the first file that had to wait for room.
@@ -66,7 +68,7 @@ impl Copier {
             let mut waiting = None;
             for entry in ahead.by_ref().take(FILES_PER_TICK).filter_map(|id| survey.map.entry(id)) {
                 let id = entry.partition.id;
-                if add.len() >= FILES_PER_TICK {
+                if add.len() >= FILES_PER_TICK || targets.len() >= TARGETS_PER_TICK {
                     waiting = Some(id);
                     break;
                 }
@@ -80,6 +82,7 @@ impl Copier {
                 }
                 inbound.count(target, entry);
                 add.insert(id, target);
+                targets.insert(target);
             }
             *cursor = waiting.or(ahead.next()).unwrap_or_default();
         }

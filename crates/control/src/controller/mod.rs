@@ -174,9 +174,7 @@ impl Controller {
             self.placer = None;
             self.census.tick(now, map, elapsed);
             self.agenda.tick(now.instant, map, orders);
-            if self.census.slow() != *map.slow() {
-                self.agenda.propose(now.instant, Change::Slow(self.census.slow()), orders);
-            }
+            self.publish_health(now.instant, map, orders);
             if self.census.is_warm(now.instant, map) {
                 self.autoscaler.observe(now.instant, map, &mut self.loads, elapsed);
                 self.reshard(now, map, orders);
@@ -189,6 +187,16 @@ impl Controller {
     /// How many things keep the cluster from being healthy, by the reports that it has.
     pub fn count_problems(&self, now: Now, map: &Map) -> usize {
         status::problems(&Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda)).len()
+    }
+
+    fn publish_health(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
+        let (slow, silent) = (self.census.slow(), self.census.silent(now, map));
+        if slow != *map.slow() {
+            self.agenda.propose(now, Change::Slow(slow), orders);
+        }
+        if silent != *map.silent() {
+            self.agenda.propose(now, Change::Silent(silent), orders);
+        }
     }
 
     /// Begins the reshards that the policies want, the most urgent first.

@@ -34,6 +34,7 @@ impl Map {
             Change::Seat(group, voters) => self.seat(*group, voters),
             Change::ForcedSeal(seal) => self.seal_by_force(seal, &mut applied),
             Change::Slow(nodes) => self.slow.clone_from(nodes),
+            Change::Silent(nodes) => self.silent.clone_from(nodes),
         }
         applied
     }

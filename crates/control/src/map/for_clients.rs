@@ -14,7 +14,8 @@ impl Map {
     /// A partition with its replicas' addresses. Superseded nodes have none.
     pub fn locate(&self, partition: &Partition) -> Located {
         let nodes = partition.replicas.iter().filter_map(|id| self.node(*id));
-        let holders = nodes.filter(|node| !node.superseded).map(|node| node.member.clone()).collect();
+        let mut holders: Vec<_> = nodes.filter(|it| !it.superseded).map(|it| it.member.clone()).collect();
+        holders.sort_by_key(|holder| self.silent.contains(&holder.id));
         Located { partition: partition.clone(), holders }
     }
 

@@ -41,6 +41,7 @@ pub struct Map {
     founding: Option<Founding>,
     roster: Roster,
     slow: BTreeSet<NodeId>,
+    silent: BTreeSet<NodeId>,
     voters: Vec<NodeId>,
     ledgers: Vec<Vec<NodeId>>,
     streams: BTreeMap<StreamId, Lineage>,
@@ -126,6 +127,12 @@ impl Map {
     /// The nodes that answer, but too slowly to lead or to be a client's home.
     pub fn slow(&self) -> &BTreeSet<NodeId> {
         &self.slow
+    }
+
+    /// The nodes that had stopped reporting, when a controller last looked. This is only a hint. It saves
+    /// each of a thousand nodes from finding out by waiting.
+    pub fn silent(&self) -> &BTreeSet<NodeId> {
+        &self.silent
     }
 
     /// How often each node reports. It grows with the cluster, to spare the metadata leader.

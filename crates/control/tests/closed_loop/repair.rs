@@ -93,6 +93,19 @@ fn a_short_restart_moves_no_data_and_the_node_gets_its_leaders_back() {
 }
 
 #[test]
+fn the_map_names_a_silent_node_through_an_election_and_until_it_reports() {
+    let mut cluster = busy(5, 1);
+    let id = cluster.nodes[3].member.id;
+    cluster.nodes[3].up = false;
+    cluster.run_until(3, |cluster| cluster.map.silent().iter().eq([&id]));
+    cluster.fail_over();
+    cluster.run(1);
+    assert!(cluster.map.silent().iter().eq([&id]));
+    cluster.restart(3);
+    cluster.run_until(2, |cluster| cluster.map.silent().is_empty());
+}
+
+#[test]
 fn a_dead_node_loses_its_open_partitions_and_seats_and_later_its_files() {
     let mut cluster = busy(5, 10);
     cluster.nodes[1].up = false;

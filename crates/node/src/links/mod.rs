@@ -66,6 +66,8 @@ pub(crate) struct Links {
     budget: Budget,
     /// The nodes that the map says are slow.
     shunned: BTreeSet<NodeId>,
+    /// Those that it says have stopped reporting.
+    silent: BTreeSet<NodeId>,
     /// Those that this node found slow at its last report.
     accused: Vec<NodeId>,
     seed_dial: Option<ConnId>,
@@ -102,6 +104,7 @@ impl Links {
             waiting_bytes: 0,
             budget,
             shunned: BTreeSet::new(),
+            silent: BTreeSet::new(),
             accused: Vec::new(),
             seed_dial,
             to_self,
@@ -131,9 +134,11 @@ impl Links {
         self.links.get(&node).is_some_and(Link::is_connected)
     }
 
-    /// Whether the map says that `node` is slow, or it says itself that its disk has stalled.
+    /// Whether the map says that `node` is slow, or it says itself that its disk has stalled. One that the map
+    /// says is silent counts too, until it answers here. The map may be old, so it is still tried as a last resort.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.shunned.contains(&node) || self.has_stalled(node)
+        let is_presumed_dead = self.silent.contains(&node) && node != self.me.id && !self.is_connected(node);
+        is_presumed_dead || self.shunned.contains(&node) || self.has_stalled(node)
     }
 
     /// The peers that are connected and answering.

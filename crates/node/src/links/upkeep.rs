@@ -72,9 +72,13 @@ impl Links {
         }
     }
 
-    /// Takes the map's word for which nodes are slow.
+    /// Takes the map's word for which nodes are slow or silent.
     pub fn follow(&mut self, map: &Map) {
-        self.events.extend(self.shunned.symmetric_difference(map.slow()).copied().map(LinkEvent::Health));
-        self.shunned.clone_from(map.slow());
+        for (held, latest) in [(&mut self.shunned, map.slow()), (&mut self.silent, map.silent())] {
+            if held != latest {
+                self.events.extend(held.symmetric_difference(latest).copied().map(LinkEvent::Health));
+                held.clone_from(latest);
+            }
+        }
     }
 }
