@@ -30,6 +30,13 @@ pub(crate) struct Clients {
     pub should_be_warned: bool,
 }
 
+impl Clients {
+    /// Has `frame` sent in the next flush, or with the receipts that its client wants together.
+    pub fn queue(&mut self, conn: ConnId, frame: NodeFrame) {
+        self.gatherings.add(conn, frame, &mut self.answers);
+    }
+}
+
 impl Node {
     /// A connection has been accepted.
     pub fn on_accepted(&mut self, now: tidelog_protocol::Now, conn: ConnId) {
@@ -69,15 +76,21 @@ impl Node {
 
     /// Sends `frame` to a client, through the node that it is connected to.
     pub(crate) fn answer(&mut self, caller: Caller, mut frame: NodeFrame) {
+        let mut may_wait = false;
         if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { is_strained, .. }, .. }) =
             &mut frame
         {
             *is_strained |= self.is_strained();
+            may_wait = self.base.links.are_many();
         }
         if caller.node != self.base.me {
             self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
-            self.clients.gatherings.add(caller.conn, frame, &mut self.clients.answers);
+            if may_wait {
+                self.rounds.receipts.push((caller.conn, frame))
+            } else {
+                self.clients.queue(caller.conn, frame)
+            }
         }
     }
 

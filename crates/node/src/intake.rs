@@ -54,8 +54,9 @@ impl Node {
 
     /// Takes a write from one of this node's own clients.
     pub(crate) fn take_in(&mut self, errand: Errand) {
-        let Intake { period, held_bytes, .. } = self.intake;
-        if period.is_zero() || held_bytes >= MAX_HELD_BYTES {
+        // In a large cluster it will wait for a round instead.
+        let period = if self.base.links.are_many() { Duration::ZERO } else { self.intake.period };
+        if period.is_zero() || self.intake.held_bytes >= MAX_HELD_BYTES {
             self.release_writes();
         }
         let is_grown = |opened_at: Timestamp| self.base.now.wall - opened_at >= period * BEATS_OF_YOUTH;

@@ -28,6 +28,7 @@ mod partitions;
 mod peers;
 mod redirects;
 mod reporting;
+mod rounds;
 mod routing;
 mod seat;
 mod suspicion;

@@ -24,6 +24,7 @@ use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
 use crate::redirects::Redirects;
 use crate::reporting::Reporter;
+use crate::rounds::Rounds;
 use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
 use crate::{Config, Counters, founding};
@@ -48,6 +49,7 @@ pub struct Node {
     pub(crate) feeds: Feeds,
     pub(crate) intake: Intake,
     pub(crate) router: Router,
+    pub(crate) rounds: Rounds,
     pub(crate) redirects: Redirects,
     pub(crate) clients: Clients,
     pub(crate) listings: Listings,
@@ -104,6 +106,7 @@ impl Node {
             feeds: Feeds::default(),
             intake: Intake::default(),
             router: Router::default(),
+            rounds: Rounds::default(),
             redirects: Redirects::default(),
             clients: Clients::default(),
             listings: Listings::default(),
@@ -145,11 +148,11 @@ impl Node {
 
     /// Sends what waits for clients and other nodes, and says when more will be due.
     fn send_all(&mut self, net: &mut dyn Network) -> Instant {
-        let mut due = self.flush_answers(net);
+        let due = self.flush_answers(net);
         if self.base.suspicion.may_speak(&self.base.store) {
-            due = due.min(self.base.links.flush(self.base.store.mark(), self.map.map(), net));
+            self.base.links.flush(self.base.store.mark(), self.map.map(), net);
         }
-        due
+        due.min(self.round_due())
     }
 
     /// The last turn `took` this long, and whoever runs the node cannot give it the time that its work needs.
@@ -324,6 +327,7 @@ impl Endpoint for Node {
         if now.instant >= self.intake.due() {
             self.release_writes();
         }
+        self.turn_rounds();
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
         wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());

@@ -51,6 +51,7 @@ impl Node {
                     Some((None, true)) if errand.hops == 1 => {
                         self.answer(errand.caller, errand.unavailable())
                     }
+                    Some(_) if self.base.links.are_many() => self.rounds.errands.push(errand),
                     Some(_) => self.submit(errand),
                     // A probe follows a silence, so the usual way may be dead without this node knowing yet.
                     None if errand.hops == 0 && errand.is_probe() => {
@@ -69,7 +70,7 @@ impl Node {
         }
     }
 
-    fn submit(&mut self, errand: Errand) {
+    pub(crate) fn submit(&mut self, errand: Errand) {
         let leading = self.partitions.replica(errand.partition()).filter(|it| it.group.can_propose());
         let entries_in_flight = leading.map(|replica| replica.group.entries_in_flight());
         if errand.hops > 1 && leading.is_some() {

@@ -9,7 +9,6 @@ mod handshake;
 mod link;
 mod parcels;
 mod pulse;
-mod rounds;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,12 +24,13 @@ use tidelog_storage::Mark;
 use self::delay::SyncTimer;
 use self::link::Link;
 use self::pulse::Interest;
-use self::rounds::Rounds;
 use crate::budget::Budget;
 use crate::message::{Envelope, PeerMessage};
 
 /// How much may be queued for a peer, beyond the limit for records, before nothing is.
 const OTHER_MESSAGES_BYTES: usize = 24 << 20;
+/// With fewer links than this, each is busy enough to fill its packets.
+const MANY_LINKS: usize = 16;
 
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +58,8 @@ pub(crate) struct Links {
     conns: FastMap<ConnId, Conn>,
     /// The links that have something to do in the next flush.
     busy: Vec<NodeId>,
-    rounds: Rounds,
+    /// Those that hold only relayed messages, which wait for the next [round](crate::rounds).
+    relaying: Vec<NodeId>,
     /// Whether no link needs to be looked at before the next of the node's chores.
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
@@ -99,7 +100,7 @@ impl Links {
             links,
             conns,
             busy,
-            rounds: Rounds::default(),
+            relaying: Vec::new(),
             is_calm: true,
             waiting_bytes: 0,
             budget,
@@ -207,11 +208,25 @@ impl Links {
         link.outbox.add(&message);
         link.posted_bytes += link.outbox.len() - before;
         self.waiting_bytes += link.outbox.len() - before;
-        if !matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..)) {
+        if !(self.are_many() && matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..))) {
             self.busy.extend((self.busy.last() != Some(&to)).then_some(to));
         } else if before == 0 {
-            self.rounds.add(to);
+            self.relaying.push(to);
         }
+    }
+
+    /// Whether there are enough of them for work to be done in [rounds](crate::rounds).
+    pub fn are_many(&self) -> bool {
+        self.links.len() >= MANY_LINKS
+    }
+
+    pub fn holds_relayed(&self) -> bool {
+        !self.relaying.is_empty()
+    }
+
+    /// Has the next flush send what was relayed since the last round.
+    pub fn release_relayed(&mut self) {
+        self.busy.append(&mut self.relaying);
     }
 
     fn link(&mut self, node: NodeId, interest: Interest) -> &mut Link {
@@ -275,12 +290,11 @@ impl Links {
         self.events.push_back(LinkEvent::Health(node));
     }
 
-    /// Sends each peer everything that is due to it, and says when more will be.
-    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) -> Instant {
+    /// Sends each peer everything that is due to it.
+    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) {
         if std::mem::take(&mut self.spoke_raft) {
             self.mark = mark;
         }
-        self.rounds.release(self.now, self.links.len(), &mut self.busy);
         while let Some(node) = self.busy.pop() {
             let Some(link) = self.links.get_mut(&node) else { continue };
             let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else {
@@ -305,7 +319,6 @@ impl Links {
             (link.backlog, link.told) = (net.backlog(conn), Some((self.mark, self.now)));
             self.waiting_bytes += link.backlog;
         }
-        self.rounds.due()
     }
 
     fn address_of(&self, node: NodeId, map: &Map) -> Option<Address> {

@@ -1,0 +1,53 @@
+//! In a large cluster, a node deals with writes in rounds.
+//!
+//! Any node relays to any leader, so among a hundred nodes each link carries a trickle. Handled as it came,
+//! each drop would have a packet to its leader, a log entry, a push to every reader, and a packet back to its
+//! producer. A packet costs several records' worth of CPU. So a node with many links lets three things wait
+//! for its next round: what it relays, what it is to propose, and its own clients' receipts.
+//!
+//! Rounds need no agreement between clocks. After a quiet spell the next one is at once.
+
+use std::time::Duration;
+
+use tidelog_protocol::Instant;
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::NodeFrame;
+use tidelog_replica::Errand;
+
+use crate::Node;
+
+/// The least time between rounds. It holds a node with a hundred links to 10,000 relayed packets a second.
+const GAP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    /// For replicas on this node.
+    pub errands: Vec<Errand>,
+    /// For clients of this node.
+    pub receipts: Vec<(ConnId, NodeFrame)>,
+    next_at: Instant,
+}
+
+impl Node {
+    /// Lets go of all that waits, if it is time to.
+    pub(crate) fn turn_rounds(&mut self) {
+        let now = self.base.now.instant;
+        if now < self.round_due() {
+            return;
+        }
+        self.rounds.next_at = now + GAP;
+        for errand in std::mem::take(&mut self.rounds.errands) {
+            let is_still_served =
+                self.partitions.replica(errand.partition()).is_some_and(|it| !it.is_final());
+            if is_still_served { self.submit(errand) } else { self.route(errand) }
+        }
+        self.rounds.receipts.drain(..).for_each(|(conn, receipt)| self.clients.queue(conn, receipt));
+        self.base.links.release_relayed();
+    }
+
+    pub(crate) fn round_due(&self) -> Instant {
+        let Rounds { errands, receipts, next_at } = &self.rounds;
+        let is_idle = errands.is_empty() && receipts.is_empty() && !self.base.links.holds_relayed();
+        if is_idle { Instant::NEVER } else { *next_at }
+    }
+}
