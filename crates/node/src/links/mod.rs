@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidelog_consensus::Peers;
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::Founding;
+use tidelog_protocol::wire::{Founding, NodeFrame, Receipt, Verdict};
 use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, marks};
 use tidelog_storage::Mark;
 
@@ -196,7 +196,14 @@ impl Links {
         let carries_records = matches!(&message, PeerMessage::Raft(_, raft) if raft.carries_records());
         let limit =
             self.budget.records_for_one_peer() + if carries_records { 0 } else { OTHER_MESSAGES_BYTES };
-        let interest = if let PeerMessage::Raft(..) = message { Interest::Raft } else { Interest::Message };
+        let interest = match &message {
+            PeerMessage::Raft(..) => Interest::Raft,
+            PeerMessage::Answer(
+                _,
+                NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }),
+            ) => Interest::Receipt,
+            _ => Interest::Message,
+        };
         let link = self.link(to, interest);
         if !link.pulse.reachable {
             return;
