@@ -12,8 +12,10 @@ use tidelog_protocol::{
     BootId, HashRange, Instant, MemberId, NodeId, Offset, RangeMap, StreamId, codec, marks,
 };
 
-const CALL: Call =
-    Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1) }, id: CallId(1) };
+const CALL: Call = Call {
+    caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), broker: None },
+    id: CallId(1),
+};
 
 struct Shard {
     ledger: Ledger,

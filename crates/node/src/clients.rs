@@ -52,8 +52,10 @@ impl Node {
     }
 
     pub(crate) fn on_client_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let (now, caller) =
-            (self.base.now.instant, Caller { node: self.base.me, boot: self.base.store.boot(), conn });
+        let (now, caller) = (
+            self.base.now.instant,
+            Caller { node: self.base.me, boot: self.base.store.boot(), conn, broker: None },
+        );
         match codec::decode(body) {
             Ok(ClientFrame::Produce(batches)) => {
                 self.counters.batches += batches.len() as u64;
@@ -81,10 +83,11 @@ impl Node {
             &mut frame
         {
             *is_strained |= self.is_strained();
-            may_wait = self.base.links.are_many();
+            may_wait = self.base.links.has_rounds();
         }
         if caller.node != self.base.me {
-            self.base.post_or_detour(caller.node, PeerMessage::Answer(caller, frame));
+            let broker = caller.broker.filter(|it| *it != self.base.me && self.base.links.is_reachable(*it));
+            self.base.post_or_detour(broker.unwrap_or(caller.node), PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
             if may_wait {
                 self.rounds.receipts.push((caller.conn, frame))

@@ -55,7 +55,7 @@ impl Node {
     /// Takes a write from one of this node's own clients.
     pub(crate) fn take_in(&mut self, errand: Errand) {
         // In a large cluster it will wait for a round instead.
-        let period = if self.base.links.are_many() { Duration::ZERO } else { self.intake.period };
+        let period = if self.base.links.has_rounds() { Duration::ZERO } else { self.intake.period };
         if period.is_zero() || self.intake.held_bytes >= MAX_HELD_BYTES {
             self.release_writes();
         }

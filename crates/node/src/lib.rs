@@ -8,6 +8,7 @@
 //! makes the node match its copy of the cluster map. What to *do* is decided in the crates below it.
 
 mod base;
+mod brokers;
 mod budget;
 mod bulletin;
 mod calls;

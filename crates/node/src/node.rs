@@ -12,6 +12,7 @@ use tidelog_replica::Feeds;
 use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
 use crate::base::Base;
+use crate::brokers::Brokers;
 use crate::budget::Budget;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
@@ -284,6 +285,10 @@ impl Node {
         self.base.links.check_calm();
         self.base.links.stay_under_observation();
         self.clients.should_be_warned = true;
+        if !self.clients.greeted.is_empty() {
+            self.router.brokers =
+                Brokers::new(self.base.me, self.map.map(), self.config.brokers_beyond_nodes);
+        }
         if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
             self.base.links.witnessed.retain(|node, _| self.map.map().node(*node).is_some());
         }

@@ -21,6 +21,7 @@ impl Node {
     /// Deals with an errand for a partition that has ended.
     pub(crate) fn redirect(&mut self, errand: Errand) {
         let id = errand.partition();
+        let is_at_home = errand.is_at_home();
         let batch = match errand.task {
             Task::Write(batch) => batch,
             // Asked again, it will find the child.
@@ -41,7 +42,7 @@ impl Node {
                 Verdict::Sealed { next_seq, routes: self.routes_for(&batch) }
             }
             // Nobody else has seen this batch, so nobody need be asked whether they stored it.
-            _ if batch.fresh && (errand.hops == 0 || !marks::rule("only the home node bounces a batch")) => {
+            _ if batch.fresh && (is_at_home || !marks::rule("only the home node bounces a batch")) => {
                 Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
             }
             // A forced seal may have lost records that readers saw, so its file cannot say "not stored".

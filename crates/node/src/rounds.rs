@@ -2,7 +2,7 @@
 //!
 //! Any node relays to any leader, so among a hundred nodes each link carries a trickle. Handled as it came,
 //! each drop would have a packet to its leader, a log entry, a push to every reader, and a packet back to its
-//! producer. A packet costs several records' worth of CPU. So a node with many links lets three things wait
+//! producer. A packet costs several records' worth of CPU. So in a large cluster a node lets three things wait
 //! for its next round: what it relays, what it is to propose, and its own clients' receipts.
 //!
 //! Rounds need no agreement between clocks. After a quiet spell the next one is at once.
@@ -16,8 +16,11 @@ use tidelog_replica::Errand;
 
 use crate::Node;
 
-/// The least time between rounds. It holds a node with a hundred links to 10,000 relayed packets a second.
-const GAP: Duration = Duration::from_millis(10);
+/// Each node adds this much to the time between rounds, which holds a node to 5,000 relayed packets a second.
+const GAP_PER_NODE: Duration = Duration::from_micros(200);
+const SHORTEST_GAP: Duration = Duration::from_millis(10);
+/// A write may wait for six rounds, and its producer asks after it in a quarter of a second.
+const LONGEST_GAP: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Rounds {
@@ -35,7 +38,8 @@ impl Node {
         if now < self.round_due() {
             return;
         }
-        self.rounds.next_at = now + GAP;
+        self.rounds.next_at =
+            now + (GAP_PER_NODE * self.map.map().nodes().len() as u32).clamp(SHORTEST_GAP, LONGEST_GAP);
         for errand in std::mem::take(&mut self.rounds.errands) {
             let is_still_served =
                 self.partitions.replica(errand.partition()).is_some_and(|it| !it.is_final());

@@ -12,6 +12,7 @@ use tidelog_replica::{Errand, Task};
 
 use crate::Node;
 use crate::base::Base;
+use crate::brokers::Brokers;
 use crate::message::{MAX_HOPS, PeerMessage};
 
 /// How long an errand waits for this node's map to hear of its partition.
@@ -20,6 +21,7 @@ const MAX_PARKED_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Router {
+    pub brokers: Brokers,
     parked: VecDeque<(Instant, Errand)>,
     parked_bytes: usize,
 }
@@ -51,8 +53,17 @@ impl Node {
                     Some((None, true)) if errand.hops == 1 => {
                         self.answer(errand.caller, errand.unavailable())
                     }
-                    Some(_) if self.base.links.are_many() => self.rounds.errands.push(errand),
+                    Some(_) if self.base.links.has_rounds() => self.rounds.errands.push(errand),
                     Some(_) => self.submit(errand),
+                    None if errand.is_at_home()
+                        && let Some(broker) = self.router.brokers.choose(replicas, &self.base) =>
+                    {
+                        marks::reached("errand went through a broker");
+                        self.send_on(
+                            broker,
+                            Errand { caller: Caller { broker: Some(broker), ..errand.caller }, ..errand },
+                        )
+                    }
                     // A probe follows a silence, so the usual way may be dead without this node knowing yet.
                     None if errand.hops == 0 && errand.is_probe() => {
                         let Base { me, links, random, .. } = &mut self.base;
@@ -74,9 +85,8 @@ impl Node {
         let leading = self.partitions.replica(errand.partition()).filter(|it| it.group.can_propose());
         let entries_in_flight = leading.map(|replica| replica.group.entries_in_flight());
         if errand.hops > 1 && leading.is_some() {
-            self.base
-                .links
-                .post(errand.caller.node, PeerMessage::Leads(LogId::Partition(errand.partition())));
+            let sender = errand.caller.broker.unwrap_or(errand.caller.node);
+            self.base.links.post(sender, PeerMessage::Leads(LogId::Partition(errand.partition())));
         }
         // Left in silence for as long as slow disks take, the producer would move home, and miss its receipts.
         if let (Task::Write(batch), Some(1..)) = (&errand.task, entries_in_flight)
@@ -97,11 +107,16 @@ impl Node {
 
     pub(crate) fn forward(&mut self, to: Option<NodeId>, errand: Errand) {
         match to.filter(|_| errand.hops < MAX_HOPS) {
-            Some(to) if self.base.links.has_room_to_relay(to) => {
-                self.base.links.post(to, PeerMessage::Errand(Errand { hops: errand.hops + 1, ..errand }));
-            }
-            Some(_) => self.push_back_on(&errand),
+            Some(to) => self.send_on(to, Errand { hops: errand.hops + 1, ..errand }),
             None => self.answer(errand.caller, errand.unavailable()),
+        }
+    }
+
+    fn send_on(&mut self, to: NodeId, errand: Errand) {
+        if self.base.links.has_room_to_relay(to) {
+            self.base.links.post(to, PeerMessage::Errand(errand));
+        } else {
+            self.push_back_on(&errand);
         }
     }
 

@@ -39,6 +39,11 @@ pub enum Question {
 }
 
 impl Errand {
+    /// Whether it has yet to leave the node that its client gave it to.
+    pub fn is_at_home(&self) -> bool {
+        self.hops == 0 && self.caller.broker.is_none()
+    }
+
     /// The partition that it is for.
     pub fn partition(&self) -> PartitionId {
         match &self.task {

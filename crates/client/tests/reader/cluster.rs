@@ -101,7 +101,11 @@ impl Cluster {
         match frame {
             ClientFrame::Ping => self.outgoing.push((conn, NodeFrame::Pong)),
             ClientFrame::Call(id, Request::Group(request)) => {
-                self.relay(now, Call { caller: Caller { node, boot: BootId(1), conn }, id }, request);
+                self.relay(
+                    now,
+                    Call { caller: Caller { node, boot: BootId(1), conn, broker: None }, id },
+                    request,
+                );
             }
             ClientFrame::Call(id, request) => {
                 let answer = self.answer(request);

@@ -29,8 +29,8 @@ use crate::message::{Envelope, PeerMessage};
 
 /// How much may be queued for a peer, beyond the limit for records, before nothing is.
 const OTHER_MESSAGES_BYTES: usize = 24 << 20;
-/// With fewer links than this, each is busy enough to fill its packets.
-const MANY_LINKS: usize = 16;
+/// Among fewer nodes than this, each link is busy enough to fill its packets.
+const MANY_NODES: usize = 16;
 
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +60,7 @@ pub(crate) struct Links {
     busy: Vec<NodeId>,
     /// Those that hold only relayed messages, which wait for the next [round](crate::rounds).
     relaying: Vec<NodeId>,
+    cluster_size: usize,
     /// Whether no link needs to be looked at before the next of the node's chores.
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
@@ -101,6 +102,7 @@ impl Links {
             conns,
             busy,
             relaying: Vec::new(),
+            cluster_size: 0,
             is_calm: true,
             waiting_bytes: 0,
             budget,
@@ -215,16 +217,16 @@ impl Links {
         link.outbox.add(&message);
         link.posted_bytes += link.outbox.len() - before;
         self.waiting_bytes += link.outbox.len() - before;
-        if !(self.are_many() && matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..))) {
+        if !(self.has_rounds() && matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..))) {
             self.busy.extend((self.busy.last() != Some(&to)).then_some(to));
         } else if before == 0 {
             self.relaying.push(to);
         }
     }
 
-    /// Whether there are enough of them for work to be done in [rounds](crate::rounds).
-    pub fn are_many(&self) -> bool {
-        self.links.len() >= MANY_LINKS
+    /// Whether the cluster is large enough for work to be done in [rounds](crate::rounds).
+    pub fn has_rounds(&self) -> bool {
+        self.cluster_size >= MANY_NODES
     }
 
     pub fn holds_relayed(&self) -> bool {

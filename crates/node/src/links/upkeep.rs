@@ -74,6 +74,7 @@ impl Links {
 
     /// Takes the map's word for which nodes are slow or silent.
     pub fn follow(&mut self, map: &Map) {
+        self.cluster_size = map.nodes().len();
         for (held, latest) in [(&mut self.shunned, map.slow()), (&mut self.silent, map.silent())] {
             if held != latest {
                 self.events.extend(held.symmetric_difference(latest).copied().map(LinkEvent::Health));

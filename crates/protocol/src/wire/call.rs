@@ -22,6 +22,8 @@ pub struct Caller {
     pub boot: BootId,
     /// The client's connection there.
     pub conn: ConnId,
+    /// The node that acts for that one, in a very large cluster. Answers go back through it.
+    pub broker: Option<NodeId>,
 }
 
 /// A call that is waiting for its answer.

@@ -13,6 +13,7 @@ mod crashes;
 mod cuts;
 mod damage;
 mod floods;
+mod large;
 mod late_signals;
 mod links;
 mod producers;

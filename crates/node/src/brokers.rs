@@ -1,0 +1,49 @@
+//! In a very large cluster, a home reaches leaders through a few brokers.
+//!
+//! A producer's keys fall in every partition. If its home dialled each leader, a thousand homes would connect
+//! everyone to everyone, with a packet and its acknowledgement for every record. So nodes are dealt into
+//! columns by their ids, and a partition is in the column of its first replica. A home hands each errand to a
+//! node in that column, its *broker*, which finds the leader as the home would have, and passes the answer back.
+//!
+//! A home takes the next node after itself in each column. So brokers share the homes out, and a node that
+//! joins or fails changes the choice of only a few.
+
+use tidelog_control::Map;
+use tidelog_protocol::NodeId;
+
+use crate::base::Base;
+
+/// About the square root of the largest clusters, so that homes and brokers have as many links each.
+const COLUMNS: u64 = 32;
+
+#[derive(Default)]
+pub(crate) struct Brokers {
+    /// Each is in the order in which this node prefers its members. There are none in a smaller cluster.
+    columns: Vec<Vec<NodeId>>,
+}
+
+impl Brokers {
+    /// The choice of the node `me`, if the map has more than `beyond_nodes`.
+    pub fn new(me: NodeId, map: &Map, beyond_nodes: usize) -> Self {
+        if map.nodes().len() <= beyond_nodes {
+            return Self::default();
+        }
+        let mut columns = vec![Vec::new(); COLUMNS as usize];
+        for node in map.nodes().filter(|it| !it.superseded && !it.draining) {
+            columns[column_of(node.member.id)].push(node.member.id);
+        }
+        columns.iter_mut().for_each(|column| column.sort_by_key(|node| node.0.wrapping_sub(me.0)));
+        Self { columns }
+    }
+
+    /// Who should take an errand for a partition with these replicas, unless this node is to see to it itself.
+    pub fn choose(&self, replicas: &[NodeId], Base { me, links, .. }: &Base) -> Option<NodeId> {
+        let column = self.columns.get(column_of(*replicas.first()?))?;
+        let is_sound = |node| links.is_reachable(node) && !links.is_slow(node) && !links.is_overdue(node);
+        column.iter().copied().find(|node| is_sound(*node)).filter(|node| node != me)
+    }
+}
+
+fn column_of(node: NodeId) -> usize {
+    (node.0 % COLUMNS) as usize
+}

@@ -1,0 +1,76 @@
+//! What only a large cluster does: `journal/a-thousand-nodes.md` and `journal/packets.md`.
+
+use std::time::Duration;
+
+use crate::script::*;
+
+/// It has brokers, as a cluster of hundreds would.
+fn with_brokers(partitions: u32) -> Scenario {
+    Scenario::of(72, partitions)
+        .in_zones(3)
+        .with_nodes(|config| config.brokers_beyond_nodes = 0)
+        .reaches("errand went through a broker")
+}
+
+#[track_caller]
+fn expect_round_within(s: &mut Stage, fleet: &mut Fleet, limit: Duration) {
+    let wait = fleet.round(s);
+    s.expect(Promise::Majority, wait <= limit, format_args!("some gateway waits for {wait:?}"));
+}
+
+/// Gateways whose homes have had the time to choose their brokers.
+fn settled_fleet(s: &mut Stage) -> Fleet {
+    let mut fleet = Fleet::start(s, 24, 2);
+    s.wait(secs(1));
+    fleet.round(s);
+    fleet
+}
+
+#[test]
+fn writes_go_through_brokers_while_their_partitions_reshard() {
+    with_brokers(2).play(|s| {
+        let mut fleet = settled_fleet(s);
+        let split = s.split(P1);
+        for _ in 0..8 {
+            fleet.send(s);
+            s.wait(ms(15));
+        }
+        s.succeeds(&split);
+        expect_round_within(s, &mut fleet, secs(1));
+    });
+}
+
+#[test]
+fn a_third_of_the_brokers_are_cut_off_with_writes_in_their_hands() {
+    with_brokers(8).play(|s| {
+        let mut fleet = settled_fleet(s);
+        let (zone, rest): (Vec<_>, Vec<_>) = s.nodes().partition(|node| node % 3 == 2);
+        let hosts = |nodes: Vec<usize>| nodes.into_iter().map(Host::Node).collect::<Vec<_>>();
+        fleet.send(s);
+        s.wait(ms(15));
+        s.cut(&hosts(zone), &hosts(rest));
+        expect_round_within(s, &mut fleet, secs(5));
+    });
+}
+
+#[test]
+fn writes_that_trickle_in_through_many_homes_make_an_entry_a_round() {
+    Scenario::of(18, 1).play(|s| {
+        let leader = s.leader(P1);
+        let producers: Vec<_> =
+            s.nodes().flat_map(|home| s.add_gateway(&[STREAM], Default::default(), Some(home))).collect();
+        s.wait(secs(1));
+        let answers = s.count(acks(P1).to(leader));
+        for (producer, van) in producers.iter().cycle().zip(0..200) {
+            s.write(*producer, Van(van), None);
+            s.wait(ms(1));
+        }
+        s.until("all are saved", |world| world.unanswered().next().is_none());
+        let count = answers.get();
+        s.expect(
+            Promise::Sanity,
+            count < 70,
+            format_args!("followers answered {count} times for 200 writes"),
+        );
+    });
+}
