@@ -9,7 +9,6 @@ use tidelog_replica::{Errand, Question, Task};
 use crate::Node;
 
 const MAX_COUNTS_IN_FLIGHT: usize = 100_000;
-const MAX_ROUTES: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Redirects {
@@ -105,17 +104,9 @@ impl Node {
         self.answer(caller, NodeFrame::Receipt(Receipt { session: batch.session, verdict }));
     }
 
-    /// Every route that the producer has not heard of, so that one redirect catches it up entirely. If there
-    /// are very many, it would use few of them before they were stale again, and gets those that it needs now.
     fn routes_for(&self, batch: &Batch) -> Routes {
-        let mut routes = self.map.map().routes(batch.stream, batch.epoch).unwrap_or_default();
-        if routes.partitions.len() > MAX_ROUTES
-            && let Standing::Open(ended) | Standing::Sealed(ended) =
-                self.map.map().standing(batch.session.partition)
-        {
-            routes.partitions.retain(|(range, _)| range.overlaps(ended.range));
-            routes.epoch = batch.epoch;
-        }
+        let mapped = self.map.map().routes_from(batch.stream, batch.session.partition, batch.epoch);
+        let mut routes = mapped.unwrap_or_default();
         let unpublished =
             self.partitions.replica(batch.session.partition).and_then(|replica| replica.children());
         routes.partitions.extend(unpublished.iter().flatten().map(|child| (child.range, child.id)));

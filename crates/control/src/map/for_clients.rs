@@ -5,10 +5,28 @@ use tidelog_protocol::{Checkpoint, Located, Partition, PartitionId, StreamId};
 
 use super::{Map, Standing};
 
+/// The most routes that a redirect gives for ranges other than its own.
+const MAX_ROUTES: usize = 512;
+
 impl Map {
     /// The open partitions that opened after `since_epoch`. Epochs start at 1, so zero gives them all.
     pub fn routes(&self, stream: StreamId, since_epoch: u64) -> Option<Routes> {
         Some(self.streams.get(&stream)?.routes(since_epoch))
+    }
+
+    /// What to tell a producer that has written to the partition `ended`: every route that it has not heard of, so
+    /// that one redirect catches it up entirely. If there may be very many, it would use few of them before they
+    /// were stale again, and gets those that it needs now. Either way the cost is that of the answer.
+    pub fn routes_from(&self, stream: StreamId, ended: PartitionId, since_epoch: u64) -> Option<Routes> {
+        let lineage = self.streams.get(&stream)?;
+        let most_missed = lineage.epoch.saturating_sub(since_epoch).saturating_mul(2);
+        let is_far_behind = most_missed.min(lineage.open().len() as u64) > MAX_ROUTES as u64;
+        let Some(ended) = self.entry(ended).filter(|_| is_far_behind) else {
+            return Some(lineage.routes(since_epoch));
+        };
+        let heirs = lineage.open_within(ended.partition.range).filter_map(|id| self.entry(id));
+        let partitions = heirs.map(|heir| (heir.partition.range, heir.partition.id)).collect();
+        Some(Routes { epoch: since_epoch, partitions })
     }
 
     /// A partition with its replicas' addresses. Superseded nodes have none.

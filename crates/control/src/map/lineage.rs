@@ -1,6 +1,7 @@
 //! One stream's partitions, indexed for the three who ask: producers, readers and retention.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Routes;
@@ -64,6 +65,12 @@ impl Lineage {
     pub(super) fn routes(&self, since_epoch: u64) -> Routes {
         let newer = self.routes.range((since_epoch.saturating_add(1), PartitionId(0))..);
         Routes { epoch: self.epoch, partitions: newer.map(|((_, id), range)| (*range, *id)).collect() }
+    }
+
+    /// The open partitions that overlap `range`.
+    pub(super) fn open_within(&self, range: HashRange) -> impl Iterator<Item = PartitionId> {
+        let later = self.open.range((Bound::Excluded(range.first()), Bound::Included(range.last())));
+        self.open_at(range.first()).into_iter().chain(later.map(|(_, id)| *id))
     }
 
     /// The partitions above `after` that a reader at `from` has yet to finish.
