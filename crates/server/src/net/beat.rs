@@ -26,6 +26,8 @@ pub(super) struct Beat {
     period: Duration,
     next_stroke_at: Instant,
     lull_at: Instant,
+    /// The next stroke should be an offbeat.
+    owes_offbeat: bool,
     /// The last beat, in periods since the Unix epoch.
     last_beat: u128,
     /// Numbers the present count, so that each client is counted once.
@@ -50,6 +52,7 @@ impl Beat {
             period,
             next_stroke_at,
             lull_at,
+            owes_offbeat: false,
             last_beat,
             census: 1,
             census_ends_at,
@@ -87,18 +90,21 @@ impl Beat {
         }
         let into_period = Duration::from_nanos((wall.as_nanos() % self.period.as_nanos()) as u64);
         let at = |percent: u32| now + (self.period * percent / 100).saturating_sub(into_period);
-        self.lull_at = at(OFFBEAT_PERCENT);
-        self.next_stroke_at = if now < self.lull_at { self.lull_at } else { at(100) };
+        let offbeat_at = at(OFFBEAT_PERCENT);
+        self.next_stroke_at = if now < offbeat_at { offbeat_at } else { at(100) };
+        let missed_offbeat = std::mem::replace(&mut self.owes_offbeat, now < offbeat_at);
         let beat = wall.as_nanos() / self.period.as_nanos();
         if std::mem::replace(&mut self.last_beat, beat) == beat {
             return Some(Stroke::Offbeat);
         }
+        // A loop that is busy from beat to beat would otherwise never see a lull.
+        self.lull_at = if missed_offbeat { now } else { offbeat_at };
         Some(Stroke::Beat(at(GATHERING_PERCENT)))
     }
 
-    /// From the offbeat to the next beat, or always if there is none.
+    /// From the offbeat to the next beat. It is always, if there is no beat or no time for offbeats.
     pub fn is_lull(&self, now: Instant) -> bool {
-        now >= self.lull_at
+        now >= self.lull_at || !self.is_on()
     }
 
     /// When it next strikes.
@@ -138,6 +144,16 @@ mod tests {
         assert_eq!(strike_at(0), Some(Stroke::Beat(Instant(0) + 3 * MS)));
         assert_eq!([10, 11, 18].map(&mut strike_at), [None, Some(Stroke::Offbeat), None]);
         assert_eq!(strike_at(19), Some(Stroke::Beat(Instant(0) + 23 * MS)));
+    }
+
+    #[test]
+    fn turns_that_each_last_until_the_next_beat_still_have_lulls() {
+        let mut beat = beat_for(5000);
+        let mut has_lull = |ms: u32| {
+            let stroke = beat.strike(Instant(0) + ms * MS, (1200 + ms) * MS);
+            matches!(stroke, Some(Stroke::Beat(gathered_at)) if beat.is_lull(gathered_at))
+        };
+        assert_eq!([1, 21, 41, 61].map(&mut has_lull), [false, true, true, true]);
     }
 
     #[test]
