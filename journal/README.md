@@ -122,3 +122,4 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
+  - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

@@ -11,3 +11,7 @@ bytes and real ones 640 KiB, so a real node gains much less.
 
 A later seed ran out of time with 6 replicas to go. Each window is a round trip, and they were about 1 kB. A copy's window now grows by a quarter
 at each step, up to 16 KiB. This changes nothing at the default sizes. The first steps stay small, so the search still strikes in mid-copy.
+
+That is a change to the test in all but name, so we counted what it costs, in 400 seeds with and without it. Copies take a quarter fewer steps
+(2,584 against 3,471). As many are made (1,637 against 1,608), and as many are put off or turn to another holder (11,593 against 11,395).
+So a copy that is stuck or wrong is as likely to be caught. One that is only slow, as this one was, is less likely.

@@ -219,6 +219,36 @@ fn having_been_busy_excuses_no_home_that_finds_no_leader() {
 }
 
 #[test]
+fn the_waits_of_a_long_outage_excuse_no_later_silence() {
+    let (mut world, producer) = start(2);
+    let at = |hash| Write::new("van", "x").hash(KeyHash(hash));
+    let crowd: Vec<_> = (0..100).map(|_| world.pool.open(STREAM)).collect();
+    world.run_ms(10);
+    crowd.into_iter().for_each(|producer| _ = world.submit(producer, at(1)));
+    // The records get through, and for a minute no receipt does.
+    while world.batches().count() < 100 {
+        world.run_ms(1);
+    }
+    world.weather.loss = 1.0;
+    world.run_ms(60_000);
+    assert_eq!((world.model.log.len(), world.outcomes.len()), (100, 0));
+    world.weather.loss = 0.0;
+    while world.outcomes.len() < 100 {
+        world.run_ms(1);
+    }
+
+    world.unreachable.insert(PartitionId(2));
+    let lost_once = world.submit(producer, at(u64::MAX));
+    world.run_ms(10);
+    world.unreachable.clear();
+    for _ in 0..8 {
+        world.submit(producer, at(1));
+        world.run_ms(500);
+    }
+    assert!(is_saved(&world, lost_once));
+}
+
+#[test]
 fn an_idle_pool_says_nothing() {
     let (mut world, producer) = start(1);
     world.submit(producer, Write::new("van", "x"));

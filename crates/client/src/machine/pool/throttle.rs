@@ -16,6 +16,8 @@ const LATE: Duration = Duration::from_millis(200);
 const FEWEST_LANES: usize = 16;
 /// The usual wait is an average over about this many receipts.
 const AVERAGED_OVER: u32 = 16;
+/// Unless a node is strained, a longer wait than this was for an outage, and says nothing of the next.
+const LONGEST_USUAL_WAIT: Duration = Duration::from_secs(1);
 /// With no receipt for this long, the cluster is not slow but stuck.
 const EVIDENCE_LASTS: Duration = Duration::from_secs(1);
 
@@ -44,6 +46,9 @@ impl Throttle {
             self.lanes = FEWEST_LANES.max(self.lanes.min(in_flight).saturating_sub(1));
         }
         self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
+        if !is_strained {
+            self.usual_wait = self.usual_wait.min(LONGEST_USUAL_WAIT);
+        }
         self.heard_at = now;
     }
 
