@@ -55,6 +55,18 @@ fn a_lingering_pool_sends_the_first_record_at_once_and_the_next_ones_together() 
 }
 
 #[test]
+fn a_pool_does_not_ping_its_home_while_it_lingers() {
+    let (mut world, producer) =
+        start_with(4, PoolOptions { linger: Duration::from_secs(1), ..PoolOptions::default() });
+    for van in 0..300 {
+        world.submit(producer, Write::new(&van.to_string(), "x"));
+        world.run_ms(10);
+    }
+    assert!(world.model.log.len() >= 200);
+    assert!(!world.heard.iter().any(|(_, frame)| matches!(frame, ClientFrame::Ping)));
+}
+
+#[test]
 fn each_stale_producer_needs_one_redirect_of_its_own() {
     let (mut world, first) = start(2);
     let second = world.pool.open(STREAM);

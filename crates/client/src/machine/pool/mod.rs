@@ -90,7 +90,7 @@ pub struct Pool<T = u64> {
     /// The home connection that batches were last sent on.
     sent_on: Option<ConnId>,
     linger: Duration,
-    /// Nothing is sent before this.
+    /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the home.
     send_at: Instant,
     direct: Direct,
     producers: Producers<T>,
@@ -276,10 +276,13 @@ impl<T> Endpoint for Pool<T> {
             self.producers.remove_if_finished(producer);
         }
         self.time_out_lanes(now, net);
-        let mut wake = self.home.tend(now, !self.lanes.is_empty(), net);
+        // While records only linger, the home owes nothing, and pinging it would cost more than lingering saves.
+        let only_lingers = now < self.send_at && self.lanes.flowing_lanes() == 0;
+        let mut wake = self.home.tend(now, !self.lanes.is_empty() && !only_lingers, net);
         if let Some(conn) = self.home.proven_conn() {
             if self.sent_on.replace(conn) != Some(conn) {
                 self.lanes.probe_all();
+                self.send_at = now;
             }
             wake = wake.min(self.send_when_due(now, conn, net));
         }

@@ -34,7 +34,10 @@ impl<T> Pool<T> {
                 }
             }
             Verdict::Pending => lane.on_pending(now),
-            Verdict::Gap { expected_seq } => lane.rewind(expected_seq),
+            Verdict::Gap { expected_seq } => {
+                lane.rewind(expected_seq);
+                self.send_at = now;
+            }
             Verdict::Sealed { next_seq, routes } => {
                 if next_seq > lane.next_seq() {
                     marks::reached("sealed parent had records that were in doubt");

@@ -109,6 +109,7 @@ impl<T> Pool<T> {
                     self.direct.shun(now, conn, net);
                 }
             }
+            self.send_at = now;
             self.home.complain(now, lane.stalled_since(), net);
             self.lanes.hold_up(tag);
             self.lanes.schedule(tag);
