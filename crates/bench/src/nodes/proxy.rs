@@ -23,6 +23,8 @@ use super::sockets::{is_owner, sockets};
 const CHUNK_BYTES: usize = 64 << 10;
 /// With the chunk size, this bounds what one direction of a connection holds.
 const CHUNKS_IN_FLIGHT: usize = 1024;
+/// A proxy reads and writes all that its node does, and one thread cannot keep up with a busy node.
+const THREADS: usize = 3;
 const ACCEPT_BACKLOG: u32 = 4096;
 /// A node may dial before we have been told that it is running.
 const OWNER_LOOKUPS: usize = 100;
@@ -60,7 +62,7 @@ type Party = Option<usize>;
 
 /// Is one of a benchmark's proxies, until standard input ends.
 pub fn proxy() -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
     let (proxy, _context) = (Proxy::default(), runtime.enter());
     io::stdin().lines().try_for_each(|line| proxy.heed(serde_json::from_str(&line?)?))
 }
