@@ -5,6 +5,9 @@ use std::io;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// Descriptors, which take eight bytes each.
+const MOST_ROOM_MADE: usize = 1 << 15;
+
 /// A node that had lost one thread would look alive and get nothing done. One that is dead is replaced.
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
@@ -21,6 +24,12 @@ pub(crate) fn raise_descriptor_limit() -> usize {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Once a process has threads, Linux stops it for tens of milliseconds each time that its table of open files
+/// has to double. So the table is grown before there are any. That is only for speed, and may fail.
+pub(crate) fn make_room_for_descriptors(count: usize) {
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), count.min(MOST_ROOM_MADE).saturating_sub(1) as i32);
 }
 
 /// Calls `stop` at each SIGTERM and SIGINT. It must be called inside the runtime.

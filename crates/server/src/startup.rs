@@ -32,7 +32,9 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 pub fn run(options: Options, routes: Routes) -> Result<()> {
     let Options { dir, listen, http, security, beat, pace, node: config } = options;
     process::abort_on_panic();
-    let limits = limits(process::raise_descriptor_limit(), config.memory_bytes);
+    let descriptors = process::raise_descriptor_limit();
+    process::make_room_for_descriptors(descriptors);
+    let limits = limits(descriptors, config.memory_bytes);
     let identity = security.identity();
     let keys = identity.map(Keys::new).transpose()?;
     let listener = claim_port(&listen, "--listen", &security)?;
