@@ -333,11 +333,12 @@ impl Endpoint for Node {
             self.release_writes();
         }
         self.turn_rounds();
+        // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
+        let place = (self.base.me, self.metadata.is_in_office());
+        wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
         wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());
-        let place = (self.base.me, self.metadata.is_in_office());
-        wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
 
         self.warn_clients_if_slow();
         self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());

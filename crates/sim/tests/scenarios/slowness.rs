@@ -217,7 +217,8 @@ fn is_spared_while_slow(s: &mut Stage, group: LogId, slow_down: fn(&mut Stage, u
     while s.now() - began < secs(25) {
         let wait = fleet.round(s);
         let (since, vitals) = (s.now() - began, s.node(slow).unwrap().vitals());
-        let is_spared = wait < ms(50) && vitals.leading == 0 && vitals.subscriptions == 0;
+        let is_shunned = !s.map().slow().is_empty();
+        let is_spared = is_shunned && wait < ms(50) && vitals.leading == 0 && vitals.subscriptions == 0;
         let complaint = format_args!("after {since:?} a round takes {wait:?}, and it has {vitals:?}");
         s.expect(Promise::Recovery, since < secs(5) || is_spared, complaint);
         s.wait(ms(80));
@@ -292,5 +293,15 @@ fn a_groups_member_reads_on_while_every_disk_is_slow() {
             s.wait(secs(2));
         }
         s.slow_all_disks(ms(1));
+    });
+}
+
+/// The node that leads the metadata group hears of new partitions first, and used to stand before the others had.
+#[test]
+fn a_new_streams_partitions_are_led_by_those_that_the_map_prefers() {
+    Scenario::of(3, 9).play(|s| {
+        let leaders: Vec<_> = (1..=9).map(|id| s.leader(tidelog_protocol::PartitionId(id))).collect();
+        let led_by = |node| leaders.iter().filter(|leader| **leader == node).count();
+        s.expect(Promise::Sanity, (0..3).all(|node| led_by(node) > 0), format_args!("led by {leaders:?}"));
     });
 }
