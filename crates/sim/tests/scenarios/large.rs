@@ -1,7 +1,5 @@
 //! What only a large cluster does: `journal/a-thousand-nodes.md` and `journal/packets.md`.
 
-use std::time::Duration;
-
 use crate::script::*;
 
 /// It has brokers, as a cluster of hundreds would.
@@ -10,12 +8,6 @@ fn with_brokers(partitions: u32) -> Scenario {
         .in_zones(3)
         .with_nodes(|config| config.brokers_beyond_nodes = 0)
         .reaches("errand went through a broker")
-}
-
-#[track_caller]
-fn expect_round_within(s: &mut Stage, fleet: &mut Fleet, limit: Duration) {
-    let wait = fleet.round(s);
-    s.expect(Promise::Majority, wait <= limit, format_args!("some gateway waits for {wait:?}"));
 }
 
 /// Gateways whose homes have had the time to choose their brokers.
@@ -36,7 +28,7 @@ fn writes_go_through_brokers_while_their_partitions_reshard() {
             s.wait(ms(15));
         }
         s.succeeds(&split);
-        expect_round_within(s, &mut fleet, secs(1));
+        fleet.round_within(s, secs(1));
     });
 }
 
@@ -49,7 +41,7 @@ fn a_third_of_the_brokers_are_cut_off_with_writes_in_their_hands() {
         fleet.send(s);
         s.wait(ms(15));
         s.cut(&hosts(zone), &hosts(rest));
-        expect_round_within(s, &mut fleet, secs(5));
+        fleet.round_within(s, secs(5));
     });
 }
 

@@ -1,7 +1,5 @@
 //! A third of a large cluster is lost at once. See `journal/finding-a-home.md`.
 
-use std::time::Duration;
-
 use crate::script::*;
 
 const ZONES: usize = 3;
@@ -13,12 +11,6 @@ fn sides(s: &Stage) -> (Vec<usize>, Vec<usize>) {
 
 fn hosts(nodes: &[usize]) -> Vec<Host> {
     nodes.iter().copied().map(Host::Node).collect()
-}
-
-#[track_caller]
-fn expect_round_within(s: &mut Stage, fleet: &mut Fleet, limit: Duration) {
-    let wait = fleet.round(s);
-    s.expect(Promise::Majority, wait <= limit, format_args!("some gateway waits for {wait:?}"));
 }
 
 /// Found on separate machines: `journal/bugs/clients-stayed-in-a-cut-off-zone.md`.
@@ -33,7 +25,7 @@ fn every_client_has_been_driven_into_a_zone_that_is_cut_off() {
             fleet.send(s);
             s.wait(secs(8));
             rest.iter().for_each(|node| s.start(*node));
-            expect_round_within(s, &mut fleet, secs(3));
+            fleet.round_within(s, secs(3));
         });
     }
 }
@@ -45,7 +37,7 @@ fn a_zone_is_cut_off_with_its_clients_in_it() {
             let mut fleet = Fleet::start(s, 48, 0);
             let (zone, rest) = sides(s);
             s.cut(&hosts(&zone), &hosts(&rest));
-            expect_round_within(s, &mut fleet, secs(3));
+            fleet.round_within(s, secs(3));
         });
     }
 }
@@ -58,7 +50,7 @@ fn a_rack_is_cut_off_where_no_zones_are_named() {
         let members: [_; 3] = s.members(P1);
         s.assume(members.iter().filter(|node| rack.contains(node)).count() < 2);
         s.cut(&hosts(&rack), &hosts(&rest));
-        expect_round_within(s, &mut fleet, secs(4));
+        fleet.round_within(s, secs(4));
     });
 }
 

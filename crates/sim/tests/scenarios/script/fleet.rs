@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_sim::{Producer, Van, World, WriteId, secs};
+use tidelog_sim::{Producer, Promise, Van, World, WriteId, secs};
 
 use super::{ReaderOptions, STREAM, Stage};
 
@@ -38,6 +38,13 @@ impl Fleet {
             writes.iter().all(|it| world.answer(*it).is_some()) && is_delivered(world)
         });
         s.now() - began
+    }
+
+    /// The same, where a longer wait than `limit` breaks a promise.
+    #[track_caller]
+    pub fn round_within(&mut self, s: &mut Stage, limit: Duration) {
+        let wait = self.round(s);
+        s.expect(Promise::Majority, wait <= limit, format_args!("some gateway waits for {wait:?}"));
     }
 
     /// Has each gateway write once, and lets no time pass.

@@ -1,8 +1,7 @@
 //! Running a script: with every rule in force, and then without each rule that it is said to need.
 
-use std::time::Duration;
-
 use std::panic::{self, AssertUnwindSafe, Location};
+use std::time::Duration;
 
 use tidelog_protocol::StreamSettings;
 use tidelog_sim::{Promise, Run, Setup, Violation, trace, watched};
