@@ -63,7 +63,19 @@ The simulator can now slow one node's sending or its syncs, and a scenario deman
 leads nothing and feeds no reader. With 100 records a second that failed in one seed of about 175. A report in which a peer had fewer than three
 timings cleared the suspect, and the slower the node, the fewer timings there were. One timing is now enough to keep up an accusation.
 
-In 500 seeds the last slow record then came after about 2 s, and at worst after 4.5 s. The worst still have a report with no timing at all.
+In 500 seeds the last slow record then came after about 2 s, and at worst after 4.5 s. The worst still had a report with no timing at all.
+
+Then leaders stopped sending a heartbeat just to announce a commit, and timings grew fewer still. The scenario went on passing on its own seeds,
+but failed on 8 of 210 others. A trace showed two causes. A slow peer answers in bursts, so a report could have no timing of it. And when the quick peers
+had under three timings each, the slow one was the median, and was reported as quick.
+
+| | over 5 s, in 210 seeds | worst |
+|---|---|---|
+| as it was | 8 | never, in the 9 s that we waited |
+| keeping too few timings for the next report | 5 | 7.6 s |
+| a suspect's last finding stands for one report without timings | 3 | never |
+| every timed peer counts towards the median, though it takes three timings to be judged | 1 | 6.0 s |
+| **the last two together** | **0** | **4.1 s** |
 
 ## On an idle machine
 

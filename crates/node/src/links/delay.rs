@@ -33,9 +33,18 @@ pub(super) struct Delay {
     to_echo: Option<(u64, Instant)>,
     least: Option<Duration>,
     timings: u32,
+    least_before: Option<Duration>,
     peer_sync_time: Duration,
     stands_out_since: Option<Instant>,
     is_stalled: bool,
+}
+
+/// The least delay of one link between two reports.
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    least: Duration,
+    /// If not, it helps to show what is typical, but the peer is not judged by it.
+    is_sure: bool,
 }
 
 impl Delay {
@@ -56,11 +65,12 @@ impl Delay {
         }
     }
 
-    /// The least delay since the last call. One timing is enough to keep a suspect under suspicion, since a
-    /// slow peer is given little to do.
-    pub fn take(&mut self, is_suspect: bool) -> Option<Duration> {
-        let timings = std::mem::take(&mut self.timings);
-        self.least.take().filter(|_| is_suspect || timings >= ENOUGH_TIMINGS)
+    /// What has been found since the last call. A slow peer is given little to do and answers in bursts, so
+    /// one timing is enough to keep a suspect under suspicion, and one call without any does not clear it.
+    pub fn take(&mut self, is_suspect: bool) -> Option<Finding> {
+        let (least, timings) = (self.least.take(), std::mem::take(&mut self.timings));
+        let least_before = std::mem::replace(&mut self.least_before, least).filter(|_| is_suspect);
+        Some(Finding { least: least.or(least_before)?, is_sure: is_suspect || timings >= ENOUGH_TIMINGS })
     }
 
     /// Compares the peer's disk with this node's own. Returns whether the verdict has changed.
@@ -121,12 +131,14 @@ impl SyncTimer {
 }
 
 /// The peers that are much slower than the median, and the rest. If all are slow, it is this node that is.
-pub(super) fn outliers(mut delays: Vec<(Duration, NodeId)>) -> (Vec<NodeId>, Vec<NodeId>) {
-    delays.sort_unstable();
-    let typical = delays.get(delays.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |(delay, _)| *delay);
+pub(super) fn outliers(mut findings: Vec<(NodeId, Finding)>) -> (Vec<NodeId>, Vec<NodeId>) {
+    findings.sort_unstable_by_key(|(node, finding)| (finding.least, *node));
+    let median = findings.get(findings.len().saturating_sub(1) / 2);
+    let typical = median.map_or(Duration::ZERO, |(_, finding)| finding.least);
     let limit = NOTICEABLE.max(typical.saturating_mul(SLOW_FACTOR));
-    let mut quick: Vec<_> = delays.iter().map(|(_, node)| *node).collect();
-    (quick.split_off(delays.partition_point(|(delay, _)| *delay <= limit)), quick)
+    findings.retain(|(_, finding)| finding.is_sure);
+    let mut quick: Vec<_> = findings.iter().map(|(node, _)| *node).collect();
+    (quick.split_off(findings.partition_point(|(_, finding)| finding.least <= limit)), quick)
 }
 
 #[cfg(test)]

@@ -153,8 +153,8 @@ impl Links {
     pub fn take_verdicts(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
         let is_suspect = |node| self.shunned.contains(node) || self.accused.contains(node);
         let links = self.links.iter_mut();
-        let delays = links.filter_map(|(node, link)| Some((link.delay.take(is_suspect(node))?, *node)));
-        let (slow, quick) = delay::outliers(delays.collect());
+        let findings = links.filter_map(|(node, link)| Some((*node, link.delay.take(is_suspect(node))?)));
+        let (slow, quick) = delay::outliers(findings.collect());
         self.accused.clone_from(&slow);
         (slow, quick)
     }

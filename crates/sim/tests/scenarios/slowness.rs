@@ -6,11 +6,17 @@ use crate::script::*;
 
 #[test]
 fn a_leaders_disk_stalls() {
-    Scenario::of(3, 1).needs("followers depose a slow leader").play(|s| {
+    let stall = |s: &mut Stage| {
         let leader = s.leader(P1);
         s.save(Van(1));
         s.stall_disk(leader, secs(12));
         s.save(Van(1));
+    };
+    Scenario::of(3, 1).play(stall);
+    // The controller would move the leader too, if it could get its verdict into the map.
+    Scenario::of(3, 1).needs("followers depose a slow leader").play(|s| {
+        s.hold(appends(METADATA));
+        stall(s);
     });
 }
 
@@ -233,6 +239,7 @@ fn all_that_one_node_sends_is_late() {
     for group in [P1.into(), METADATA, LogId::Ledger(0)] {
         nine_nodes_with_a_short_quarantine()
             .variant(format!("the leader of {group:?}"))
+            .on_seeds(3)
             .play(|s| is_spared_while_slow(s, group, |s, node| s.slow_sending(node, ms(500))));
     }
 }
@@ -273,8 +280,9 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
             let began = s.now();
             s.comes_true(secs(50), |world| world.unanswered().next().is_none());
             let wait = s.now() - began;
-            // A batch waits for the one before it, and each commit may take four syncs.
-            s.expect(Promise::Recovery, wait < ms(8 * sync_ms), format_args!("it is {wait:?} behind"));
+            // A batch waits for the one before it. A commit may take four syncs if it is placed, or else three.
+            let limit = ms(sync_ms) * 2 * if always_places { 4 } else { 3 };
+            s.expect(Promise::Recovery, wait < limit, format_args!("it is {wait:?} behind"));
             s.slow_all_disks(ms(1));
         });
     }
