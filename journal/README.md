@@ -87,7 +87,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 ## Speed and scale
 
 - [The first version](first-version.md)
-- [The beat: wait once, in the socket](the-beat.md)
+- [The beat: wait once](the-beat.md)
+- [Waves: what nine nodes do at the same moment](waves.md)
 - [Connections: relay through one node](connections.md)
 - [Finding a home when a zone is lost](finding-a-home.md)
 - [Overload that fed itself](overload.md)
