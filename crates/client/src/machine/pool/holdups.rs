@@ -5,7 +5,7 @@
 //! the first lane to meet trouble is the *scout*. It alone goes on trying, and the others send nothing until
 //! the partition has settled something.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{PartitionId, marks};
 
@@ -17,15 +17,15 @@ pub(super) struct Holdups(BTreeMap<PartitionId, Holdup>);
 #[derive(Debug)]
 struct Holdup {
     scout: Tag,
-    /// Some may have gone since, and their tags been used again.
-    waiting: Vec<Tag>,
+    /// Some may have gone since, and their tags been used again. As a set, it cannot outgrow the pool.
+    waiting: BTreeSet<Tag>,
 }
 
 impl Holdups {
     /// The lane `tag` has been refused by `partition`, or has waited too long for it.
     pub fn begin(&mut self, partition: PartitionId, tag: Tag) {
         if marks::rule("one lane asks for all that wait for a partition") {
-            self.0.entry(partition).or_insert(Holdup { scout: tag, waiting: Vec::new() });
+            self.0.entry(partition).or_insert(Holdup { scout: tag, waiting: BTreeSet::new() });
         }
     }
 
@@ -35,7 +35,7 @@ impl Holdups {
     }
 
     pub fn detain(&mut self, partition: PartitionId, tag: Tag) {
-        self.0.get_mut(&partition).into_iter().for_each(|holdup| holdup.waiting.push(tag));
+        self.0.get_mut(&partition).into_iter().for_each(|holdup| _ = holdup.waiting.insert(tag));
     }
 
     pub fn is_scout(&self, partition: PartitionId, tag: Tag) -> bool {
@@ -43,7 +43,7 @@ impl Holdups {
     }
 
     /// Gives back the lanes that waited for `partition`.
-    pub fn end(&mut self, partition: PartitionId) -> Vec<Tag> {
+    pub fn end(&mut self, partition: PartitionId) -> BTreeSet<Tag> {
         self.0.remove(&partition).map(|holdup| holdup.waiting).unwrap_or_default()
     }
 }
