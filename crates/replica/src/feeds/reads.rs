@@ -40,3 +40,26 @@ impl Reads {
         self.live_in_flight.remove(&ticket).or_else(|| self.history_in_flight.remove(&ticket))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::net::ConnId;
+    use tidelog_protocol::wire::SubscriptionId;
+
+    use super::*;
+
+    #[test]
+    fn history_gets_a_few_reads_at_a_time_and_takes_none_from_live_readers() {
+        let keys = |conn| (0..100).map(move |n| (ConnId(conn), SubscriptionId(n)));
+        let (mut reads, mut tickets) = (Reads::default(), 0..);
+        reads.history.extend(keys(1));
+        reads.start(|_| tickets.next());
+        reads.live.extend(keys(2));
+        reads.start(|_| tickets.next());
+        assert_eq!((reads.history.len(), reads.live.len()), (100 - MAX_HISTORY_READS, 100 - MAX_LIVE_READS));
+
+        assert_eq!(reads.end(0), keys(1).next());
+        reads.start(|_| tickets.next());
+        assert_eq!((reads.history.len(), reads.live.len()), (99 - MAX_HISTORY_READS, 100 - MAX_LIVE_READS));
+    }
+}
