@@ -42,7 +42,8 @@ pub(crate) struct Standing {
     /// The last entry that it knows to be committed.
     pub committed: LogPosition,
     pub lost: Lost,
-    /// Too few others would back it, or its disk is stalled or damaged, so it cannot lead, however long its log.
+    /// Too few others would back it, or its disk is stalled or damaged, so it cannot lead, however long its
+    /// log.
     pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
     pub members: (LogPosition, Membership),
@@ -127,9 +128,10 @@ impl Inquiry {
 
     /// The least log that this replica may stand with or vote for.
     ///
-    /// Without a sign of rollback, the tail of a member that is lost, stranded or removed no longer counts. It may
-    /// never have been committed, and waiting for it would let one dead node stop the group. What that member knows
-    /// to be committed always counts: a majority of honest disks has it, so only a rollback can make that a wait.
+    /// Without a sign of rollback, the tail of a member that is lost, stranded or removed no longer counts.
+    /// It may never have been committed, and waiting for it would let one dead node stop the group. What that
+    /// member knows to be committed always counts: a majority of honest disks has it, so only a rollback can
+    /// make that a wait.
     pub fn floor(&self, is_able: impl Fn(NodeId) -> bool) -> LogPosition {
         let could_lead =
             |node, answer: &Standing| is_able(node) && self.members.1.contains(node) && !answer.is_stranded;

@@ -3,7 +3,8 @@
 //! A producer's keys fall in every partition. If its home dialled each leader, a thousand homes would connect
 //! everyone to everyone, with a packet and its acknowledgement for every record. So nodes are dealt into
 //! columns by their ids, and a partition is in the column of its first replica. A home hands each errand to a
-//! node in that column, its *broker*, which finds the leader as the home would have, and passes the answer back.
+//! node in that column, its *broker*, which finds the leader as the home would have, and passes the answer
+//! back.
 //!
 //! A home takes the next node after itself in each column. So brokers share the homes out, and a node that
 //! joins or fails changes the choice of only a few.

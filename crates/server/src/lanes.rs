@@ -38,7 +38,8 @@ impl Lanes {
         })
     }
 
-    /// Starts `jobs`. Those that can wait do so until there `is_lull`, and leave the disk to the write-ahead log.
+    /// Starts `jobs`. Those that can wait do so until there `is_lull`, and leave the disk to the write-ahead
+    /// log.
     pub fn submit(&mut self, jobs: &mut Vec<Job>, is_lull: bool) {
         self.put_off.extend(jobs.extract_if(.., |job| job.can_wait()));
         if is_lull {

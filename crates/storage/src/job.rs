@@ -38,7 +38,8 @@ impl Job {
         self.lane
     }
 
-    /// Whether it only moves what is already safe, and so may be put off for a moment while the disk is needed.
+    /// Whether it only moves what is already safe, and so may be put off for a moment while the disk is
+    /// needed.
     pub fn can_wait(&self) -> bool {
         self.can_wait
     }

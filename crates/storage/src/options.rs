@@ -5,8 +5,8 @@ use crate::Entry;
 /// The defaults suit a real node. Tests shrink them so that every path runs with little data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// A chunk ends with the entry that brings it to this size, or up to a third less. Like the next two, it must be the same on
-    /// all nodes, or they cannot mend each other's files.
+    /// A chunk ends with the entry that brings it to this size, or up to a third less. Like the next two, it
+    /// must be the same on all nodes, or they cannot mend each other's files.
     pub chunk_bytes: usize,
     /// The most entries in a chunk.
     pub chunk_entries: usize,

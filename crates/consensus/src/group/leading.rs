@@ -16,7 +16,8 @@ const NUDGE_EVERY: Duration = Duration::from_millis(50);
 /// The heartbeats then thin out, to one in this many nudges. Each draws entries, which a follower that has no
 /// room only drops.
 const SPARSEST_NUDGES: u32 = 8;
-/// The same if all that it lacks is news of a commit. In a quiet group the next entry usually brings that.
+/// How long one may wait that lacks only news of a commit. In a quiet group the next entry usually brings
+/// that.
 const NEWS_WITHIN: Duration = Duration::from_millis(500);
 /// How many nudges a snapshot may go unanswered.
 const SNAPSHOT_NUDGES: u32 = 40;
@@ -297,8 +298,8 @@ impl Group {
         })
     }
 
-    /// Whether the answer to a heartbeat should reach Raft, which takes each as a sign that its probe was lost.
-    /// A follower that was held up gives many at once, and a probe can be as large as any append.
+    /// Whether the answer to a heartbeat should reach Raft, which takes each as a sign that its probe was
+    /// lost. A follower that was held up gives many at once, and a probe can be as large as any append.
     pub(super) fn heeds_heartbeat_from(&mut self, follower: NodeId) -> bool {
         let awaits_probe = |progress: &Progress| progress.state == ProgressState::Probe && progress.paused;
         if !self.is_leader() || !self.raw.raft.prs().get(follower.0).is_some_and(awaits_probe) {

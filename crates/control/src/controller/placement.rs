@@ -2,7 +2,8 @@
 //!
 //! Replicas have a machine each, if there are that many. Each goes to the fittest node; among those, to the
 //! zone that the partition uses least; and there, to the node with the least load. Load is counted as it will
-//! be once every reshard under way has finished, so a hundred placements in one tick do not all pick the same node.
+//! be once every reshard under way has finished, so a hundred placements in one tick do not all pick the same
+//! node.
 //!
 //! In a large cluster, nodes that already share a partition are put together again where their load
 //! allows. A node then replicates with a few *partners*, however many partitions it has.

@@ -14,9 +14,10 @@ impl Map {
         Some(self.streams.get(&stream)?.routes(since_epoch))
     }
 
-    /// What to tell a producer that has written to the partition `ended`: every route that it has not heard of, so
-    /// that one redirect catches it up entirely. If there may be very many, it would use few of them before they
-    /// were stale again, and gets those that it needs now. Either way the cost is that of the answer.
+    /// What to tell a producer that has written to the partition `ended`: every route that it has not heard
+    /// of, so that one redirect catches it up entirely. If there may be very many, it would use few of them
+    /// before they were stale again, and gets those that it needs now. Either way the cost is that of the
+    /// answer.
     pub fn routes_from(&self, stream: StreamId, ended: PartitionId, since_epoch: u64) -> Option<Routes> {
         let lineage = self.streams.get(&stream)?;
         let most_missed = lineage.epoch.saturating_sub(since_epoch).saturating_mul(2);

@@ -138,7 +138,8 @@ impl Links {
     }
 
     /// Whether the map says that `node` is slow, or it says itself that its disk has stalled. One that the map
-    /// says is silent counts too, until it answers here. The map may be old, so it is still tried as a last resort.
+    /// says is silent counts too, until it answers here. The map may be old, so it is still tried as a last
+    /// resort.
     pub fn is_slow(&self, node: NodeId) -> bool {
         let is_presumed_dead = self.silent.contains(&node) && node != self.me.id && !self.is_connected(node);
         is_presumed_dead || self.shunned.contains(&node) || self.has_stalled(node)

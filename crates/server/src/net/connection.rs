@@ -5,7 +5,7 @@ use std::io;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{CredentialId, Instant};
 
-use super::couriers::Parcel;
+use super::couriers::Loan;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::transport::{ReadBuffers, Transport};
@@ -113,7 +113,7 @@ impl Connection {
     }
 
     /// Packs all that it has to send for a courier, if one could send it.
-    pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<Parcel>> {
+    pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<Loan>> {
         let is_free = self.writable && self.lent_bytes == 0;
         let Some(transport) = self.transport.as_mut().filter(|it| is_free && it.is_flushed()) else {
             return Ok(None);
@@ -121,10 +121,10 @@ impl Connection {
         let Some(bytes) = self.outbox.take() else { return Ok(None) };
         let (socket, bytes) = transport.pack(bytes)?;
         self.lent_bytes = bytes.len();
-        Ok(Some(Parcel { conn, socket, bytes }))
+        Ok(Some(Loan { conn, socket, bytes }))
     }
 
-    /// Its parcel has come back, holding `unsent`. Says how large it was.
+    /// Its loan has come back, holding `unsent`. Says how large it was.
     pub fn take_back(&mut self, unsent: Vec<u8>) -> usize {
         if let Some(transport) = self.transport.as_mut().filter(|_| !unsent.is_empty()) {
             transport.take_back(unsent);

@@ -13,10 +13,11 @@ use crate::mailbox::Mailbox;
 
 /// More would mostly wait for the loop, which makes what they send.
 const MAX_COURIERS: usize = 4;
-/// Fewer parcels than this are not worth waking a thread for.
-pub(super) const MIN_ROUND: usize = 32;
+/// Fewer loans than this are not worth waking a thread for.
+pub(super) const MIN_LOANS: usize = 32;
 
-pub(super) struct Parcel {
+/// A socket and the bytes for it, while a courier has them.
+pub(super) struct Loan {
     pub conn: ConnId,
     pub socket: Arc<TcpStream>,
     /// On its return, what the socket did not take. If that was for an error, the loop will meet it too.
@@ -24,10 +25,10 @@ pub(super) struct Parcel {
 }
 
 pub(crate) struct Couriers {
-    mailbox: Mailbox<Vec<Parcel>>,
-    returned: mpsc::Receiver<Vec<Parcel>>,
-    /// Started when first needed. A connection has at most one parcel out, which bounds these queues.
-    rounds: Vec<mpsc::Sender<Vec<Parcel>>>,
+    mailbox: Mailbox<Vec<Loan>>,
+    returned: mpsc::Receiver<Vec<Loan>>,
+    /// Started when first needed. A connection has at most one loan out, which bounds these queues.
+    queues: Vec<mpsc::Sender<Vec<Loan>>>,
     limit: usize,
 }
 
@@ -36,38 +37,38 @@ impl Couriers {
     pub fn new<T>(wakes: &Mailbox<T>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (mailbox, returned) = wakes.sibling();
-        Self { mailbox, returned, rounds: Vec::new(), limit: (cores / 2).min(MAX_COURIERS) }
+        Self { mailbox, returned, queues: Vec::new(), limit: (cores / 2).min(MAX_COURIERS) }
     }
 
     pub(super) fn are_available(&self) -> bool {
         self.limit > 0
     }
 
-    pub(super) fn dispatch(&mut self, mut parcels: Vec<Parcel>) -> io::Result<()> {
-        let couriers = parcels.len().div_ceil(MIN_ROUND * 2).min(self.limit);
-        while self.rounds.len() < couriers {
-            self.rounds.push(start(self.mailbox.clone())?);
+    pub(super) fn dispatch(&mut self, mut loans: Vec<Loan>) -> io::Result<()> {
+        let couriers = loans.len().div_ceil(MIN_LOANS * 2).min(self.limit);
+        while self.queues.len() < couriers {
+            self.queues.push(start(self.mailbox.clone())?);
         }
-        for (left, courier) in self.rounds[..couriers].iter().enumerate().rev() {
-            let round = parcels.split_off(parcels.len() * left / (left + 1));
-            courier.send(round).expect("a courier runs for as long as it can be sent to");
+        for (left, courier) in self.queues[..couriers].iter().enumerate().rev() {
+            let share = loans.split_off(loans.len() * left / (left + 1));
+            courier.send(share).expect("a courier runs for as long as it can be sent to");
         }
         Ok(())
     }
 
-    pub(super) fn returns(&self) -> Vec<Parcel> {
+    pub(super) fn returns(&self) -> Vec<Loan> {
         self.returned.try_iter().flatten().collect()
     }
 }
 
-fn start(mailbox: Mailbox<Vec<Parcel>>) -> io::Result<mpsc::Sender<Vec<Parcel>>> {
-    let (sender, rounds) = mpsc::channel::<Vec<Parcel>>();
+fn start(mailbox: Mailbox<Vec<Loan>>) -> io::Result<mpsc::Sender<Vec<Loan>>> {
+    let (sender, queue) = mpsc::channel::<Vec<Loan>>();
     std::thread::Builder::new().name("courier".into()).spawn(move || {
-        for mut round in rounds {
-            for Parcel { socket, bytes, .. } in &mut round {
+        for mut loans in queue {
+            for Loan { socket, bytes, .. } in &mut loans {
                 bytes.drain(..(&**socket).write(bytes).unwrap_or(0));
             }
-            mailbox.post(round);
+            mailbox.post(loans);
         }
     })?;
     Ok(sender)

@@ -3,9 +3,9 @@
 //! System calls are the cost, so a turn makes at most one read and one write for each ready connection,
 //! and none for the others. Every read lands in one shared buffer, and an idle connection holds none.
 //!
-//! A turn is bounded by a [`Ration`], and fair. Every node is heard in every turn. Clients share a budget in rotation, so
-//! a firehose delays a trickle by one slice, and under overload the queue forms in the clients' own
-//! sockets while replication and heartbeats go on. A crowd of clients is served on a [`Beat`].
+//! A turn is bounded by a [`Ration`], and fair. Every node is heard in every turn. Clients share a budget in
+//! rotation, so a firehose delays a trickle by one slice, and under overload the queue forms in the clients'
+//! own sockets while replication and heartbeats go on. A crowd of clients is served on a [`Beat`].
 
 mod beat;
 mod connection;

@@ -7,7 +7,7 @@ use tidelog_protocol::net::{ConnId, Network};
 
 use super::Sockets;
 use super::connection::Party;
-use super::couriers::{MIN_ROUND, Parcel};
+use super::couriers::{Loan, MIN_LOANS};
 
 /// This much is sent without waiting for a stroke. The endpoint then gets another turn, as it may have been
 /// holding back.
@@ -17,7 +17,7 @@ impl Sockets {
     /// Writes at most once to each connection.
     pub fn flush(&mut self) -> io::Result<()> {
         self.relieved = false;
-        self.take_back_parcels();
+        self.take_back_loans();
         let (mut to_write, mut clients) = (std::mem::take(&mut self.table.to_write), Vec::new());
         for conn in to_write.drain(..) {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
@@ -55,28 +55,28 @@ impl Sockets {
     }
 
     fn write_to_clients(&mut self, clients: Vec<ConnId>) -> io::Result<()> {
-        let use_couriers = clients.len() >= MIN_ROUND && self.couriers.are_available();
-        let mut parcels = Vec::new();
+        let use_couriers = clients.len() >= MIN_LOANS && self.couriers.are_available();
+        let mut loans = Vec::new();
         for conn in clients {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.is_held = false;
             match if use_couriers { connection.lend(conn) } else { Ok(None) } {
-                Ok(Some(parcel)) => parcels.push(parcel),
+                Ok(Some(loan)) => loans.push(loan),
                 Ok(None) => self.write(conn),
                 Err(error) => self.table.fail(conn, &error),
             }
         }
-        self.couriers.dispatch(parcels)
+        self.couriers.dispatch(loans)
     }
 
-    fn take_back_parcels(&mut self) {
-        for Parcel { conn, bytes, .. } in self.couriers.returns() {
+    fn take_back_loans(&mut self) {
+        for Loan { conn, bytes, .. } in self.couriers.returns() {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             let was_all_sent = bytes.is_empty();
             self.table.traffic.sent_bytes += connection.take_back(bytes) as u64;
             if !was_all_sent {
                 // Only the loop's own write may decide that the socket is full. The event that says it has
-                // room again could have come and gone while the parcel was on its way back.
+                // room again could have come and gone while the loan was on its way back.
                 self.write(conn);
             } else if connection.backlog() > 0 {
                 self.table.hurry(conn);

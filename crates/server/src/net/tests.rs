@@ -135,7 +135,7 @@ fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
     const CLIENTS: usize = 160;
     const ROUNDS: usize = 150;
     let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
-    // Accepted sockets inherit this, so that they fill in the middle of a courier's parcel.
+    // Accepted sockets inherit this, so that they fill in the middle of a courier's loan.
     socket2::SockRef::from(&listener).set_send_buffer_size(64 << 10).unwrap();
     let limits = Limits { connections: 1000, connections_for_clients: 1000, ..ROOMY };
     let (address, closures) = serve_on(listener, limits);
@@ -162,15 +162,15 @@ fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
     assert!(closures.try_recv().is_err(), "one of the crowd was closed");
 }
 
-/// A crowd seldom catches a parcel on its way, so this plays the courier.
-fn half_send_a_parcel(connection: &mut Connection) {
+/// A crowd seldom catches a loan on its way, so this plays the courier.
+fn half_send_a_loan(connection: &mut Connection) {
     connection.outbox.buffer().extend(b"first ");
-    let mut parcel = connection.lend(ConnId(1)).unwrap().unwrap();
+    let mut loan = connection.lend(ConnId(1)).unwrap().unwrap();
     connection.outbox.buffer().extend(b"second");
     assert!(connection.lend(ConnId(1)).unwrap().is_none());
     assert_eq!(connection.write().unwrap(), 0);
-    let unsent = parcel.bytes.split_off(3);
-    (&*parcel.socket).write_all(&parcel.bytes).unwrap();
+    let unsent = loan.bytes.split_off(3);
+    (&*loan.socket).write_all(&loan.bytes).unwrap();
     connection.take_back(unsent);
     assert!(connection.lend(ConnId(1)).unwrap().is_none());
     connection.write().unwrap();
@@ -192,14 +192,14 @@ fn read_twelve_bytes(mut stream: impl Read) -> [u8; 12] {
 }
 
 #[test]
-fn nothing_overtakes_a_parcel_that_is_out_or_has_come_back_half_sent() {
+fn nothing_overtakes_a_loan_that_is_out_or_has_come_back_half_sent() {
     let (client, mut connection) = connected(None);
-    half_send_a_parcel(&mut connection);
+    half_send_a_loan(&mut connection);
     assert_eq!(&read_twelve_bytes(client), b"first second");
 }
 
 #[test]
-fn a_parcel_that_has_come_back_half_sent_is_not_encrypted_twice() {
+fn a_loan_that_has_come_back_half_sent_is_not_encrypted_twice() {
     let authority = Authority::generate().unwrap();
     let keys = Keys::new(&authority.issue("127.0.0.1").unwrap()).unwrap();
     let (socket, mut connection) = connected(Some(keys.accept().unwrap()));
@@ -210,7 +210,7 @@ fn a_parcel_that_has_come_back_half_sent_is_not_encrypted_twice() {
         connection.read(Instant(0), &mut buffers, 4096).unwrap();
         connection.write().unwrap();
     }
-    half_send_a_parcel(&mut connection);
+    half_send_a_loan(&mut connection);
     assert_eq!(&client.join().unwrap(), b"first second");
 }
 

@@ -280,7 +280,8 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
             let began = s.now();
             s.comes_true(secs(50), |world| world.unanswered().next().is_none());
             let wait = s.now() - began;
-            // A batch waits for the one before it. A commit may take four syncs if it is placed, or else three.
+            // A batch waits for the one before it. A commit may take four syncs if it is placed, or else
+            // three.
             let limit = ms(sync_ms) * 2 * if always_places { 4 } else { 3 };
             s.expect(Promise::Recovery, wait < limit, format_args!("it is {wait:?} behind"));
             s.slow_all_disks(ms(1));
@@ -304,7 +305,8 @@ fn a_groups_member_reads_on_while_every_disk_is_slow() {
     });
 }
 
-/// The node that leads the metadata group hears of new partitions first, and used to stand before the others had.
+/// The node that leads the metadata group hears of new partitions first, and used to stand before the others
+/// had.
 #[test]
 fn a_new_streams_partitions_are_led_by_those_that_the_map_prefers() {
     Scenario::of(3, 9).play(|s| {

@@ -1,4 +1,5 @@
-//! Too little processor time, and the retries that could make it less: `journal/bugs/starved-clusters-stall.md`.
+//! Too little processor time, and the retries that could make it less:
+//! `journal/bugs/starved-clusters-stall.md`.
 
 use std::time::Duration;
 

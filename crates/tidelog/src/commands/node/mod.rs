@@ -43,7 +43,7 @@ pub struct Args {
     /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
-    /// Pass on a crowd of clients' writes in rounds at most this far apart. Longer saves CPU, and 0s serves each at once
+    /// The longest that a crowd of clients' writes wait for company. Longer saves CPU, and 0s serves each at once
     #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "16ms")]
     beat: Duration,
