@@ -24,13 +24,22 @@ tidelog bench workloads/fleet-16.toml --rate-scale 8 --workers 14 --pin 6
 tidelog bench workloads/fleet-16.toml --rate-scale 8 --workers 14 --pin 2 --set cluster.nodes=9 --set cluster.zones=3
 ```
 
-**Fleet,** 2,000 clients, 16 partitions, offered 400,000 records a second. One run each, on an AMD EPYC.
+**Fleet,** 2,000 clients and 16 partitions. One run each, on an AMD EPYC.
 
-| each machine has | saved a second | delivery p50 / p99, ms | busiest loop, cores | records a CPU-second |
-|---|---|---|---|---|
-| one node on 2 cores | 392,000 | 82 / 174 | 0.67 | 80,000 |
-| one node on 6 cores | 397,000 | 45 / 94 | 0.88 | 73,000 |
-| three nodes on 2 cores each | 398,000 | 21 / 40 | 0.35 | 63,000 |
+| offered | each machine has | saved a second | delivery p50 / p99, ms | busiest loop, cores | records a CPU-second |
+|---|---|---|---|---|---|
+| 400,000 | one node on 2 cores | 392,000 | 82 / 174 | 0.67 | 80,000 |
+| | one node on 6 | 397,000 | 45 / 94 | 0.88 | 73,000 |
+| | three nodes on 2 each | 398,000 | 21 / 40 | 0.35 | 63,000 |
+| 450,000 | one node on 2 cores | 442,000 | 74 / 172 | 0.66 | 94,000 |
+| | one node on 8 | 445,000 | 42 / 99 | 0.74 | 81,000 |
+| | four nodes on 2 each | 448,000 | 23 / 42 | 0.36 | 56,000 |
+| 750,000 | one node on 2 cores | 727,000 | 155 / 281 | 0.82 | 135,000 |
+| | one node on 6 | 727,000 | 144 / 259 | 0.93 | 121,000 |
+| | three nodes on 2 each | 747,000 | 32 / 67 | 0.50 | 80,000 |
+
+The first three rows are of a slightly earlier build, on another machine. With eight cores a machine the generator had only eight,
+and its busiest worker was nearly full. So the highest rate was tried with six.
 
 **Bulk,** 16 partitions, offered more than it could carry.
 
@@ -45,9 +54,9 @@ between like runs.
 
 ## The choice
 
-A node keeps its one loop, and a large machine runs a node for every two cores. More cores for one node halve its waits, and then
-its loop is full. Several nodes cut the waits by four, and leave each loop room. They cost a quarter more CPU for each record, and
-each needs its own memory.
+A node keeps its one loop, and a large machine runs a node for every two cores. More cores for one node halve its waits at best, and
+give nothing once its loop is full. Several nodes cut the waits by four at every rate, and leave each loop room. They cost 27 to 69% more
+CPU for each record, and each needs its own memory. So eight cores do give clearly more than two, but only as several nodes.
 
 ## What that needed
 

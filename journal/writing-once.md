@@ -168,5 +168,28 @@ nodes share and which drifted by a quarter between the first run and its repeat.
 kept. Huge pages and the allocator's setting also cost 70 to 130 MB a node.
 
 Three times Kafka's rate at 256 partitions is 2.6 million records a second. Written only once on three replicas, that is 1.75 GB/s,
-and this disk never gave us more than 1.45. Kafka without fsync answers from the page cache, so a short run does not wait for
+and this disk never gave us more than 1.5. Kafka without fsync answers from the page cache, so a short run does not wait for
 the disk. **We guessed that copies were the limit, and on this machine they were not.**
+
+## Alternating runs, and a design that lost
+
+Three of each, on another machine of that kind. *Before* is the same code with those four changes undone, except that it still
+writes several buffers in one call. They offered 2.1 million a second at 16 partitions, and 1.4 million at 256.
+
+| | | saved, millions a second | records a CPU-second, thousands | disk bytes a byte | delivery p99, ms |
+|---|---|---|---|---|---|
+| 16 | before | 1.78, 1.78, 1.62 | 376, 400, 402 | 3.4, 3.5, 3.4 | 946, 811, 1,270 |
+| | after | 1.94, 1.62, 1.63 | 440, 435, 443 | 3.5, 3.5, 3.5 | 469, 1,286, 1,221 |
+| 256 | before | 1.24, 1.18, 1.14 | 266, 266, 271 | 5.4, 4.5, 4.6 | 954, 1,114, 1,204 |
+| | after | 1.29, 1.26, 1.24 | 308, 302, 303 | 4.8, 4.5, 4.5 | 721, 926, 967 |
+| | after, and gathering | 1.26, 1.20, 1.18 | 294, 290, 290 | 4.3, 4.3, 4.3 | 799, 995, 1,147 |
+
+So a CPU-second carries an eighth more. The rate is 6% higher at 256 partitions, and no different at 16.
+
+**Gathering** held a partition's batches for up to 150 ms while the disk was behind, so that they made an entry large enough to be
+written once. It wrote fewer bytes, in 26,000 writes a second instead of 19,000, and carried less in all three runs. It was not kept.
+So small writes cost this disk something too, and not only bytes.
+
+The day's peak, held for 8 s on nine nodes, gained nothing. Before, it gave 41,000 and 40,000 records a CPU-second, with a p99 of 35 ms
+both times. After, it gave 40,000 and 39,000, with 37 and 35 ms. Two runs cannot tell that from noise. The largest node took 9 and 17 MB
+more, probably because the cache of recent entries now fills.
