@@ -33,3 +33,36 @@ but not off the processors. A node that is taking writes now gives history 256 M
 least 64 KiB, which is 4,096 small reads. One that is taking none has no limit. The figure comes from arithmetic, to get
 nine nodes through a million reads in about 30 s. We meant to compare three settings, and the machine was never quiet
 enough to tell them apart.
+
+## On an idle machine
+
+At 20 cycles, live p99 was 442 ms. That run had a slow node too, so we took it apart. These are single runs at 16 cycles, with no fault and
+50,000 live records a second. Before the replay, p50 was 10 ms and p99 25 to 26, or 32 to 39 with one core a node.
+
+| | live p50 / p99 in ms | narrow / wide readers done, in s | the same with one core a node |
+|---|---|---|---|
+| as it was | 14.8 / 58 | 8.0 / 13.8 | |
+| readers of history in workers of their own | 13.8 / 31 | 7.5 / 13.2 | 14.1 / 37, and 7.8 / 13.5 |
+| **and no set rate** | 13.8 / 36 | 4.8 / 10.5 | 14.1 / 37, and 6.8 / 12.3 |
+| and history on threads of its own, at low priority | 13.6 / 31 | 5.6 / 11.3 | 14.7 / 37, and 7.6 / 13.5 |
+
+- **Most of the 442 ms was the slow node.** Without it, the same code had 58.
+- **Half of the rest was the benchmark.** Live readers shared their threads with readers of history, which never rest.
+- **The rate bought nothing that we could tell from noise,** so it is gone. What protects writes is that history gets one round of four reads in
+  a turn. A write waits for one round at most, and as live work makes turns longer, history's share falls by itself.
+- **Nor did a low priority.** It would also yield to every other program on the machine, so we left it out.
+
+We had expected history to hog the loop. At the full depth, on the busy machine, a node's loop had four turns of over 4 ms of processor time in
+the whole replay, and the longest was 6.4.
+
+Reading the code turned up one real fault. A live reader that was a few records short of a parent's seal counted as history, and queued behind
+every reader of it. A partition whose readers were there before the seal now stays live.
+
+## What is left
+
+The one full run on an idle machine was stopped too soon to report. Its p99 was 50 to 80 ms in most seconds while the narrow readers were at work.
+In the short runs it was 20 to 25 from the third second on.
+
+We suspect the benchmark's proxies, which only a workload with a network fault has. Each is one thread, took half as much processor time as its node,
+and carries history and Raft alike. That is not confirmed. It does point at a real gap: **history yields the loop, and not the network.** A node
+whose link is full of history would delay its writes. A cure would have to steer history by the waits of live commits.

@@ -1,0 +1,35 @@
+# Tails come from leaders
+
+## The problem
+
+Sends to readers are the day's largest cost. A reader gets one from each node that it reads from, in each beat. If followers served tails, a reader
+whose range spans two partitions could often get both from one node.
+
+## What we tried
+
+- **Leaders.** A follower serves a tail if it is asked to, and names the leader, to which the reader then moves.
+- **Any replica.** A reader prefers a holder that it is connected to already. A follower learns of a commit from the next append, a beat later.
+- **Any replica, told at once.** The leader also announces each commit. This is commit `fdc4671`.
+
+These are single runs on eight cores of a **busy** machine. The day ran at a tenth of its rate and a third of its length, with all 2,000 readers.
+The fleets had 50,000 records a second and four readers. Waits were mostly noise, so we give how much later than its acknowledgement the median
+record was delivered.
+
+| | leaders | any replica | told at once |
+|---|---|---|---|
+| day: records a CPU-second | 6,720 | 6,820 | 6,980 |
+| day: delivery p50 less acknowledgement p50, on the ramp | -0.6 ms | 8.1 ms | 1.3 ms |
+| day: the same at the peak | -0.1 ms | 11.0 ms | 4.2 ms |
+| fleet of 16 partitions: records a CPU-second | 52,300 | 49,100 | 47,900 |
+| fleet of 256 partitions: the same | 28,200 | 28,000 | 25,800 |
+
+## Why leaders stay
+
+Followers saved 1 to 4% on the day and lost 1 to 9% on the fleets, all of which is within the noise. They deliver later.
+
+There is little to save. Each group has more members than there are partitions, so even at the peak most members read one or two. Only those with
+two, on a node that holds both, and in a beat that has records for both, save a send.
+
+A follower that falls behind also holds its readers back, and says nothing. A leader cannot be behind.
+
+We have not compared them on an idle machine or at the day's full rate, where more beats have records for both partitions.
