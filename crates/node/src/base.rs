@@ -1,5 +1,6 @@
 //! The parts of a node that everything it hosts shares.
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
@@ -82,6 +83,16 @@ impl Base {
         let mut guesses = guesses.copied().filter(|node| *node != self.me && self.links.is_reachable(*node));
         // A slow node is about to lose what it leads, and would be slow to pass anything on.
         guesses.clone().find(|node| !self.links.is_slow(*node)).or_else(|| guesses.next())
+    }
+
+    /// One of the other `members`, for an errand that any would pass on. It is drawn from those that look best.
+    pub fn any_other(&mut self, members: &[NodeId]) -> Option<NodeId> {
+        let Self { me, links, random, .. } = self;
+        let heeds_refusals = marks::rule("a node that has turned an errand away is asked last");
+        members.iter().copied().filter(|node| node != me && links.is_reachable(*node)).min_by_key(|node| {
+            let turned_away_at = links.turned_away_at(*node).filter(|_| heeds_refusals);
+            (links.is_overdue(*node), turned_away_at, links.is_slow(*node), random.random::<u32>())
+        })
     }
 
     /// `tried` found no leader for `log`, perhaps because it is cut off. The next member may do better.

@@ -2,6 +2,7 @@
 //!
 //! A client asks for the members when it connects, and may then stay for weeks. If every node that it heard
 //! of has left by the time that its home does, it is lost. So its question stays open, and is answered again.
+//! It also is when the node finds itself cut off, or no longer so.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub(crate) struct Bulletin {
     pub askers: BTreeMap<ConnId, Call>,
     /// The nodes that were there to stay, at the last bulletin.
     members: Vec<Member>,
+    was_cut_off: bool,
     next_at: Instant,
 }
 
@@ -35,18 +37,33 @@ impl Node {
     }
 
     pub(crate) fn announce_members(&mut self) {
+        let is_cut_off = self.is_cut_off();
         let (now, bulletin) = (self.base.now.instant, &mut self.clients.bulletin);
         let staying =
             || self.map.map().nodes().filter(|it| !it.superseded && !it.draining).map(|it| &it.member);
-        if now < bulletin.next_at || staying().eq(&bulletin.members) {
+        if now < bulletin.next_at || (is_cut_off == bulletin.was_cut_off && staying().eq(&bulletin.members)) {
             return;
         }
-        bulletin.members = staying().cloned().collect();
+        (bulletin.members, bulletin.was_cut_off) = (staying().cloned().collect(), is_cut_off);
         bulletin.next_at = now + PAUSE_A_CLIENT * bulletin.askers.len() as u32;
         if marks::rule("clients are told of new nodes") {
             let calls: Vec<_> = bulletin.askers.values().copied().collect();
             calls.into_iter().for_each(|call| self.name_members(call));
         }
+    }
+
+    /// Clients should not have to wait for the next round of chores to hear this.
+    pub(crate) fn announce_if_cut_off(&mut self) {
+        if !self.clients.bulletin.was_cut_off && self.is_cut_off() {
+            self.announce_members();
+        }
+    }
+
+    /// A strained node is late in hearing its peers, and clients that moved would only add to the load.
+    fn is_cut_off(&self) -> bool {
+        !self.base.links.reaches_most_voters()
+            && !self.is_strained()
+            && marks::rule("a node tells its clients that it is cut off")
     }
 
     fn name_members(&mut self, call: Call) {
@@ -70,6 +87,7 @@ impl Node {
             zone: it.zone.clone(),
             is_in_reach: is_in_reach(it.member.id),
         });
-        Members { zone: self.config.zone.clone(), contacts: contacts.collect() }
+        let contacts = contacts.collect();
+        Members { zone: self.config.zone.clone(), is_cut_off: self.is_cut_off(), contacts }
     }
 }

@@ -274,6 +274,7 @@ impl Node {
         }
         self.tick_at = self.chores_at;
         self.base.links.tick(net);
+        self.announce_if_cut_off();
         self.unpark();
     }
 

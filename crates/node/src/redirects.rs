@@ -1,6 +1,5 @@
 //! Errands for a partition that has ended: saying which records in doubt it holds, and where the rest go.
 
-use rand::seq::IteratorRandom;
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Batch, Caller, End, NodeFrame, Receipt, Refusal, Response, Routes, Verdict};
 use tidelog_protocol::{FastMap, marks};
@@ -88,14 +87,7 @@ impl Node {
 
     fn ask_another_holder(&mut self, errand: Errand) {
         let Standing::Sealed(partition) = self.map.map().standing(errand.partition()) else { return };
-        let base = &mut self.base;
-        let others = partition
-            .replicas
-            .iter()
-            .copied()
-            .filter(|node| *node != base.me && base.links.is_reachable(*node));
-        let quick = others.clone().filter(|node| !base.links.is_slow(*node));
-        let holder = quick.choose(&mut base.random).or_else(|| others.choose(&mut base.random));
+        let holder = self.base.any_other(&partition.replicas);
         self.forward(holder, errand);
     }
 

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use tidelog_consensus::Group;
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Caller, NodeFrame, Receipt, Verdict};
@@ -11,7 +10,6 @@ use tidelog_protocol::{Instant, LogId, NodeId, Partition, marks};
 use tidelog_replica::{Errand, Task};
 
 use crate::Node;
-use crate::base::Base;
 use crate::brokers::Brokers;
 use crate::message::{MAX_HOPS, PeerMessage};
 
@@ -66,11 +64,7 @@ impl Node {
                     }
                     // A probe follows a silence, so the usual way may be dead without this node knowing yet.
                     None if errand.hops == 0 && errand.is_probe() => {
-                        let Base { me, links, random, .. } = &mut self.base;
-                        let others =
-                            replicas.iter().copied().filter(|node| node != me && links.is_reachable(*node));
-                        let prompt = others.clone().filter(|node| !links.is_overdue(*node));
-                        let any = prompt.choose(random).or_else(|| others.choose(random));
+                        let any = self.base.any_other(replicas);
                         self.forward(any, errand);
                     }
                     None => self.forward(elsewhere(), errand),
@@ -128,6 +122,9 @@ impl Node {
 
     /// Passes another node's answer on to a client of this one.
     pub(crate) fn relay_answer(&mut self, from: NodeId, caller: Caller, frame: NodeFrame) {
+        if let NodeFrame::Receipt(Receipt { verdict: Verdict::Unavailable, .. }) = frame {
+            self.base.links.on_turned_away(from);
+        }
         if let NodeFrame::Receipt(Receipt { session, verdict }) = &frame
             && matches!(verdict, Verdict::Unavailable | Verdict::Gap { .. })
             && let Standing::Open(partition) = self.map.map().standing(session.partition)

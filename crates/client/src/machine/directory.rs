@@ -1,8 +1,8 @@
 //! The nodes that a client knows of, and which of them to try next.
 //!
 //! Nodes fail together: a zone loses power, or a rack is cut off. Trying neighbour after neighbour would take
-//! as long as the zone is large. So each try is as unlike the last ones as can be. It is in another zone, and
-//! every second time it is a node that the last home could not reach, in case that home is the one cut off.
+//! as long as the zone is large. So each try is as unlike the last ones as can be. It is in another zone. If the
+//! last home was cut off, it is a node that that home could not reach. So is every third anyway, in case.
 //!
 //! The tries since things last went well make a *lap*, in which no node is tried twice. Once every node of a
 //! small cluster has been, the one that failed longest ago is the likeliest to be well again.
@@ -37,6 +37,13 @@ struct Try {
     address: Address,
     /// A seed's is not known until it answers.
     zone: Option<String>,
+    is_cut_off: bool,
+}
+
+impl Try {
+    fn new(address: Address, zone: Option<String>) -> Self {
+        Self { address, zone, is_cut_off: false }
+    }
 }
 
 impl Directory {
@@ -55,15 +62,20 @@ impl Directory {
     }
 
     /// Takes in what the present home says. Those that it does not name are kept while there is room.
-    pub fn learn(&mut self, Members { zone, mut contacts }: Members) {
+    pub fn learn(&mut self, Members { zone, is_cut_off, mut contacts }: Members) {
         if let Some(home) = self.lap.last_mut() {
-            home.zone = Some(zone);
+            (home.zone, home.is_cut_off) = (Some(zone), is_cut_off);
         }
         self.contacts.retain(|old| contacts.iter().all(|new| new.address != old.address));
         self.last_named = contacts.len();
         contacts.append(&mut self.contacts);
         contacts.truncate(MAX_CONTACTS);
         self.contacts = contacts;
+    }
+
+    /// Whether the present home has said that it is.
+    pub fn is_home_cut_off(&self) -> bool {
+        self.lap.last().is_some_and(|home| home.is_cut_off)
     }
 
     /// Forgets every failure before the present home's.
@@ -74,7 +86,7 @@ impl Directory {
     /// Has the next try go to `contact`, and blames no node.
     pub fn appoint(&mut self, contact: Contact) {
         self.lap.clear();
-        self.appointed = Some(Try { address: contact.address, zone: Some(contact.zone) });
+        self.appointed = Some(Try::new(contact.address, Some(contact.zone)));
     }
 
     /// The node to try now.
@@ -83,7 +95,7 @@ impl Directory {
             if self.lap.len() >= CONTACTS_A_LAP {
                 self.begin_lap();
             }
-            self.untried(random).unwrap_or_else(|| self.lap.remove(0))
+            self.untried(random).unwrap_or_else(|| Try { is_cut_off: false, ..self.lap.remove(0) })
         });
         let address = next.address.clone();
         self.lap.push(next);
@@ -93,7 +105,7 @@ impl Directory {
     /// Seeds come last, or the clients of every node that failed would gather on those few.
     fn untried(&self, random: &mut Random) -> Option<Try> {
         let is_new = |address: &Address| self.lap.iter().all(|tried| tried.address != *address);
-        let wants_in_reach = self.lap.len() % 2 == 1;
+        let wants_in_reach = !self.is_home_cut_off() && !self.lap.len().is_multiple_of(3);
         let contacts = self
             .contacts
             .iter()
@@ -109,11 +121,11 @@ impl Directory {
             )
         });
         if let Some((_, Contact { address, zone, .. })) = contact {
-            return Some(Try { address: address.clone(), zone: Some(zone.clone()) });
+            return Some(Try::new(address.clone(), Some(zone.clone())));
         }
         let seed =
             self.seeds.iter().filter(|seed| is_new(seed) && self.lap.len() < LONGEST_LAP).choose(random)?;
-        Some(Try { address: seed.clone(), zone: None })
+        Some(Try::new(seed.clone(), None))
     }
 }
 

@@ -22,8 +22,10 @@ use super::{Answer, Backoff, Link};
 
 /// How long a node may get nothing done before it is left, give or take a fifth.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The same for a node that says that it reaches no other. It may still lead partitions of one replica.
-const PATIENCE_WITH_A_LONER: Duration = Duration::from_millis(200);
+/// The same for a node that says that it is cut off. It may still reach all that this client needs.
+const PATIENCE_WITH_THE_CUT_OFF: Duration = Duration::from_millis(200);
+/// While the metadata group is down every node says so. After this many in a row, one gets the usual time.
+const MAX_QUICK_MOVES: u8 = 3;
 /// One that gets other things done is given this many times as long. The fault is likelier a partition's.
 const PATIENCE_WITH_THE_USEFUL: u32 = 2;
 /// A node has only to say who its peers are, so one that takes this long over its first word is ailing.
@@ -46,7 +48,8 @@ pub struct Home {
     dialled_at: Instant,
     has_spoken: bool,
     patience: Duration,
-    is_loner: bool,
+    /// How many homes in a row were left early, for being cut off.
+    quick_moves: u8,
     is_hasty: bool,
     /// It is left as soon as it has named the other nodes once more.
     is_leaving: bool,
@@ -87,7 +90,7 @@ impl Home {
             dialled_at: Instant(0),
             has_spoken: false,
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
-            is_loner: false,
+            quick_moves: 0,
             is_hasty: false,
             is_leaving: false,
             useful_at: None,
@@ -200,15 +203,17 @@ impl Home {
 
     /// Says that something sent through this home has got nowhere `since` then. Enough of that, and it moves.
     pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
+        let is_cut_off = self.directory.is_home_cut_off() && self.quick_moves < MAX_QUICK_MOVES;
         let patience = match self.useful_at {
-            _ if self.is_loner => PATIENCE_WITH_A_LONER,
             Some(at) if now - at < self.patience / 2 => self.patience * PATIENCE_WITH_THE_USEFUL,
+            _ if is_cut_off => PATIENCE_WITH_THE_CUT_OFF,
             _ => self.patience,
         };
         if now - since.max(self.dialled_at) >= patience && !self.is_leaving && self.directory.len() > 1 {
             marks::reached("client left a home that got nothing done");
             // By now it knows which nodes it cannot reach, and those may be the way out.
             self.is_leaving = true;
+            self.quick_moves = if is_cut_off { self.quick_moves + 1 } else { 0 };
             self.ask_for_members(net);
         }
     }
@@ -258,9 +263,7 @@ impl Home {
     }
 
     fn learn(&mut self, members: Members, net: &mut dyn Network) {
-        let mut in_reach = members.contacts.iter().filter(|contact| contact.is_in_reach);
-        let drawn = in_reach.next().cloned();
-        self.is_loner = in_reach.next().is_none();
+        let drawn = members.contacts.iter().find(|contact| contact.is_in_reach).cloned();
         self.directory.learn(members);
         if let Some(drawn) = drawn
             && std::mem::replace(&mut self.discovery, Discovery::Remember) == Discovery::Spread
@@ -288,10 +291,10 @@ impl Home {
         // Until every node has failed, it is likelier that some are down than that the network is slow.
         let laps = usize::from(self.backoff.failures()) / self.directory.len().min(MAX_LAP);
         let mut link = Link::dial_urgently(address, net).after_failures(laps as u8);
-        if self.backoff.failures() > 0 {
+        if self.backoff.failures() > 0 || self.is_leaving {
             link.doubt();
         }
-        (self.link, self.dialled_at, self.has_spoken, self.is_loner) = (Some(link), now, false, false);
+        (self.link, self.dialled_at, self.has_spoken) = (Some(link), now, false);
         (self.is_leaving, self.useful_at) = (false, None);
         self.ask_for_members(net);
         self.calls.start_over();

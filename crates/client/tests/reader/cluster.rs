@@ -156,6 +156,7 @@ impl Cluster {
                     is_in_reach: true,
                 };
                 Response::Members(Members {
+                    is_cut_off: false,
                     zone: String::new(),
                     contacts: (1..=NODES).map(contact).collect(),
                 })

@@ -199,6 +199,13 @@ impl Group {
     ) -> bool {
         if trial {
             self.note_not_leading(candidate);
+            // A heartbeat would not bring this news if the followers that it knows of have all left since.
+            if self.is_leader()
+                && last.term > self.raw.raft.term
+                && marks::rule("a candidate's later entry ends an old leader's term")
+            {
+                self.raw.raft.become_follower(last.term, raft::INVALID_ID);
+            }
             if self.is_leader() {
                 self.raw.ping();
                 return false;

@@ -33,6 +33,8 @@ pub(super) struct Link {
     pub posted_bytes: usize,
     /// Where among those the last bulky message ends.
     bulk_ends_at: usize,
+    /// When it last said that it could find nobody to deal with an errand.
+    pub turned_away_at: Option<Instant>,
     pub owes_envelope: bool,
     /// The mark in the last envelope, and when that was sent.
     pub told: Option<(Mark, Instant)>,
@@ -53,6 +55,7 @@ impl Link {
             backlog: 0,
             posted_bytes: 0,
             bulk_ends_at: 0,
+            turned_away_at: None,
             owes_envelope: false,
             told: None,
             pulse: Pulse::new(now),

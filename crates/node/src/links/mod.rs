@@ -29,6 +29,8 @@ use crate::message::{Envelope, PeerMessage};
 
 /// How much may be queued for a peer, beyond the limit for records, before nothing is.
 const OTHER_MESSAGES_BYTES: usize = 24 << 20;
+/// Longer than the wait between two probes.
+const TURNING_AWAY_COUNTS_FOR: Duration = Duration::from_secs(2);
 /// Among fewer nodes than this, each link is busy enough to fill its packets.
 const MANY_NODES: usize = 16;
 
@@ -70,6 +72,8 @@ pub(crate) struct Links {
     shunned: BTreeSet<NodeId>,
     /// Those that it says have stopped reporting.
     silent: BTreeSet<NodeId>,
+    /// The metadata group's, by the map.
+    voters: Vec<NodeId>,
     /// Those that this node found slow at its last report.
     accused: Vec<NodeId>,
     seed_dial: Option<ConnId>,
@@ -108,6 +112,7 @@ impl Links {
             budget,
             shunned: BTreeSet::new(),
             silent: BTreeSet::new(),
+            voters: Vec::new(),
             accused: Vec::new(),
             seed_dial,
             to_self,
@@ -131,6 +136,16 @@ impl Links {
     /// the better bet.
     pub fn is_overdue(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.pulse.is_overdue(self.now))
+    }
+
+    /// `node` could find nobody to deal with an errand. It may be cut off from those that this node needs.
+    pub fn on_turned_away(&mut self, node: NodeId) {
+        self.links.entry(node).and_modify(|link| link.turned_away_at = Some(self.now));
+    }
+
+    /// When it last did so, if that was lately.
+    pub fn turned_away_at(&self, node: NodeId) -> Option<Instant> {
+        self.links.get(&node)?.turned_away_at.filter(|at| self.now - *at < TURNING_AWAY_COUNTS_FOR)
     }
 
     pub fn is_connected(&self, node: NodeId) -> bool {

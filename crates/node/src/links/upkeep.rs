@@ -54,13 +54,20 @@ impl Links {
         self.links.retain(|_, link| !link.pulse.is_idle(now) || link.dialling.is_some());
     }
 
-    /// A peer has fallen silent. If no other is being heard, it may be this node that is cut off. Calm links
-    /// would hide that for long, and clients would be kept waiting here, so all are checked now.
+    /// A peer has fallen silent, and it may be this node that is cut off. Calm links would hide that for long,
+    /// and clients would be kept waiting here. So the voters are checked now, and all if no other is being heard.
     fn check_for_isolation(&mut self) {
+        let mut doubted: Vec<_> = self.voters.iter().copied().filter(|voter| *voter != self.me.id).collect();
         if !self.links.values().any(|link| link.pulse.is_confirmed(self.now)) {
-            let connected: Vec<_> = self.connected().collect();
-            connected.into_iter().for_each(|node| _ = self.link(node, Interest::Message));
+            doubted.extend(self.connected());
         }
+        doubted.into_iter().for_each(|node| _ = self.link(node, Interest::Message));
+    }
+
+    /// Whether it is in touch with the heart of the cluster, as far as it knows.
+    pub fn reaches_most_voters(&self) -> bool {
+        self.voters.iter().filter(|voter| !self.is_reachable(**voter)).count()
+            <= self.voters.len().saturating_sub(1) / 2
     }
 
     /// A shunned node has no work to be judged by. So it keeps a few peers timing it, and stays shunned for
@@ -72,9 +79,10 @@ impl Links {
         }
     }
 
-    /// Takes the map's word for which nodes are slow or silent.
+    /// Takes the map's word for which nodes are slow or silent, and which vote.
     pub fn follow(&mut self, map: &Map) {
         self.cluster_size = map.nodes().len();
+        map.voters().clone_into(&mut self.voters);
         for (held, latest) in [(&mut self.shunned, map.slow()), (&mut self.silent, map.silent())] {
             if held != latest {
                 self.events.extend(held.symmetric_difference(latest).copied().map(LinkEvent::Health));

@@ -38,11 +38,11 @@ impl Node {
         let guide = || {
             self.base.links.connected().next().filter(|_| seat.group().is_none() && seat.wanted().is_empty())
         };
-        // A voter that sees no leader may only be cut off from it, and a reshard cannot end without this.
-        let is_own_outcome = hops == 0 && matches!(petition, Petition::Outcome(..));
+        // A voter that has long seen no leader may only be cut off from it.
+        let is_adrift = seat.group().is_some_and(|group| group.is_adrift(self.base.now.instant));
         let detour = || {
             let voter = self.base.likely_leader(LogId::Metadata, seat.wanted());
-            voter.filter(|_| is_own_outcome && marks::rule("an outcome goes round a cut link"))
+            voter.filter(|_| is_adrift && hops < 2 && marks::rule("a petition goes round a cut link"))
         };
         let next = seat.route(&self.base).or_else(guide).or_else(detour);
         match next.filter(|next| *next != self.base.me && hops < MAX_HOPS) {

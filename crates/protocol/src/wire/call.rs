@@ -89,6 +89,8 @@ pub enum Request {
 pub struct Members {
     /// The zone of the node that is speaking.
     pub zone: String,
+    /// It reaches no majority of the metadata group's voters. Either they are down, or it is a poor home.
+    pub is_cut_off: bool,
     /// In random order. It may be among them itself.
     pub contacts: Vec<Contact>,
 }

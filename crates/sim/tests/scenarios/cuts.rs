@@ -71,7 +71,7 @@ fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
 #[test]
 fn the_link_to_the_controller_fails_just_as_the_parent_seals() {
     Scenario::of(5, 2)
-        .needs("an outcome goes round a cut link")
+        .needs("a petition goes round a cut link")
         .play(|s| cut_at(s, [Leader::Decider, Leader::Controller], Step::Sealing));
 }
 
@@ -142,5 +142,52 @@ fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
         s.wait(ms(300));
         s.hold(raft(P1).from(new).to(old));
         s.saved(write);
+    });
+}
+
+#[test]
+fn an_operators_home_is_a_voter_that_cannot_reach_the_controller() {
+    Scenario::of(3, 1).needs("a petition goes round a cut link").play(|s| {
+        let [controller, home, _] = s.members(METADATA);
+        s.seat_operator(Some(home));
+        s.cut(&[Host::Node(home)], &[Host::Node(controller)]);
+        s.create("afterwards");
+    });
+}
+
+#[test]
+fn most_homes_are_cut_off_from_the_few_nodes_that_matter() {
+    Scenario::of(12, 1).needs("a node tells its clients that it is cut off").play(|s| {
+        let mut fleet = Fleet::start(s, 48, 0);
+        let needed: [[_; 3]; 2] = [s.members(METADATA), s.members(P1)];
+        let (core, rest): (Vec<_>, Vec<_>) = s.nodes().partition(|node| needed.as_flattened().contains(node));
+        for pair in rest.chunks(2) {
+            let others = core.iter().chain(&rest).filter(|node| !pair.contains(node));
+            let [pair, others] = [pair.to_vec(), others.copied().collect()]
+                .map(|nodes| nodes.into_iter().map(Host::Node).collect::<Vec<_>>());
+            s.cut(&pair, &others);
+        }
+        let wait = fleet.round(s);
+        s.expect(Promise::Majority, wait <= secs(5), format_args!("some gateway waits for {wait:?}"));
+    });
+}
+
+#[test]
+fn a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
+    Scenario::of(4, 1).needs("a node that has turned an errand away is asked last").play(|s| {
+        let ([leader, follower, adrift], home) = (s.members(P1), s.outsider(P1));
+        s.write_through(home);
+        s.save(Van(1));
+        s.cut(&[Host::Node(adrift)], &[leader, follower].map(Host::Node));
+        s.cut(&[Host::Node(home)], &[Host::Node(leader)]);
+        s.save(Van(1));
+        // Every write is lost, so the producer goes on probing, and each probe is one more draw.
+        let wasted = s.count(errands(P1).from(home).to(adrift));
+        let writes = s.hold(errands(P1).from(follower));
+        let write = s.send(Van(1));
+        s.wait(secs(4));
+        s.lift(writes);
+        s.saved(write);
+        s.expect(Promise::Majority, wasted.get() <= 2, format_args!("{} probes are wasted", wasted.get()));
     });
 }

@@ -312,3 +312,23 @@ fn a_newcomer_is_unseated_before_it_has_joined() {
         s.expect(Promise::Recovery, has_left, "the drained node still has an empty replica");
     });
 }
+
+#[test]
+fn a_deposed_leader_knows_of_no_voter_that_is_left() {
+    Scenario::of(4, 1).needs("a candidate's later entry ends an old leader's term").play(|s| {
+        let [old, leaver, other] = s.members(METADATA);
+        s.seat_operator(Some(other));
+        let news = s.hold(raft(METADATA).to(old));
+        s.pause(Host::Node(old));
+        s.create("meanwhile");
+        s.resume(Host::Node(old));
+        drain(s, leaver);
+        s.until("it has left", |world| !has_seat(world, leaver));
+        s.assume(s.replicas_of(METADATA).any(|(node, it)| node == old && it.leading_term.is_some()));
+        s.kill(other);
+        s.wait(ms(10));
+        s.lift(news);
+        s.seat_operator(Some(3));
+        s.create("afterwards");
+    });
+}

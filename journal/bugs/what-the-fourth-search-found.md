@@ -1,0 +1,30 @@
+# What the fourth search found
+
+Failures had become too rare to learn from: one in some 100,000 seeds. So we printed how long writes took to resume in every seed, and read
+the traces of the slowest. About one seed in 1,500 took over 3 s of the five that P4 allows. Nearly all had one cause.
+
+**A client tried bad homes one at a time, at about 1.25 s each.** Most of those homes already knew that they reached few others. But only a
+node that reached nobody at all was left early. Now a node says whether it reaches a majority of the metadata group's voters, and tells its
+clients as soon as it does not. A client whose work is stuck leaves such a node after 200 ms, for one that the node could not reach.
+This replaces the rule for a node that is alone. Scenario: `most_homes_are_cut_off_from_the_few_nodes_that_matter`.
+
+- While the metadata group is down, every node says that it is cut off. So a home that saves records keeps its client, every fourth home gets the
+  usual time, and a strained node does not say it at all.
+- We thought of sending clients to the voters, or to the stuck partition's replicas. Most of those are well, so that would bound the number of tries. But
+  in a large cluster every client would end up on three nodes. We did not try it.
+
+The rest were good homes that wasted their time.
+
+**Probes were drawn blindly.** A home sent each probe to a random replica, and drew the one that was cut off seven times in a row. It now
+asks last the node that has lately turned an errand away. The choice of a sealed file's holder had the same flaw, and is now the same code.
+Scenario: `a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others`.
+
+**A voter that could not reach the controller kept calls for a second, and then refused them.** Only a reshard's outcome went round by another
+voter. Now everything does, once the voter has seen no leader for 400 ms. Scenario: `an_operators_home_is_a_voter_that_cannot_reach_the_controller`.
+
+## One that would not have ended
+
+**A deposed leader knew of no voter that was left.** The metadata group's leader was paused, and one of its followers was replaced. Then the other
+follower was paused, and the old leader woke. The newcomer asked it for a trial vote. A leader answers that with a heartbeat to its followers, whose
+answers would depose it. But one was silent, and the other had no seat. A leader now steps down when a candidate's log ends in a later term than its own.
+Scenario: `a_deposed_leader_knows_of_no_voter_that_is_left`.
