@@ -2,10 +2,10 @@
 
 from collections import namedtuple
 
-from . import groups, lineage, readers, timing, writes
+from . import groups, lineage, nodes, readers, timing, writes
 from .registry import CHECKS
 
-__all__ = ["CHECKS", "groups", "judge", "lineage", "readers", "timing", "writes"]
+__all__ = ["CHECKS", "groups", "judge", "lineage", "nodes", "readers", "timing", "writes"]
 
 Finding = namedtuple("Finding", "promise check breaches")
 RAN_THROUGH = "the harness runs to its end"

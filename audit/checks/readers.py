@@ -4,10 +4,13 @@ from harness.hashing import key_hash
 
 from .history import Checkpoint, Delivery, by_key
 from .registry import check
+from .timing import longest_waits
 
 CHECKPOINT_EVERY_S = 1
 # Times are taken at our end of a pipe. A second's rhythm cannot be judged more finely than this from there.
 PIPE_S = 0.5
+# No time is promised for a lone reader. This is what a group gets to replace a dead member.
+CARRY_ON_S = 15
 
 
 def _places(deliveries):
@@ -71,7 +74,7 @@ def checkpoints_come_every_second_and_at_exit(h):
                 load = h.load_around(each.at)
                 yield f"{reader.name} had none from {uncovered_since:.2f} to {each.at:.2f} s, load average {load}"
                 break
-        if reader.ended_cleanly and uncovered_since is not None:
+        if reader.ended_cleanly and reader.output and isinstance(reader.output[-1], Delivery):
             yield f"{reader.name} ended without one"
 
 
@@ -110,3 +113,10 @@ def clients_wait_out_outages(h):
     for client in h.clients.values():
         if client.exit and not client.ended_cleanly and not client.signals:
             yield f"{client.name} exited with {client.exit['code']} at {client.exit['t']:.2f} s: {client.exit['err']}"
+
+
+@check("I18")
+def the_tail_reader_carries_on(h):
+    delivered_at = {each.value: each.at for reader in h.chains().get("tail", []) for each in reader.deliveries}
+    waits = ((write.answered_at, delivered_at[write.value], None) for write in h.saved if write.value in delivered_at)
+    return (text for seconds, text in longest_waits(h, waits) if seconds > CARRY_ON_S)

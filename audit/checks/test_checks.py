@@ -80,11 +80,14 @@ def honest():
         "newcomer reads": lines(6, "received", "n", *log()[1:]),
         "follower": spawn(0, "w", "follower"),
         "follower reads": lines(6, "received", "w", *log()[:4]),
+        "tail": spawn(0, "t", "reader", chain="tail"),
+        "tail reads": lines(6, "received", "t", *log(), TOKEN),
         "second stint": spawn(7, "r2", "reader", ["--until-end"], chain="whole"),
         "second stint reads": lines(7.1, "received", "r2", *log()[1:], TOKEN),
         "final": spawn(8, "f", "reader", ["--until-end"], chain="final"),
         "log": lines(8.1, "received", "f", *log(), TOKEN),
         "lineage": {"t": 9, "kind": "lineage", "partitions": lineage()},
+        "memory": {"t": 9, "kind": "memory", "node": "A", "peak_mib": 128, "limit_mib": 128},
         "files": {"t": 9, "kind": "files", "copies": {"1": {"A": "x", "B": "x", "C": "x"}}},
         **{
             f"{name} exits": {"t": 30, "kind": "exit", "client": name, "code": 0, "err": ""}
@@ -146,6 +149,9 @@ FLAWS = {
     "reshards_did_what_they_said": lambda e: e["roll"]["out"].update(children=[3]),
     "a_finished_reshard_shows_from_any_node": lambda e: e["after"].update(out=e["before"]["out"]),
     "healthy_means_three_equal_files": lambda e: e["files"]["copies"]["1"].update(B="y"),
+    "the_tail_reader_carries_on": lambda e: e["tail reads"].update(t=19.2),
+    "replicas_never_share_a_machine": lambda e: e["after"]["out"]["partitions"][0].update(replicas=["A:1", "A:2", "C"]),
+    "memory_stays_under_its_limit": lambda e: e["memory"].update(peak_mib=129),
 }
 
 
@@ -159,6 +165,11 @@ class Checks(unittest.TestCase):
                 events = honest()
                 FLAWS[name](events)
                 self.assertTrue(list(function(history(events))))
+
+    def test_a_clean_exit_needs_a_checkpoint(self):
+        events = honest()
+        events["second stint reads"]["lines"].pop()
+        self.assertIn(["r2 ended without one"], [finding.breaches for finding in judge(history(events))])
 
     def test_a_failed_expectation_is_a_finding(self):
         events = {

@@ -1,11 +1,15 @@
 """Client commands. A line is recorded before it is sent, and after it is received."""
 
+import fcntl
 import itertools
 import json
 import os
 import signal
 import subprocess
+import tempfile
 from dataclasses import dataclass
+
+F_SETPIPE_SZ, PAGE_BYTES = 1031, 4096
 
 
 @dataclass
@@ -64,18 +68,25 @@ class Client:
         self.name, self._record, self._on_line = name, cli.record, on_line
         self.lines_sent = self.lines_received = 0
         self._record.add("spawn", client=name, args=list(map(str, args)), **facts)
+        self._errors = tempfile.TemporaryFile()
         self._process = subprocess.Popen(
             cli.argv(*args, "--json"),
             env=cli.environment(facts["via"]),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
+            stderr=self._errors,
         )
         self._listener = self._record.background(self._listen)
 
     @property
     def code(self):
         return self._process.returncode
+
+    def with_small_pipes(self):
+        """For one of a crowd. Past a few thousand whole pipes Linux gives only tiny ones, which hold readers up."""
+        for pipe in (self._process.stdin, self._process.stdout):
+            fcntl.fcntl(pipe, F_SETPIPE_SZ, PAGE_BYTES)
+        return self
 
     def send(self, objects):
         lines = [json.dumps(each) for each in objects]
@@ -109,5 +120,7 @@ class Client:
                 for line in lines:
                     self._on_line(line)
             self.lines_received += len(lines)
-        errors = self._process.stderr.read().decode(errors="replace")
-        self._record.add("exit", client=self.name, code=self._process.wait(), err=errors[-2000:])
+        code = self._process.wait()
+        with self._errors as errors:
+            errors.seek(0)
+            self._record.add("exit", client=self.name, code=code, err=errors.read().decode(errors="replace")[-2000:])

@@ -4,28 +4,41 @@ Each change is a `fault` in the record, with two lists. `impaired` nodes may be 
 may be gone, and time limits do not run. `unable` nodes are certainly of no use, so they must be part of no majority.
 """
 
+import base64
+import contextlib
+import random
+import re
 import signal
+import ssl
 import subprocess
+import threading
+import time
 import urllib.request
+from pathlib import Path
 
 from .network import CLIENTS, Network
 from .record import within
 
 HEALTHY_WITHIN_S = 30
+DEFAULT_MEMORY_MIB = 512
 
 
 class Node:
-    def __init__(self, name, folder, network):
-        self.flags, self.security = [], ["--insecure"]
-        self.host, self.enter = network.add_host()
-        self.address, self.http = f"{self.host}:7450", f"{self.host}:7451"
+    def __init__(self, name, folder, machine, port=7450):
+        self.flags, self.security, self.secrets = [], ["--insecure"], None
+        self.host, self.enter = machine
+        self.address, self.http = f"{self.host}:{port}", f"{self.host}:{port + 1}"
         self.dir, self.log = folder / "data" / name, folder / f"{name}.log"
         self.process = None
 
     def fetch(self, path, body=None, headers=None):
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        request = urllib.request.Request(f"http://{self.http}{path}", body, headers or {})
-        return direct.open(request, timeout=10).read().decode()
+        scheme, headers, handlers = "http", dict(headers or {}), [urllib.request.ProxyHandler({})]
+        if self.secrets:
+            scheme, headers["Authorization"] = "https", _basic_authentication(self.secrets / "admin.toml")
+            trust = ssl.create_default_context(cafile=self.secrets / "ca.pem")
+            handlers.append(urllib.request.HTTPSHandler(context=trust))
+        request = urllib.request.Request(f"{scheme}://{self.http}{path}", body, headers)
+        return urllib.request.build_opener(*handlers).open(request, timeout=10).read().decode()
 
     def metric(self, name):
         return next(
@@ -33,12 +46,25 @@ class Node:
         )
 
 
+def _basic_authentication(credentials):
+    fields = dict(re.findall(r'^(id|secret) = "(.*)"', credentials.read_text(), re.MULTILINE))
+    return "Basic " + base64.b64encode(f"{fields['id']}:{fields['secret']}".encode()).decode()
+
+
 class Cluster:
-    def __init__(self, cli, folder, size, flags):
-        self._cli, self._record, self._folder, self._flags = cli, cli.record, folder, flags
+    def __init__(self, cli, folder, scenario):
+        self._cli, self._record, self._folder = cli, cli.record, folder
+        self._memory_mib, self._flags = scenario.memory_mib or DEFAULT_MEMORY_MIB, scenario.node_flags
+        if scenario.memory_mib:
+            self._flags += ("--memory", f"{scenario.memory_mib}MiB")
         self._network = Network()
         self._impaired, self._unable = set(), set()
-        self.nodes = [Node(f"node-{n}", folder, self._network) for n in range(size)]
+        machines = [self._network.add_host() for _ in range(scenario.machines or scenario.nodes)]
+        self.nodes = [
+            Node(f"node-{n}", folder, machines[n % len(machines)], 7450 + 2 * (n // len(machines)))
+            for n in range(scenario.nodes)
+        ]
+        self.founders = self.nodes[: len(machines)]
         cli.addresses = [node.address for node in self.nodes]
 
     def secure(self):
@@ -48,6 +74,7 @@ class Cluster:
         self._cli.variables["TIDELOG_CREDENTIALS"] = str(secrets / "admin.toml")
         for node in self.nodes:
             node.security = ["--identity", secrets / f"node-{node.host}.toml"]
+            node.secrets = secrets
 
     def at(self, address):
         return next(node for node in self.nodes if node.address == address)
@@ -83,7 +110,7 @@ class Cluster:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
 
     def add(self):
-        self.nodes.append(Node(f"node-{len(self.nodes)}", self._folder, self._network))
+        self.nodes.append(Node(f"node-{len(self.nodes)}", self._folder, self._network.add_host()))
         self.launch(self.nodes[-1])
         return self.nodes[-1]
 
@@ -95,6 +122,8 @@ class Cluster:
     def kill(self, *nodes, **facts):
         for node in nodes:
             self.expect_running(node)
+            self.note_memory(node)
+        for node in nodes:
             node.process.kill()
         for node in nodes:
             node.process.wait()
@@ -104,6 +133,7 @@ class Cluster:
     def terminate(self, node):
         """Returns the exit code, and how long the node took."""
         self.note("terminate", impaired=[node])
+        self.note_memory(node)
         began = self._record.now()
         node.process.terminate()
         code, node.process = node.process.wait(60), None
@@ -118,6 +148,54 @@ class Cluster:
         self.note("resume", well=nodes)
         for node in nodes:
             node.process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def starved(self, *nodes, runs_s, waits_s):
+        """Each node gets the processor only in snatches. Freezing it, unlike a rival for its core, spares others."""
+        over = threading.Event()
+
+        def ration(node):
+            while not over.is_set():
+                if process := node.process:
+                    process.send_signal(signal.SIGSTOP)
+                    over.wait(waits_s * random.uniform(0.5, 1.5))
+                    process.send_signal(signal.SIGCONT)
+                time.sleep(runs_s)
+
+        self.note("starve", impaired=nodes)
+        threads = [self._record.background(ration, node) for node in nodes]
+        yield
+        over.set()
+        for thread in threads:
+            thread.join()
+        self.note("feed", well=nodes)
+
+    @contextlib.contextmanager
+    def slow_syncs(self, *nodes, delay_ms):
+        self.note(f"syncs take {delay_ms} ms", impaired=nodes)
+        for node in nodes:
+            (node.dir / "sync-delay-ms").write_text(str(delay_ms))
+        yield
+        for node in nodes:
+            (node.dir / "sync-delay-ms").unlink()
+        self.note("syncs are quick again", well=nodes)
+
+    @contextlib.contextmanager
+    def thin_link(self, node, kbit_s):
+        """What the node sends waits in a queue, and is lost if that is over half a second long."""
+        self.note(f"sends {kbit_s} kbit/s", impaired=[node])
+        qdisc = [*node.enter, "tc", "qdisc"]
+        subprocess.run([*qdisc, *f"add dev eth0 root tbf rate {kbit_s}kbit burst 4k latency 500ms".split()], check=True)
+        yield
+        subprocess.run([*qdisc, *"del dev eth0 root".split()], check=True)
+        self.note("sends freely", well=[node])
+
+    def cut_off(self, nodes, clients):
+        """The nodes still reach each other. They are a zone, so every partition has a majority elsewhere."""
+        outside = [peer.host for peer in self.nodes if peer not in nodes] + [CLIENTS] * clients
+        pairs = [(node.host, host) for node in nodes for host in outside]
+        self._network.drop(pairs + [pair[::-1] for pair in pairs])
+        self.note("cut off", impaired=nodes, spared="all", clients=clients)
 
     def cut(self, node, peers=None, clients=True, inbound=True, outbound=True):
         """Cuts `node` off from `peers` (by default all), and perhaps from the clients."""
@@ -147,6 +225,12 @@ class Cluster:
         if not self._record.expect(promise, within(limit_s, is_healthy), f"healthy within {limit_s} s", seen):
             # One more fault now could be more than the system promises to survive.
             assert within(30, is_healthy), "the cluster stays unhealthy, so the scenario ends here"
+
+    def note_memory(self, node):
+        """The most that the process has ever had resident."""
+        if node.process.poll() is None:
+            peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1])
+            self._record.add("memory", node=node.address, peak_mib=peak_kib // 1024, limit_mib=self._memory_mib)
 
     def expect_running(self, node):
         if node.process.poll() is not None:

@@ -5,8 +5,6 @@ import threading
 
 from .traffic import STREAM
 
-FEWEST, MOST = 3, 10
-
 
 def open_partitions(cli, stream=STREAM):
     partitions = cli.call("stream", "describe", stream, "--timeout", 3).json.get("partitions", [])
@@ -14,9 +12,10 @@ def open_partitions(cli, stream=STREAM):
 
 
 class Resharder:
-    def __init__(self, cli, seed):
+    def __init__(self, cli, seed, counts):
+        """It keeps the number of partitions about within `counts`."""
         self._cli, self._random = cli, random.Random(f"{seed} reshards")
-        self._stop = threading.Event()
+        self._counts, self._stop = counts, threading.Event()
         self.paused = threading.Lock()
         self._thread = cli.record.background(self._run)
 
@@ -38,6 +37,6 @@ class Resharder:
         first, last = int(one["first_hash"], 16), int(one["last_hash"], 16)
         if self._random.random() < 0.15 or first == last:
             return "roll", STREAM, one["id"]
-        if len(partitions) > self._random.randrange(FEWEST, MOST):
+        if len(partitions) > self._random.choice(self._counts):
             return "merge", STREAM, one["id"], partitions[place - 1 if place else 1]["id"]
         return "split", STREAM, one["id"], "--at", f"{self._random.randint(first + 1, last):016x}"

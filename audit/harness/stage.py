@@ -19,6 +19,9 @@ SCENARIOS = {}
 class Scenario:
     script: Callable
     nodes: int = 5
+    machines: int = None
+    memory_mib: int = None
+    partitions: range = range(3, 10)
     node_flags: tuple = ()
     stream_flags: tuple = ()
     secured: bool = False
@@ -47,7 +50,7 @@ class Stage:
             self.record.add("control", must_break=scenario.must_break)
         self._found(scenario)
         self.traffic = Traffic(self.cli, self._seed)
-        self.resharder = Resharder(self.cli, self._seed)
+        self.resharder = Resharder(self.cli, self._seed, scenario.partitions)
         time.sleep(2)
         self.record.guarded(scenario.script, self)
         self.resharder.stop()
@@ -57,19 +60,21 @@ class Stage:
             self._take_stock()
 
     def _found(self, scenario):
-        self.cluster = Cluster(self.cli, self.folder, scenario.nodes, scenario.node_flags)
+        self.cluster = Cluster(self.cli, self.folder, scenario)
         if scenario.secured:
             self.cluster.secure()
         if scenario.prepare:
             scenario.prepare(self)
         self.cluster.start(*self.cluster.nodes)
-        assert self.cli.call("init").code == 0
+        assert self.cli.call("init", via=",".join(node.address for node in self.cluster.founders)).code == 0
         self.cluster.await_healthy()
-        assert self.cli.call("stream", "create", STREAM, "--partitions", 4, *scenario.stream_flags).code == 0
+        partitions = ("--partitions", scenario.partitions.start + 1)
+        assert self.cli.call("stream", "create", STREAM, *partitions, *scenario.stream_flags).code == 0
 
     def _take_stock(self):
         for node in self.running():
             self.cluster.expect_running(node)
+            self.cluster.note_memory(node)
         for node in self.cluster.nodes:
             panics = [line for line in node.log.read_text().splitlines() if "panicked" in line]
             self.expect("I2", not panics, "no node panics", panics)

@@ -44,6 +44,9 @@ class Traffic:
     def _begin(self, work, *args):
         return self._record.background(work, random.Random(f"{self._seed} {work.__name__} {args}"), *args)
 
+    def add_eager_reader(self):
+        self._readers.append(self._begin(self._read_in_stints, "eager", 0, LAST_HASH, "--eager"))
+
     def _produce(self, rng, name, per_tick, *flags):
         producer = self._cli.spawn("producer", "produce", STREAM, *flags, has_deadline=bool(flags))
         while not self._stop_writing.wait(TICK_S):
@@ -71,7 +74,7 @@ class Traffic:
         for gateway in gateways:
             drain(self._record, gateway.client)
 
-    def _read_in_stints(self, rng, chain, first, last):
+    def _read_in_stints(self, rng, chain, first, last, *manner):
         """One logical reader, which ends in every way and resumes from its last checkpoint."""
         resume = []
 
@@ -86,6 +89,7 @@ class Traffic:
                 STREAM,
                 "--range",
                 f"{first:016x}..{last:016x}",
+                *manner,
                 *resume,
                 *flags,
                 on_line=remember,

@@ -2,7 +2,7 @@
 
 from harness.stage import SCENARIOS
 
-from . import crashes, crowds, disks, kinesis, misuse, operations, scaling, settings
+from . import crashes, crowds, disks, kinesis, misuse, operations, placement, scaling, settings, slowness
 
 __all__ = [
     "SCENARIOS",
@@ -12,6 +12,8 @@ __all__ = [
     "kinesis",
     "misuse",
     "operations",
+    "placement",
     "scaling",
     "settings",
+    "slowness",
 ]

@@ -79,6 +79,8 @@ def restarts_of_all(s):
 
 @scenario()
 def majorities(s):
+    s.traffic.add_eager_reader()
+
     def cut(*nodes):
         for node in nodes:
             s.cluster.cut(node)
@@ -103,9 +105,11 @@ def metadata_down(s):
     with s.resharder.paused:
         time.sleep(1)
         down = majority()
-        spared = [each["id"] for each in open_partitions(s.cli) if len(set(each["replicas"]) & set(down)) < 2]
-        s.cluster.kill(*map(s.cluster.at, down), spared=spared)
+        spared = [each for each in open_partitions(s.cli) if len(set(each["replicas"]) & set(down)) < 2]
+        s.cluster.kill(*map(s.cluster.at, down), spared=[each["id"] for each in spared])
+        asking = s.record.background(_without_metadata, s, spared)
         time.sleep(10)
+        asking.join()
         s.cluster.start(*map(s.cluster.at, down))
     s.cluster.await_healthy()
     down = majority()
@@ -113,6 +117,15 @@ def metadata_down(s):
     time.sleep(LONG_S)
     s.cluster.start(*map(s.cluster.at, down))
     time.sleep(LONG_S)
+
+
+def _without_metadata(s, spared):
+    reply = s.cli.call("stream", "create", "too-late", "--timeout", 2)
+    s.expect("O8", reply.code == 1, "with no metadata majority, no change is made", reply)
+    for each in spared[:1]:
+        hashes = f"{each['first_hash']}..{each['last_hash']}"
+        reply = s.cli.call("consume", STREAM, "--range", hashes, "--until-end", patience_s=15)
+        s.expect("O8", reply.code == 0, "a reader outside groups goes on", (hashes, reply.code, reply.err))
 
 
 @scenario()
@@ -139,6 +152,7 @@ def mid_split(s):
 @scenario()
 def storm(s):
     """Faults overlap at random, faster than the cluster recovers."""
+    s.traffic.add_eager_reader()
     undoings = {}
     for _ in range(30):
         node = s.random.choice(s.cluster.nodes)
@@ -198,12 +212,12 @@ def deposed_leaders(s):
         s.cluster.await_healthy()
 
 
-def _deal_out_zones(s):
+def deal_out_zones(s):
     for n, node in enumerate(s.cluster.nodes):
         node.flags = ["--zone", n % 3]
 
 
-@scenario(nodes=6, prepare=_deal_out_zones)
+@scenario(nodes=6, prepare=deal_out_zones)
 def lost_zones(s):
     """Replicas are in different zones, so every partition keeps its majority."""
     for zone in range(3):

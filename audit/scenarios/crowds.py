@@ -1,20 +1,32 @@
 """Faults among a crowd of clients, some of them stuck or slow."""
 
+import random
 import signal
+import threading
 import time
 
 from harness import disks
-from harness.crowd import Crowd
+from harness.crowd import Crowd, surge
+from harness.record import within
 from harness.stage import scenario
 from harness.traffic import drain
 
 from .crashes import LONG_S, storm
 
 
+def _beats(s):
+    return [node.metric("tidelog_beat_seconds") for node in s.running()]
+
+
+def _expect_rounds(s):
+    s.expect("C3", within(30, lambda: any(_beats(s))), "a node with a crowd serves it in rounds")
+
+
 def _amid_a_crowd(s, faults):
     crowd = Crowd(s.cli, s.random.random())
     freezing = s.record.background(_freeze_a_producer, s)
     time.sleep(5)
+    _expect_rounds(s)
     for strike, undo in faults:
         node = s.victim()
         strike(node)
@@ -61,7 +73,7 @@ def crowd_in_a_storm(s):
     crowd.disperse()
 
 
-@scenario(nodes=3, node_flags=("--memory", "128MiB"), secured=True)
+@scenario(nodes=3, memory_mib=128, secured=True)
 def secured_crowd(s):
     """With TLS, and with little memory to hold what stuck readers do not take."""
     cluster = s.cluster
@@ -74,3 +86,30 @@ def secured_crowd(s):
         disks.wipe(node.dir)
 
     _amid_a_crowd(s, [(cut_from_peers, cluster.heal), (cluster.terminate, cluster.start), (wipe, cluster.start)])
+
+
+def _deal_out_beats(s):
+    for node, beat in zip(s.cluster.nodes, ("16ms", "70ms", "200ms")):
+        node.flags = ["--beat", beat]
+
+
+@scenario(nodes=3, prepare=_deal_out_beats, secured=True)
+def crowd_comes_and_goes(s):
+    """Nodes keep entering and leaving rounds. These are long and out of step, so that faults find writes held."""
+    cluster, stop = s.cluster, threading.Event()
+    crowd = s.record.background(surge, s.cli, random.Random(s.random.random()), 120, stop)
+    _expect_rounds(s)
+    for strike, undo in (
+        (cluster.terminate, cluster.start),
+        (cluster.pause, cluster.resume),
+        (cluster.kill, cluster.start),
+    ):
+        time.sleep(2)
+        node = s.victim()
+        strike(node)
+        time.sleep(LONG_S)
+        undo(node)
+        cluster.await_healthy()
+    stop.set()
+    crowd.join()
+    s.expect("C3", within(30, lambda: not any(_beats(s))), "with few clients there are no rounds", _beats(s))

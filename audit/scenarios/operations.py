@@ -97,6 +97,8 @@ def drain_under_fire(s):
 @scenario()
 def deaths_for_good(s):
     """Two of five nodes go, one after the other. The cluster must have repaired the first loss by the second."""
+    voters = s.cluster.status()["metadata"]["voters"]
+    s.expect("O8", len(voters) == 5, "five founders make five voters", voters)
     for _ in range(2):
         node = s.victim()
         s.cluster.kill(node)

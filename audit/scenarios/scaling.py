@@ -3,13 +3,11 @@
 import itertools
 import json
 import os
-import re
 import signal
 import subprocess
 import threading
 import time
 from collections import namedtuple
-from pathlib import Path
 
 from harness.record import within
 from harness.resharder import open_partitions
@@ -92,14 +90,44 @@ def _relay(s, seq):
     s.expect("P7", saved == FLEET_KEYS, "a numbered reading is saved, or was already", (seq, saved))
 
 
-@scenario(nodes=3, node_flags=("--memory", f"{MEMORY_MIB}MiB"))
+@scenario(nodes=3, memory_mib=MEMORY_MIB)
 def overload(s):
     _overload(s, Flood(producers=8, keys_each=20, records_per_key=150, value_bytes=16_000))
 
 
-@scenario(nodes=3, node_flags=("--memory", f"{MEMORY_MIB}MiB"))
+@scenario(nodes=3, memory_mib=MEMORY_MIB)
 def overload_by_many(s):
     _overload(s, Flood(producers=96, keys_each=2, records_per_key=2, value_bytes=1_000_000))
+
+
+@scenario(nodes=3, memory_mib=MEMORY_MIB, secured=True)
+def overload_under_fire(s):
+    """The flooded stream reshards, while one node sleeps and falls behind, and then another is killed."""
+    flood = Flood(producers=96, keys_each=4, records_per_key=20, value_bytes=50_000)
+    s.cli.call("stream", "create", "flood", "--partitions", 6)
+    sleeper, victim = s.random.sample(s.cluster.nodes, 2)
+
+    def reshard_for(seconds):
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            if partitions := open_partitions(s.cli, "flood"):
+                s.cli.call("partition", "split", "flood", s.random.choice(partitions)["id"], "--timeout", 2)
+
+    with s.cluster.slow_syncs(*s.cluster.nodes, delay_ms=300):
+        pouring = [s.record.background(_pour, s, flood, n) for n in range(flood.producers)]
+        reshard_for(1)
+        sleeper.process.send_signal(signal.SIGSTOP)
+        reshard_for(3)
+        sleeper.process.send_signal(signal.SIGCONT)
+        s.cluster.kill(victim)
+        s.cluster.note("it returns to a slow disk", impaired=[victim])
+        s.cluster.launch(victim)
+        reshard_for(5)
+        for thread in pouring:
+            thread.join()
+    _expect_runs(s, "P8", "flood", [list(range(flood.records_per_key))] * flood.keys_each * flood.producers)
+    s.cluster.await_healthy()
+    s.cli.call("stream", "delete", "flood")
 
 
 def _overload(s, flood):
@@ -113,14 +141,9 @@ def _overload(s, flood):
     time.sleep(2)
     stuck.signal(signal.SIGSTOP)
     elections = _total(s, "elections_won")
-    s.cluster.note("overload", impaired=s.cluster.nodes)
-    for node in s.cluster.nodes:
-        (node.dir / "sync-delay-ms").write_text("300")
-    for thread in [s.record.background(_pour, s, flood, n) for n in range(flood.producers)]:
-        thread.join()
-    for node in s.cluster.nodes:
-        (node.dir / "sync-delay-ms").unlink()
-    s.cluster.note("the flood is over", well=s.cluster.nodes)
+    with s.cluster.slow_syncs(*s.cluster.nodes, delay_ms=300):
+        for thread in [s.record.background(_pour, s, flood, n) for n in range(flood.producers)]:
+            thread.join()
     s.expect(
         "P8",
         _total(s, "elections_won") == elections,
@@ -128,14 +151,6 @@ def _overload(s, flood):
         _total(s, "elections_won") - elections,
     )
     _expect_runs(s, "P8", "flood", [list(range(flood.records_per_key))] * flood.keys_each * flood.producers)
-    for node in s.cluster.nodes:
-        peak_mib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]) // 1024
-        s.expect(
-            "P8",
-            peak_mib <= MEMORY_MIB,
-            f"a node's memory stays under its limit of {MEMORY_MIB} MiB",
-            f"{peak_mib} MiB",
-        )
     s.cli.call("stream", "delete", "flood")
 
 

@@ -121,6 +121,11 @@ def credentials(s):
     ):
         reply = s.cli.call(*order, *as_gateway)
         s.expect("T1", reply.code == 1 and "lacks the right" in reply.err, "and no others", (order, reply))
+    monitor = s.folder / "monitor.toml"
+    s.cli.call("credential", "create", "prometheus", "--monitor", "--out", monitor)
+    orders = (("status",), ("stream", "list"), ("stream", "describe", STREAM), ("consume", "guarded", "--until-end"))
+    codes = [s.cli.call(*order, "--credentials", monitor).code for order in orders]
+    s.expect("T1", codes == [0, 1, 1, 1], "a monitor sees the status and nothing else", codes)
     assert s.cli.call("credential", "revoke", made.json["id"]).code == 0
     s.cluster.kill(*s.cluster.nodes)
     s.cluster.start(*s.cluster.nodes)
