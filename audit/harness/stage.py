@@ -27,6 +27,7 @@ class Scenario:
     secured: bool = False
     prepare: Callable = None
     must_break: str = None
+    is_long: bool = False
 
 
 def scenario(**settings):

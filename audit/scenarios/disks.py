@@ -105,9 +105,13 @@ def rollback_without_trace(s):
 
 @scenario(nodes=3, must_break="saved_is_never_lost")
 def documented_loss(s):
-    """The same without the strict setting, which the documents say loses records. The audit must notice."""
+    """The same without the strict setting, which the documents say loses records. The audit must notice.
+
+    The log is read before A returns. A exposes B's disk and then stops, so B may be left waiting for it.
+    """
     s.resharder.stop()
     a, _ = _leave_only_an_old_disk_and_a_laggard(s, disks.restore_in_place)
+    s.traffic.end_writing()
     s.cluster.launch(a)
     has_stopped = within(10, lambda: a.process.poll() is not None) and "has forked" in a.log.read_text()
     s.expect("control", has_stopped, "the node that has the lost records stops, and says why")
