@@ -55,8 +55,8 @@ class Stage:
         time.sleep(2)
         self.record.guarded(scenario.script, self)
         self.resharder.stop()
-        self.traffic.end_writing()
         if not scenario.must_break:
+            self.traffic.end_writing()
             self.traffic.end_reading()
             self._take_stock()
 

@@ -94,7 +94,7 @@ def drain_under_fire(s):
     s.cluster.await_healthy()
 
 
-@scenario()
+@scenario(is_long=True)
 def deaths_for_good(s):
     """Two of five nodes go, one after the other. The cluster must have repaired the first loss by the second."""
     voters = s.cluster.status()["metadata"]["voters"]

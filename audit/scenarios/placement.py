@@ -1,6 +1,7 @@
 """Nodes that fail together, because they share a machine or a zone."""
 
 import time
+from collections import Counter
 
 from harness.record import within
 from harness.resharder import open_partitions
@@ -29,6 +30,10 @@ def _cut_off_a_zone(s, clients, seconds):
     def spread():
         return {len({zones[address] for address in each["replicas"]}) for each in open_partitions(s.cli)}
 
+    def most_votes():
+        return max(Counter(zones[address] for address in s.cluster.status()["metadata"]["voters"]).values())
+
+    s.expect("M3", within(30, lambda: most_votes() <= 2), "no zone has a majority of the five voters", most_votes())
     s.expect("M2", within(60, lambda: spread() == {3}), "a partition's replicas are in different zones", spread())
     nodes = s.cluster.nodes[zones[s.victim().address] :: 3]
     s.cluster.cut_off(nodes, clients)

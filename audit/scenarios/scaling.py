@@ -90,17 +90,17 @@ def _relay(s, seq):
     s.expect("P7", saved == FLEET_KEYS, "a numbered reading is saved, or was already", (seq, saved))
 
 
-@scenario(nodes=3, memory_mib=MEMORY_MIB)
+@scenario(nodes=3, memory_mib=MEMORY_MIB, is_long=True)
 def overload(s):
     _overload(s, Flood(producers=8, keys_each=20, records_per_key=150, value_bytes=16_000))
 
 
-@scenario(nodes=3, memory_mib=MEMORY_MIB)
+@scenario(nodes=3, memory_mib=MEMORY_MIB, is_long=True)
 def overload_by_many(s):
     _overload(s, Flood(producers=96, keys_each=2, records_per_key=2, value_bytes=1_000_000))
 
 
-@scenario(nodes=3, memory_mib=MEMORY_MIB, secured=True)
+@scenario(nodes=3, memory_mib=MEMORY_MIB, is_long=True, secured=True)
 def overload_under_fire(s):
     """The flooded stream reshards, while one node sleeps and falls behind, and then another is killed."""
     flood = Flood(producers=96, keys_each=4, records_per_key=20, value_bytes=50_000)
