@@ -27,6 +27,7 @@ impl Node {
         let reply = match request {
             Request::Identify => Ok(Response::Identify(Identity {
                 member: self.member(),
+                zone: self.config.zone.clone(),
                 founding: self.base.links.founding.clone(),
             })),
             Request::Found(founding) => self.found(founding),

@@ -1,10 +1,14 @@
 //! Deciding how a cluster is founded, so that doing it twice, or twice at once, does no harm.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::wire::{Founding, Identity, Refusal};
-use tidelog_protocol::{ClusterId, Digest, codec};
+use tidelog_protocol::{ClusterId, Digest, codec, marks};
 
 /// The most voters that a metadata group starts with.
 const MAX_VOTERS: usize = 5;
+/// With fewer zones than this, no choice of voters outlives the loss of each. The same goes for machines.
+const FEWEST_PLACES: usize = 3;
 
 /// The founding that these nodes already have, or else a new one.
 ///
@@ -20,10 +24,76 @@ pub fn founding_for(nodes: &[Identity]) -> Result<Founding, Refusal> {
             None => Ok(founding.clone()),
         };
     }
-    let mut voters: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
-    voters.sort_by(|a, b| (&a.address, a.id).cmp(&(&b.address, b.id)));
-    voters.dedup();
-    voters.truncate(MAX_VOTERS);
+    let voters: Vec<_> = founders(nodes).into_iter().map(|node| node.member.clone()).collect();
     let cluster = ClusterId(Digest::default().then(&codec::encode(&voters)).0.max(1));
     Ok(Founding { cluster, voters })
+}
+
+/// As many of `nodes` as can vote without one zone or machine being needed for a majority.
+fn founders(nodes: &[Identity]) -> Vec<&Identity> {
+    let mut left: Vec<_> = nodes.iter().collect();
+    left.sort_by_key(|node| (&node.member.address, node.member.id));
+    left.dedup();
+    if !marks::rule("founders are chosen far apart") {
+        return left.into_iter().take(MAX_VOTERS).collect();
+    }
+    let mut chosen = Vec::new();
+    while chosen.len() < MAX_VOTERS {
+        let crowding = |n: &usize| PLACES.map(|place| neighbours(place, left[*n], &chosen));
+        let Some(furthest) = (0..left.len()).min_by_key(crowding) else { break };
+        chosen.push(left.remove(furthest));
+    }
+    for place in PLACES {
+        let is_avoidable = nodes.iter().map(place).collect::<BTreeSet<_>>().len() >= FEWEST_PLACES;
+        let has_half =
+            |voters: &[&Identity]| voters.iter().any(|it| 2 * neighbours(place, it, voters) >= voters.len());
+        while is_avoidable && chosen.len() > FEWEST_PLACES && has_half(&chosen) {
+            chosen.pop();
+        }
+    }
+    chosen.sort_by_key(|node| (&node.member.address, node.member.id));
+    chosen
+}
+
+/// Names something whose nodes fail together.
+type Place = fn(&Identity) -> &str;
+const PLACES: [Place; 2] = [|node| &node.zone, |node| node.member.address.host()];
+
+fn neighbours(place: Place, node: &Identity, among: &[&Identity]) -> usize {
+    among.iter().filter(|other| place(other) == place(node)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{Member, NodeId};
+
+    use super::*;
+
+    /// Each word is a node: a letter for its zone, and then its machine. The answer is in the same form.
+    fn founders_of(layout: &str) -> String {
+        let identity = |(id, word): (u64, &str)| Identity {
+            member: Member { id: NodeId(id), address: format!("{word}:{id}").as_str().into() },
+            zone: word[..1].into(),
+            founding: None,
+        };
+        let mut nodes: Vec<_> = (1..).zip(layout.split(' ')).map(identity).collect();
+        let founding = founding_for(&nodes).unwrap();
+        nodes.reverse();
+        assert_eq!(founding_for(&nodes).unwrap(), founding);
+        founding.voters.iter().map(|voter| voter.address.host()).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn founders_are_spread_over_zones_and_machines() {
+        assert_eq!(founders_of("a1 a2 a3 b1 b2 b3 c1 c2 c3"), "a1 a2 b1 b2 c1");
+        assert_eq!(founders_of("a1 a1 a1 a2 a2 a2 a3 a3 a3"), "a1 a1 a2 a2 a3");
+        assert_eq!(founders_of("a1 a2 a3 a4 b1 b2"), "a1 a2 a3 b1 b2");
+    }
+
+    #[test]
+    fn three_found_a_cluster_if_more_would_depend_on_one_zone_or_machine() {
+        assert_eq!(founders_of("a1 a2 a3 a4 b1 c1"), "a1 b1 c1");
+        assert_eq!(founders_of("a1 a2 b1 c1"), "a1 b1 c1");
+        assert_eq!(founders_of("a1 a1 a1 a2 a3"), "a1 a2 a3");
+    }
 }

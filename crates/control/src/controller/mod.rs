@@ -23,6 +23,7 @@ mod balance;
 mod census;
 mod copies;
 mod edits;
+mod exposure;
 mod force_seal;
 mod loads;
 mod placement;

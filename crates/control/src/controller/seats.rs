@@ -1,10 +1,14 @@
 //! Who votes in the metadata group and in each ledger.
 //!
-//! One seat changes at a time, and the next waits until Raft's membership has caught up.
+//! One seat changes at a time, and the next waits until Raft's membership has caught up. Where there are three
+//! zones or machines, a majority should need no one of them: `journal/bugs/one-zone-had-the-votes.md`.
+
+use std::cmp::Reverse;
 
 use tidelog_protocol::{LogId, NodeId, marks};
 
 use super::census::Fitness;
+use super::exposure::Exposure;
 use super::survey::Survey;
 use crate::Change;
 
@@ -13,10 +17,14 @@ const FEWEST_VOTERS: usize = 3;
 /// A group that was founded with more shrinks to this many.
 const MOST_VOTERS: usize = 5;
 
+/// A group's next voters, and why.
+type Reseating = (Vec<NodeId>, &'static str);
+
 pub(super) fn changes(survey: &Survey) -> Vec<Change> {
-    let mut changes = Vec::new();
+    let (exposure, mut changes) = (Exposure::new(survey), Vec::new());
     for (group, wanted) in survey.map.groups() {
-        if let Some((voters, reason)) = reseat(survey, group, wanted, &changes) {
+        let seating = Seating { survey, exposure: &exposure, wanted, decided: &changes };
+        if let Some((voters, reason)) = seating.next(group) {
             tracing::info!(?group, ?voters, reason, "changing a group's voters");
             changes.push(Change::Seat(group, voters));
         }
@@ -24,70 +32,120 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     changes
 }
 
-fn reseat(
-    survey: &Survey,
-    group: LogId,
-    wanted: &[NodeId],
-    decided: &[Change],
-) -> Option<(Vec<NodeId>, &'static str)> {
-    let actual = survey.census.voters(survey.now, survey.map, group)?;
-    let is_settled = actual.len() == wanted.len() && wanted.iter().all(|node| actual.contains(node));
-    let without =
-        |leaver: &NodeId| -> Vec<_> { wanted.iter().copied().filter(|node| node != leaver).collect() };
-    let with_newcomer = |mut voters: Vec<NodeId>| {
-        voters.push(newcomer(survey, &voters, wanted, decided)?);
-        Some(voters)
-    };
-
-    // A newcomer that dies before it has joined would otherwise keep the group unsettled for ever.
-    let movable = wanted.iter().filter(|node| is_settled || !actual.contains(node));
-    let first_that_is = |fitness| movable.clone().find(|node| survey.fitness(**node) == fitness);
-    // While a voter is gone, one that is merely draining may be all that keeps the majority.
-    if let Some(leaver) = first_that_is(Fitness::Gone).or_else(|| first_that_is(Fitness::Draining)) {
-        let voters = if wanted.len() > FEWEST_VOTERS {
-            with_newcomer(without(leaver)).unwrap_or_else(|| without(leaver))
-        } else {
-            with_newcomer(without(leaver))?
-        };
-        return Some((voters, "a voter is gone or draining"));
-    }
-    if !is_settled || !wanted.iter().all(|node| survey.is_steady(*node)) {
-        return None;
-    }
-    if wanted.len() < FEWEST_VOTERS {
-        // Two voters are less available than one, so growing begins only if it can finish.
-        let mut steady = survey.map.nodes().filter(|node| survey.is_steady(node.member.id));
-        steady.nth(FEWEST_VOTERS - 1)?;
-        return Some((with_newcomer(wanted.to_vec())?, "it has too few"));
-    }
-    let others = wanted.iter().filter(|node| **node != survey.census.me);
-    let most_crowded = others.max_by_key(|node| survey.crowding(survey.zone(**node), wanted))?;
-    if wanted.len() > MOST_VOTERS {
-        return Some((without(most_crowded), "it has too many"));
-    }
-    let spread = survey.spread(wanted);
-    let voters = (spread < wanted.len()).then(|| with_newcomer(without(most_crowded)))??;
-    let is_better = survey.spread(&voters) > spread && voters.iter().all(|node| survey.is_steady(*node));
-    is_better.then_some((voters, "two voters share a zone"))
+/// One group, as the map wants it.
+struct Seating<'s, 'a> {
+    survey: &'s Survey<'a>,
+    exposure: &'s Exposure<'s, 'a>,
+    wanted: &'s [NodeId],
+    /// What has just been decided for other groups.
+    decided: &'s [Change],
 }
 
-/// The fit node that is furthest from `stayers`, and has the fewest seats.
-fn newcomer(survey: &Survey, stayers: &[NodeId], sitting: &[NodeId], decided: &[Change]) -> Option<NodeId> {
-    let seats = |id: &NodeId| {
-        let promised =
-            decided.iter().filter(|it| matches!(it, Change::Seat(_, voters) if voters.contains(id)));
-        survey.map.groups().filter(|(_, voters)| voters.contains(id)).count() + promised.count()
-    };
-    // A wiped voter's successor takes that voter's seat, and no other. Or the next wipe would cost two votes.
-    let address = |id: &NodeId| survey.map.member(*id).map(|member| &member.address);
-    let succeeds_a_stayer = |id: &NodeId| {
-        stayers.iter().any(|stayer| address(stayer) == address(id))
-            && marks::rule("a wiped voter's successor takes no other's seat")
-    };
-    let nodes = survey.map.nodes().map(|node| node.member.id);
-    nodes
-        .filter(|id| !succeeds_a_stayer(id))
-        .filter(|id| !sitting.contains(id) && survey.fitness(*id) <= Fitness::Slow)
-        .filter(|id| survey.may_join(*id, stayers, FEWEST_VOTERS.max(stayers.len() + 1)))
-        .min_by_key(|id| (survey.fitness(*id), survey.crowding(survey.zone(*id), stayers), seats(id)))
+impl Seating<'_, '_> {
+    fn next(&self, group: LogId) -> Option<Reseating> {
+        let Self { survey, wanted, .. } = *self;
+        let actual = survey.census.voters(survey.now, survey.map, group)?;
+        let is_settled = actual.len() == wanted.len() && wanted.iter().all(|node| actual.contains(node));
+
+        // A newcomer that dies before it has joined would otherwise keep the group unsettled for ever.
+        let movable = wanted.iter().copied().filter(|node| is_settled || !actual.contains(node));
+        let that_are = |fitness| movable.clone().filter(move |node| survey.fitness(*node) == fitness);
+        // While a voter is gone, one that is merely draining may be all that keeps the majority.
+        if let Some(fitness) =
+            [Fitness::Gone, Fitness::Draining].into_iter().find(|it| that_are(*it).count() > 0)
+        {
+            let voters = that_are(fitness).find_map(|leaver| self.replace(leaver, actual))?;
+            return Some((voters, "a voter is gone or draining"));
+        }
+        // A slow voter may stay slow for ever, so it does not hold up a group that one loss could stop.
+        let is_exposed = self.exposure.of(wanted) > 0;
+        let is_ready = |node| survey.is_steady(node) || is_exposed && survey.fitness(node) == Fitness::Slow;
+        if !is_settled || !wanted.iter().copied().all(is_ready) {
+            return None;
+        }
+        if wanted.len() < FEWEST_VOTERS { self.grow() } else { self.spread() }
+    }
+
+    /// The voters once `leaver` has gone, unless it had better keep its seat.
+    fn replace(&self, leaver: NodeId, actual: &[NodeId]) -> Option<Vec<NodeId>> {
+        let stayers = self.without(leaver);
+        let voters = self.with_newcomer(&stayers).or((stayers.len() >= FEWEST_VOTERS).then_some(stayers))?;
+        let keeps_seat = self.exposure.of(&voters) > self.exposure.of(actual)
+            && self.is_awaited(leaver)
+            && marks::rule("a silent voter's seat does not go to a zone that would then be needed");
+        (!keeps_seat).then_some(voters)
+    }
+
+    /// Whether a voter may only be cut off, and the group can afford to wait and see.
+    fn is_awaited(&self, voter: NodeId) -> bool {
+        let Survey { map, census, now, policy, .. } = *self.survey;
+        // A zone of one is as likely to die as any node, and two voters of three have nothing to spare.
+        let has_company =
+            self.survey.staying().filter(|node| node.zone == self.survey.zone(voter)).count() > 1;
+        self.survey.staying().any(|node| node.member.id == voter)
+            && census.downtime(now, map, voter) < policy.forget_after
+            && (has_company || self.wanted.len() > FEWEST_VOTERS)
+    }
+
+    fn grow(&self) -> Option<Reseating> {
+        // Two voters are less available than one, so growing begins only if it can finish.
+        let mut steady = self.survey.map.nodes().filter(|node| self.survey.is_steady(node.member.id));
+        steady.nth(FEWEST_VOTERS - 1)?;
+        Some((self.with_newcomer(self.wanted)?, "it has too few"))
+    }
+
+    /// Moves the most crowded seat somewhere better, or does without it.
+    fn spread(&self) -> Option<Reseating> {
+        let Self { survey, exposure, wanted, .. } = *self;
+        let others = wanted.iter().copied().filter(|node| *node != survey.census.me);
+        let stayers = self.without(others.max_by_key(|node| {
+            (Reverse(exposure.of(&self.without(*node))), survey.crowding(survey.zone(*node), wanted))
+        })?);
+        if wanted.len() > MOST_VOTERS {
+            return Some((stayers, "it has too many"));
+        }
+        let is_exposed = exposure.of(wanted) > 0 && marks::rule("votes leave a zone that a majority needs");
+        if !is_exposed && survey.spread(wanted) >= wanted.len().min(exposure.zones) {
+            return None;
+        }
+        let badness = |voters: &[NodeId]| (exposure.of(voters), Reverse(survey.spread(voters)));
+        if let Some(voters) = self.with_newcomer(&stayers).filter(|it| badness(it) < badness(wanted)) {
+            let is_sure = voters.last().is_some_and(|newcomer| survey.is_steady(*newcomer));
+            return is_sure.then_some((voters, "voters share a zone or a machine"));
+        }
+        // A group never grows back, so it shrinks only when no better newcomer can turn up.
+        let mut staying = survey.staying();
+        (is_exposed && wanted.len() > FEWEST_VOTERS && staying.all(|node| survey.is_steady(node.member.id)))
+            .then_some((stayers, "only fewer voters can be spread"))
+    }
+
+    fn without(&self, leaver: NodeId) -> Vec<NodeId> {
+        self.wanted.iter().copied().filter(|node| *node != leaver).collect()
+    }
+
+    /// `stayers`, and then the fit node that is furthest from them and has the fewest seats.
+    fn with_newcomer(&self, stayers: &[NodeId]) -> Option<Vec<NodeId>> {
+        let Self { survey, exposure, wanted, decided } = *self;
+        let seats = |id: &NodeId| {
+            let promised =
+                decided.iter().filter(|it| matches!(it, Change::Seat(_, voters) if voters.contains(id)));
+            survey.map.groups().filter(|(_, voters)| voters.contains(id)).count() + promised.count()
+        };
+        // A wiped voter's successor takes that voter's seat, and no other. Or the next wipe would cost two votes.
+        let address = |id: &NodeId| survey.map.member(*id).map(|member| &member.address);
+        let succeeds_a_stayer = |id: &NodeId| {
+            stayers.iter().any(|stayer| address(stayer) == address(id))
+                && marks::rule("a wiped voter's successor takes no other's seat")
+        };
+        let nodes = survey.map.nodes().map(|node| node.member.id);
+        let newcomer = nodes
+            .filter(|id| !succeeds_a_stayer(id))
+            .filter(|id| !wanted.contains(id) && survey.fitness(*id) <= Fitness::Slow)
+            .filter(|id| survey.may_join(*id, stayers, FEWEST_VOTERS.max(stayers.len() + 1)))
+            .min_by_key(|id| {
+                let crowding = survey.crowding(survey.zone(*id), stayers);
+                (exposure.of_newcomer(*id, stayers), survey.fitness(*id), crowding, seats(id))
+            })?;
+        Some([stayers, &[newcomer]].concat())
+    }
 }

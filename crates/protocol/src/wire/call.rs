@@ -138,6 +138,8 @@ pub enum Response {
 pub struct Identity {
     /// Its incarnation and address.
     pub member: Member,
+    /// Its zone, which is empty if it was given none.
+    pub zone: String,
     /// How its cluster was founded, if it has one.
     pub founding: Option<Founding>,
 }

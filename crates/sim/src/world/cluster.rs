@@ -54,7 +54,7 @@ impl World {
         let config = Config {
             advertise: Host::Node(node).address(),
             seeds: (0..seeds).map(|seed| Host::Node(seed).address()).collect(),
-            zone: format!("zone-{}", node % self.setup.zones),
+            zone: format!("zone-{}", node / self.setup.zone_run % self.setup.zones),
             ..self.setup.config.clone()
         };
         self.servers.push(Server::new(config));

@@ -23,6 +23,8 @@ pub struct Setup {
     pub beat: Duration,
     /// Nodes are dealt out over this many zones.
     pub zones: usize,
+    /// They are dealt this many at a time.
+    pub zone_run: usize,
     /// The nodes that clients are given as seeds. If this is empty, they are given all.
     pub client_seeds: Vec<usize>,
     /// What every node is started with, its address, seeds and zone aside.
@@ -57,6 +59,7 @@ impl Default for Setup {
             reaction_time: Duration::from_micros(50),
             beat: Duration::ZERO,
             zones: 1,
+            zone_run: 1,
             client_seeds: Vec::new(),
             config: Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) },
         }
@@ -103,6 +106,7 @@ impl Setup {
             },
             reaction_time: random.span(Duration::from_micros(10), ms(2)),
             zones: random.random_range(1..=3),
+            zone_run: 1,
             beat: if random.chance(0.3) { random.span(ms(1), ms(20)) } else { Duration::ZERO },
             client_seeds: Vec::new(),
             config,

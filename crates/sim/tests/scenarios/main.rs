@@ -23,5 +23,6 @@ mod sealing;
 mod seats;
 mod slowness;
 mod starving;
+mod votes_and_zones;
 mod writes;
 mod zones;

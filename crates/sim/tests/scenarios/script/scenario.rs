@@ -26,6 +26,7 @@ pub(super) enum Exit {
 /// A cluster with one stream, and what a script that is played on it must show.
 pub struct Scenario {
     pub(super) nodes: usize,
+    pub(super) founders: usize,
     pub(super) partitions: u32,
     pub(super) setup: Setup,
     pub(super) settings: StreamSettings,
@@ -42,6 +43,7 @@ impl Scenario {
         let (setup, settings, loses_records, name, needed_rules, expected_marks) = Default::default();
         Self {
             nodes,
+            founders: FOUNDERS,
             partitions,
             setup,
             settings,
@@ -63,6 +65,17 @@ impl Scenario {
     pub fn in_zones(mut self, zones: usize) -> Self {
         (self.setup.zones, self.setup.client_seeds) = (zones, (0..FOUNDERS).collect());
         self
+    }
+
+    /// Deals them out this many at a time, so that neighbours by address share a zone.
+    pub fn in_runs_of(mut self, nodes: usize) -> Self {
+        self.setup.zone_run = nodes;
+        self
+    }
+
+    /// Names this many nodes to `init`.
+    pub fn founded_by(self, founders: usize) -> Self {
+        Self { founders, ..self }
     }
 
     /// Has every node hold its clients' writes for a beat, as if they were a crowd.

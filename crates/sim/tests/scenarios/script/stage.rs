@@ -155,7 +155,7 @@ impl Stage {
 }
 
 fn set_up(world: &mut World, scenario: &Scenario) -> Checked {
-    world.found(scenario.nodes, FOUNDERS)?;
+    world.found(scenario.nodes, scenario.founders)?;
     world.create_stream(STREAM, scenario.partitions, scenario.settings.clone())?;
     // Every group elects a leader, and every node saves what it knows of its peers.
     world.run_for(secs(1))
