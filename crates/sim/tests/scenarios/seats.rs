@@ -233,24 +233,35 @@ fn a_leader_that_has_just_started_replaces_a_wiped_voter() {
     });
 }
 
+fn wipe_a_voter_and_kill_anothers_heir(s: &mut Stage) {
+    let [_, leaver, wiped] = s.members(METADATA);
+    let lag = s.hold(acks(METADATA).from(3));
+    drain(s, leaver);
+    s.wait(secs(1));
+    let lost = s.id_of(wiped);
+    s.wipe(wiped);
+    s.start(wiped);
+    s.wait(secs(2));
+    s.kill(3);
+    let is_to_vote = |world: &World, id| world.map().voters().iter().any(|voter| Some(*voter) == id);
+    let has_two = s.comes_true(secs(30), |it| is_to_vote(it, lost) && is_to_vote(it, it.id_of(wiped)));
+    s.expect(Promise::Majority, !has_two, "one machine is to have two of the three votes");
+    s.lift(lag);
+    s.administer(AdminChange::Undrain(Host::Node(leaver).address()));
+}
+
 #[test]
 fn a_voter_is_wiped_while_another_waits_for_a_newcomer_that_then_dies() {
-    Scenario::of(4, 1).needs("a wiped voter's successor takes no other's seat").play(|s| {
-        let [_, leaver, wiped] = s.members(METADATA);
-        let lag = s.hold(acks(METADATA).from(3));
-        drain(s, leaver);
-        s.wait(secs(1));
-        let lost = s.id_of(wiped);
-        s.wipe(wiped);
-        s.start(wiped);
-        s.wait(secs(2));
-        s.kill(3);
-        let is_to_vote = |world: &World, id| world.map().voters().iter().any(|voter| Some(*voter) == id);
-        let has_two = s.comes_true(secs(30), |it| is_to_vote(it, lost) && is_to_vote(it, it.id_of(wiped)));
-        s.expect(Promise::Majority, !has_two, "one machine is to have two of the three votes");
-        s.lift(lag);
-        s.administer(AdminChange::Undrain(Host::Node(leaver).address()));
-    });
+    Scenario::of(4, 1).play(wipe_a_voter_and_kill_anothers_heir);
+}
+
+/// Until then it keeps its seat for another reason: one machine would have the majority.
+#[test]
+fn the_same_until_the_dead_newcomer_is_no_longer_waited_for() {
+    Scenario::of(4, 1)
+        .with_nodes(|config| config.control.forget_after = secs(15))
+        .needs("a wiped voter's successor takes no other's seat")
+        .play(wipe_a_voter_and_kill_anothers_heir);
 }
 
 #[test]

@@ -5,9 +5,6 @@ use tidelog_protocol::wire::AdminChange;
 
 use crate::script::*;
 
-const KEEPS_SEAT: &str = "a silent voter's seat does not go to a zone that would then be needed";
-const SPREADS: &str = "votes leave a zone that a majority needs";
-
 /// The first three nodes are in one zone, the next three in another, and the three after in a third.
 fn three_zones(nodes: usize, founders: usize) -> Scenario {
     Scenario::of(nodes, 1).in_zones(3).in_runs_of(3).founded_by(founders)
@@ -52,7 +49,7 @@ fn a_zone_is_lost_as_soon_as_the_cluster_is_founded() {
 
 #[test]
 fn five_votes_are_spread_when_other_zones_join() {
-    three_zones(5, 5).in_runs_of(5).needs(SPREADS).play(|s| {
+    three_zones(5, 5).in_runs_of(5).needs("votes leave a zone that a majority needs").play(|s| {
         // One seat for each new zone would leave the first with three.
         (5..12).for_each(|_| s.join());
         expect_spread(s, 5);
@@ -63,7 +60,7 @@ fn five_votes_are_spread_when_other_zones_join() {
 
 #[test]
 fn five_voters_become_three_when_a_drain_leaves_too_few_outside_one_zone() {
-    three_zones(7, 7).needs(SPREADS).play(|s| {
+    three_zones(7, 7).needs("votes leave a zone that a majority needs").play(|s| {
         for node in [3, 4] {
             s.administer(AdminChange::Drain(Host::Node(node).address()));
         }
@@ -74,7 +71,8 @@ fn five_voters_become_three_when_a_drain_leaves_too_few_outside_one_zone() {
 #[test]
 fn a_zone_is_cut_off_for_long_and_another_is_lost_as_it_returns() {
     for founders in [3, 9] {
-        three_zones(9, founders).variant(format!("{founders} founders")).needs(KEEPS_SEAT).play(|s| {
+        let scenario = three_zones(9, founders).variant(format!("{founders} founders"));
+        scenario.needs("a silent voter's seat does not go to a zone that would then be needed").play(|s| {
             expect_spread(s, founders.min(5));
             cut_off(s, &[0, 1, 2]);
             let is_exposed = s.comes_true(secs(20), needs_a_zone);
