@@ -123,6 +123,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
+  - [Moving a leader for balance cost more than a crash](bugs/balance-cost-more-than-a-crash.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
   - [What a last review found](bugs/what-a-last-review-found.md)

@@ -77,6 +77,11 @@ had under three timings each, the slow one was the median, and was reported as q
 | every timed peer counts towards the median, though it takes three timings to be judged | 1 | 6.0 s |
 | **the last two together** | **0** | **4.1 s** |
 
+## A node that runs in snatches
+
+The least delay misses a node that is frozen most of the time, since it answers some things at once. It now
+[tells on itself](bugs/balance-cost-more-than-a-crash.md#a-starved-node-was-given-more-work).
+
 ## On an idle machine
 
 The day's counts, at its peak of 300,000 records a second on 250 partitions. Delivery p99 in ms, one run each:

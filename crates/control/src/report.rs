@@ -30,6 +30,10 @@ pub struct Report {
     pub stopping: bool,
     /// Whether it is short of processor time, and is having producers hold back.
     pub strained: bool,
+    /// How late it usually is for its own timers.
+    pub lateness: Duration,
+    /// How long its last sync took, or the one under way if that is longer.
+    pub sync_time: Duration,
     /// The open partitions that it leads.
     pub led: Vec<PartitionReport>,
     /// Sealed files that it should hold and does not, or has damaged.

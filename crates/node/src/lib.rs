@@ -18,6 +18,7 @@ mod config;
 mod founding;
 mod gathering;
 mod intake;
+mod lateness;
 mod ledgers;
 mod links;
 mod listings;

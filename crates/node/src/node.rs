@@ -17,6 +17,7 @@ use crate::budget::Budget;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
 use crate::intake::Intake;
+use crate::lateness::Lateness;
 use crate::ledgers::Ledgers;
 use crate::links::Links;
 use crate::listings::Listings;
@@ -59,6 +60,7 @@ pub struct Node {
     pub(crate) reporter: Reporter,
     pub(crate) counters: Counters,
     pub(crate) commit_waits: CommitWaits,
+    pub(crate) lateness: Lateness,
     /// What storage and the links held at the end of the last turn.
     pub(crate) buffered_bytes: usize,
     budget: Budget,
@@ -116,6 +118,7 @@ impl Node {
             reporter: Reporter::new(now.instant),
             counters: Counters::default(),
             commit_waits: CommitWaits::new(),
+            lateness: Lateness::default(),
             buffered_bytes: 0,
             was_reluctant: false,
             started_at: now.instant,
@@ -265,6 +268,7 @@ impl Node {
 
     fn tick(&mut self, net: &mut dyn Network) {
         let now = self.base.now.instant;
+        self.lateness.record(now - self.tick_at);
         if now - self.tick_at >= OVERSLEPT {
             self.base.links.forgive_all();
         }
@@ -272,7 +276,8 @@ impl Node {
             self.chores_at = now + CHORES_EVERY;
             self.do_chores(net);
         }
-        self.tick_at = self.chores_at;
+        // Or an idle node would go on calling itself late for seconds after the busy ones had stopped.
+        self.tick_at = if self.lateness.usual() > TICK { now + TICK } else { self.chores_at };
         self.base.links.tick(net);
         self.announce_if_cut_off();
         self.unpark();

@@ -120,6 +120,8 @@ impl Node {
             disk_full: self.base.store.is_full(),
             stopping: self.base.stopping,
             strained: self.is_strained(),
+            lateness: self.lateness.usual(),
+            sync_time: self.base.links.syncs.last_known(now.instant),
             led,
             lacking: self.lacking().take(MAX_LACKING).collect(),
             lacking_count: self.lacking().count(),

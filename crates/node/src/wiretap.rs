@@ -20,6 +20,8 @@ pub enum Gist {
     Signal(PartitionId, Signal),
     /// A reshard's outcome, on its way to the controller.
     Outcome,
+    /// The controller's order to hand a leadership over.
+    HandOver,
     /// Some of the map.
     Map,
     /// Anything else.
@@ -60,6 +62,7 @@ fn gist(message: PeerMessage) -> Gist {
         PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
         PeerMessage::Detour(.., encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),
         PeerMessage::Petition(_, petition) if matches!(*petition, Petition::Outcome(..)) => Gist::Outcome,
+        PeerMessage::HandOver(..) => Gist::HandOver,
         PeerMessage::Map(_) => Gist::Map,
         _ => Gist::Other,
     }

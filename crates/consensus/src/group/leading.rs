@@ -21,8 +21,12 @@ const SPARSEST_NUDGES: u32 = 8;
 const NEWS_WITHIN: Duration = Duration::from_millis(500);
 /// How many nudges a snapshot may go unanswered.
 const SNAPSHOT_NUDGES: u32 = 40;
-/// How long writes wait for a successor to take over.
+/// How long writes wait for a successor to take over, apart from its syncs.
 const HANDOVER_TIME: Duration = Duration::from_millis(500);
+/// A successor syncs the last entry and then its own vote. Each may queue behind another.
+const SYNCS_A_HANDOVER: u32 = 4;
+/// The longest that writes wait for those.
+const HANDOVER_SYNCS_TIME: Duration = Duration::from_secs(2);
 /// How often, at most, a leader whose disk has stalled asks whether it has been deposed.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// How far behind a follower may be and still count as keeping up, in entries.
@@ -165,8 +169,18 @@ impl Group {
         let fit = candidates.filter(|voter| *voter != self.me && self.keeps_up(*voter, around.peers));
         let Some(successor) = fit.min_by_key(|voter| self.lag(*voter)) else { return false };
         self.raw.transfer_leader(successor.0);
-        self.tenure().handover_until = around.now.instant + HANDOVER_TIME;
+        self.tenure().handover_until = around.now.instant + self.handover_time(successor, around.peers);
         true
+    }
+
+    /// A leader that gives up too soon lengthens its log, and so spoils the election that it has asked for.
+    /// But a successor is not waited for if only its own disk is slow.
+    fn handover_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
+        if !marks::rule("a handover is given time for its syncs") {
+            return HANDOVER_TIME;
+        }
+        let sync_time = peers.sync_time(self.me).min(peers.sync_time(successor));
+        HANDOVER_TIME + HANDOVER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_HANDOVER))
     }
 
     /// Whether it leads, and some other voter could.

@@ -12,6 +12,9 @@ use crate::{Applied, Change, Edit, Map, Plan, Policy, Standing};
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Rollbacks in a row double a partition's rest, and its next intent's time, at most this often.
 const MAX_DOUBLINGS: u32 = 3;
+/// After each handover in a row that fails, the wait for the next is this many times as long.
+const HANDOVER_BACKOFF: u32 = 4;
+const MAX_HANDOVER_BACKOFFS: u32 = 3;
 
 #[derive(Debug)]
 pub(super) struct Agenda {
@@ -34,6 +37,9 @@ struct Rest {
     rollbacks: u32,
     /// Whom its leadership was last to be handed to.
     successor: Option<NodeId>,
+    /// The handovers in a row that have not been seen to work, and when the last was ordered.
+    failed_handovers: u32,
+    handed_over_at: Instant,
 }
 
 impl Agenda {
@@ -75,7 +81,23 @@ impl Agenda {
     /// A partition's leadership is being handed over.
     pub fn hand_over(&mut self, now: Instant, partition: PartitionId, to: NodeId) {
         self.rest(now, partition);
-        self.rests.entry(partition).or_default().successor = Some(to);
+        let rest = self.rests.entry(partition).or_default();
+        (rest.successor, rest.handed_over_at) = (Some(to), now);
+        rest.failed_handovers = MAX_HANDOVER_BACKOFFS.min(rest.failed_handovers + 1);
+    }
+
+    /// `leader` has reported that it leads the partition.
+    pub fn on_led(&mut self, partition: PartitionId, leader: NodeId) {
+        if let Some(rest) = self.rests.get_mut(&partition).filter(|rest| rest.successor == Some(leader)) {
+            rest.failed_handovers = 0;
+        }
+    }
+
+    /// Whether a handover has lately held the partition's writes up for nothing. The next would do so too.
+    pub fn has_failed_handover(&self, now: Instant, partition: PartitionId) -> bool {
+        let backoff = |rest: &Rest| self.policy.rest * HANDOVER_BACKOFF.pow(rest.failed_handovers);
+        self.rests.get(&partition).is_some_and(|rest| now - rest.handed_over_at < backoff(rest))
+            && marks::rule("a handover that fails is tried less and less")
     }
 
     /// Who is taking the partition over. Reports would say so only after the next few ticks, each of which

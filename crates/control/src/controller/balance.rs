@@ -1,11 +1,13 @@
 //! Evening out replicas and leaders, after nodes have joined or restarted.
 //!
-//! Every move narrows a gap that is wider than the thing moved, so moves come to an end.
+//! Every move narrows a gap that is wider than the thing moved, so moves come to an end. Each pauses a
+//! partition's writes for several syncs, so none is made merely for balance while its disks are slow.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
+use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId, marks};
 
 use super::census::Fitness;
 use super::placement::Placer;
@@ -20,6 +22,8 @@ const FILLED: f64 = 0.9;
 const WORTHWHILE_GAP: f64 = 1.5;
 /// The most moves in one tick. Each pauses a partition's writes for a moment.
 const MOVES_PER_TICK: usize = 8;
+/// A change of leader takes up to eight syncs. With slower ones than this, balance is not worth the pause.
+const QUICK_SYNC: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -51,10 +55,16 @@ impl Balancer {
         let is_sound = |it: &Partition| it.replicas.iter().all(|node| survey.fitness(*node) == Fitness::Fit);
         let open = survey.map.all_open().map(|entry| &entry.partition);
         open.filter(|partition| survey.is_free(partition) && is_sound(partition))
+            .filter(|partition| is_cheap_to_move(survey, partition))
             .filter_map(|partition| move_replica(survey, placer, partition, &light, self.mean))
             .take(MOVES_PER_TICK.min(survey.room()))
             .collect()
     }
+}
+
+fn is_cheap_to_move(survey: &Survey, partition: &Partition) -> bool {
+    let mut up = partition.replicas.iter().filter_map(|id| survey.census.latest(survey.now, survey.map, *id));
+    up.all(|heard| heard.report.sync_time <= QUICK_SYNC) || !marks::rule("balance waits for quick disks")
 }
 
 fn move_replica(
@@ -107,8 +117,11 @@ fn move_leader(
         .filter(|to| from.fitness != Fitness::Fit || from.leads > to.leads + 1 + to.leads / 4)
         .filter(|to| is_ready(to.id))
         .min_by_key(|to| to.leads)?;
+    let is_worthwhile = from.fitness != Fitness::Fit
+        || (is_cheap_to_move(survey, partition)
+            && !survey.agenda.has_failed_handover(survey.now, partition.id));
     let (from, to) = (from.id, to.id);
-    survey.is_free(partition).then(|| {
+    (is_worthwhile && survey.is_free(partition)).then(|| {
         placer.move_lead(from, to);
         (partition.id, from, to)
     })

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Timestamp};
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Timestamp, marks};
 
 use crate::map::Entry;
 use crate::{Change, Map, Policy, Registration, Report};
@@ -14,6 +14,10 @@ use crate::{Change, Map, Policy, Registration, Report};
 /// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
 const OVERLOAD_MEMORY: u32 = 3;
 const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
+/// A node that is usually this late for its own timers is starved, unless the others are late too.
+const STARVED_LATENESS: Duration = Duration::from_millis(100);
+/// It must be this many times as late as a typical node.
+const STARVED_FACTOR: u32 = 4;
 
 /// How much a node should be given, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,7 +110,8 @@ impl Census {
         let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now.instant, map, it.id())).collect();
         let mut clocks: Vec<_> = up.iter().map(|it| later(it.report.clock, now.instant - it.at)).collect();
         clocks.sort_unstable();
-        self.overload = if 3 * up.iter().filter(|it| it.report.strained).count() > up.len() {
+        let short = up.iter().filter(|it| it.report.strained || it.report.lateness > STARVED_LATENESS);
+        self.overload = if 3 * short.count() > up.len() {
             LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
         } else {
             self.overload.saturating_sub(since_last)
@@ -271,9 +276,9 @@ impl Heard {
     }
 }
 
-/// The nodes that are slow by the word of two others, and of most that have timed them. If many are, the
-/// cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would help with
-/// neither.
+/// The nodes that are starved, or slow by the word of two others and of most that have timed them. If many
+/// are, the cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would
+/// help with neither.
 fn accused(up: &[&Heard]) -> Vec<NodeId> {
     let mut accusers = BTreeMap::<NodeId, usize>::new();
     for peer in up.iter().flat_map(|heard| &heard.report.slow_peers) {
@@ -284,6 +289,7 @@ fn accused(up: &[&Heard]) -> Vec<NodeId> {
         accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
     }
     accusers.retain(|_, count| *count > 0);
+    accusers.extend(starved(up).map(|id| (id, 1)));
     if 3 * accusers.len() > up.len() {
         return Vec::new();
     }
@@ -292,6 +298,16 @@ fn accused(up: &[&Heard]) -> Vec<NodeId> {
         zone().count() == 1 || zone().any(|it| !accusers.contains_key(&it.id()))
     };
     up.iter().filter(|it| accusers.contains_key(&it.id())).filter(stands_out).map(|it| it.id()).collect()
+}
+
+/// The nodes that say that they are much later for their own timers than the median.
+fn starved(up: &[&Heard]) -> impl Iterator<Item = NodeId> {
+    let mut all: Vec<_> = up.iter().map(|it| it.report.lateness).collect();
+    all.sort_unstable();
+    let typical = all.get(all.len() / 2).copied().unwrap_or_default();
+    let limit = STARVED_LATENESS.max(typical.saturating_mul(STARVED_FACTOR));
+    let late = up.iter().filter(move |it| it.report.lateness > limit);
+    late.map(|it| it.id()).filter(|_| marks::rule("a starved node is shunned on its own word"))
 }
 
 fn later(time: Timestamp, by: Duration) -> Timestamp {

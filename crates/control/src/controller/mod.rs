@@ -129,6 +129,7 @@ impl Controller {
             |log| map.groups().any(|(it, voters)| it == log && !voters.contains(&report.member.id));
         report.recovering.retain(|log| !is_unseated(*log));
         for partition in std::mem::take(&mut report.led) {
+            self.agenda.on_led(partition.partition, report.member.id);
             self.loads.record(now.instant, map, report.member.id, partition);
         }
         self.census.record(now.instant, report);

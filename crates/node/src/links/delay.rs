@@ -121,7 +121,7 @@ impl SyncTimer {
     }
 
     /// The same, however long ago the last sync was.
-    pub(super) fn last_known(&self, now: Instant) -> Duration {
+    pub fn last_known(&self, now: Instant) -> Duration {
         self.took.max(self.waited(now))
     }
 

@@ -7,6 +7,7 @@
 //! To play each on more seeds, set `TAKES=100`.
 
 mod bad_disks;
+mod balance;
 mod beats;
 mod coverage;
 mod crashes;

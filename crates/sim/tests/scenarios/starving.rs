@@ -108,3 +108,68 @@ fn a_child_is_slow_to_take_its_key_table() {
             s.succeeds(&roll);
         });
 }
+
+/// For 10 s, `nodes` get the processor for 5 ms at a time. Says when a node was first shunned.
+fn run_in_snatches(s: &mut Stage, nodes: &[usize], waits_ms: &[u64]) -> Option<Duration> {
+    let (began, mut shunned_after) = (s.now(), None);
+    for wait_ms in waits_ms.iter().cycle() {
+        nodes.iter().for_each(|node| s.pause(Host::Node(*node)));
+        s.wait(ms(*wait_ms));
+        nodes.iter().for_each(|node| s.resume(Host::Node(*node)));
+        s.wait(ms(5));
+        shunned_after = shunned_after.or((!s.map().slow().is_empty()).then(|| s.now() - began));
+        if s.now() - began >= secs(10) {
+            break;
+        }
+    }
+    shunned_after
+}
+
+const WAITS_MS: [u64; 5] = [150, 380, 220, 450, 300];
+
+#[test]
+fn one_node_runs_only_in_snatches() {
+    for group in [P1.into(), METADATA] {
+        let scenario = Scenario::of(5, 4).variant(format!("the leader of {group:?}"));
+        scenario.needs("a starved node is shunned on its own word").play(|s| {
+            s.start_traffic();
+            let starved = s.leader(group);
+            let after = run_in_snatches(s, &[starved], &WAITS_MS);
+            s.expect(
+                Promise::Recovery,
+                after.is_some_and(|it| it < secs(5)),
+                format_args!("shunned: {after:?}"),
+            );
+            let id = s.id_of(starved).unwrap();
+            let stream = s.map().stream_named(STREAM).unwrap().id;
+            let is_spared = s.map().open_partitions(stream).all(|open| !open.replicas.contains(&id));
+            s.expect(Promise::Recovery, is_spared, "a partition is still on the starved node");
+        });
+    }
+}
+
+#[test]
+fn every_node_runs_only_in_snatches() {
+    Scenario::of(5, 4).play(|s| {
+        s.start_traffic();
+        let nodes: Vec<_> = s.nodes().collect();
+        let after = run_in_snatches(s, &nodes, &WAITS_MS);
+        s.wait(secs(3));
+        s.expect(Promise::Overload, after.is_none() && s.map().slow().is_empty(), "a node is shunned");
+    });
+}
+
+#[test]
+fn a_node_has_a_hiccup_every_two_seconds() {
+    Scenario::of(5, 4).play(|s| {
+        s.start_traffic();
+        let node = Host::Node(s.leader(P1));
+        for _ in 0..6 {
+            s.pause(node);
+            s.wait(ms(500));
+            s.resume(node);
+            s.wait(ms(1500));
+        }
+        s.expect(Promise::Overload, s.map().slow().is_empty(), "it is shunned");
+    });
+}

@@ -131,6 +131,8 @@ impl Cluster {
             disk_full: node.disk_full,
             stopping: false,
             strained: node.strained,
+            lateness: Default::default(),
+            sync_time: Default::default(),
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),

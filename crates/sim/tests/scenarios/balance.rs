@@ -1,0 +1,73 @@
+//! Moves that cost more than they are worth: `journal/bugs/balance-cost-more-than-a-crash.md`.
+
+use tidelog_node::{Gist, Purpose};
+use tidelog_protocol::PartitionId;
+
+use crate::script::*;
+
+const PARTITIONS: [PartitionId; 3] = [P1, P2, PartitionId(3)];
+
+fn leads_any(world: &World, node: usize) -> bool {
+    PARTITIONS.iter().any(|id| world.leader_of((*id).into()) == Some(node))
+}
+
+/// Restarts a node, which then leads nothing and is owed a leadership in a few seconds.
+fn restart_a_leader(s: &mut Stage) -> usize {
+    let node = s.leader(P1);
+    s.kill(node);
+    s.save_everywhere();
+    s.start(node);
+    s.wait(secs(1));
+    node
+}
+
+#[test]
+fn leaders_are_uneven_while_every_disk_is_slow() {
+    Scenario::of(3, 3).needs("balance waits for quick disks").play(|s| {
+        let idle = restart_a_leader(s);
+        s.slow_all_disks(ms(300));
+        let (votes, began) = (s.count(votes()), s.now());
+        while s.now() - began < secs(10) {
+            s.save_everywhere();
+        }
+        s.expect(Promise::Majority, votes.get() == 0, "writes have waited for an election");
+        s.slow_all_disks(ms(1));
+        s.save_everywhere();
+        let is_even = s.comes_true(secs(5), |world| leads_any(world, idle));
+        s.expect(Promise::Recovery, is_even, "leaders stay uneven on quick disks");
+    });
+}
+
+#[test]
+fn a_leader_hands_over_while_every_disk_is_slow() {
+    Scenario::of(3, 1).needs("a handover is given time for its syncs").play(|s| {
+        let leader = s.leader(P1);
+        s.slow_all_disks(ms(300));
+        s.start_traffic();
+        s.wait(secs(3));
+        let second_tries = s.count(raft_to(Purpose::TrialVote, P1));
+        s.shut_down(leader);
+        let has_successor = |world: &World| world.leader_of(P1.into()).is_some_and(|it| it != leader);
+        let is_smooth = s.comes_true(ms(300) * 9, has_successor) && second_tries.get() == 0;
+        s.expect(Promise::Majority, is_smooth, "the handover has failed");
+        s.slow_all_disks(ms(1));
+    });
+}
+
+#[test]
+fn every_handover_to_one_node_fails() {
+    Scenario::of(3, 3).needs("a handover that fails is tried less and less").play(|s| {
+        let idle = restart_a_leader(s);
+        let acks = PARTITIONS.map(|id| s.hold(acks(id).from(idle)));
+        s.save_everywhere();
+        let orders = s.count(Mail::about(|gist| matches!(gist, Gist::HandOver)));
+        s.wait(secs(50));
+        // The controller's orders to its own node are not seen.
+        s.assume(orders.get() > 0);
+        let is_sparing = orders.get() <= 2 * PARTITIONS.len();
+        s.expect(Promise::Majority, is_sparing, format_args!("it is tried {} times", orders.get()));
+        acks.into_iter().for_each(|trap| s.lift(trap));
+        let is_even = s.comes_true(secs(30), |world| leads_any(world, idle));
+        s.expect(Promise::Recovery, is_even, "it is never tried again");
+    });
+}
