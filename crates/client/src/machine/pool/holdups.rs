@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{PartitionId, marks};
 
-use super::lanes::Tag;
+use super::lane::Tag;
 
 #[derive(Debug, Default)]
 pub(super) struct Holdups(BTreeMap<PartitionId, Holdup>);

@@ -22,6 +22,9 @@ use super::pending::{Buffer, Pending};
 use crate::machine::Backoff;
 use crate::{Outcome, Reason};
 
+/// A lane's slot in its pool. It travels as `Session::tag`, so a receipt finds its lane without a search.
+pub(super) type Tag = u32;
+
 const MIN_WINDOW_BYTES: usize = 8 << 10;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// The time allowed for a receipt, on top of the backoff, before a probe is sent.

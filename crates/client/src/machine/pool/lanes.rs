@@ -10,10 +10,7 @@ use tidelog_protocol::wire::Session;
 use tidelog_protocol::{Instant, PartitionId};
 
 use super::holdups::Holdups;
-use super::lane::Lane;
-
-/// A lane's slot. It travels as [`Session::tag`], so a receipt finds its lane without a search.
-pub(super) type Tag = u32;
+use super::lane::{Lane, Tag};
 
 #[derive(Debug)]
 pub(super) struct Lanes<T> {

@@ -9,8 +9,8 @@ use tidelog_protocol::wire::{Refusal, Routes};
 use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, ProducerId, Random, marks};
 
 use super::ProducerHandle;
-use super::lane::Lane;
-use super::lanes::{Lanes, Tag};
+use super::lane::{Lane, Tag};
+use super::lanes::Lanes;
 use super::pending::{Buffer, Pending};
 use super::routes::{RouteMap, Target};
 use super::sessions::Sessions;

@@ -3,8 +3,7 @@
 use tidelog_protocol::wire::{Receipt, Refusal, Routes, Verdict};
 use tidelog_protocol::{Instant, marks};
 
-use super::lane::Placement;
-use super::lanes::Tag;
+use super::lane::{Placement, Tag};
 use super::producer::Standing;
 use super::{Pool, ProducerHandle};
 use crate::Reason;

@@ -8,8 +8,7 @@ use tidelog_protocol::wire::{Batch, ClientFrame, Session};
 use tidelog_protocol::{FastMap, Instant};
 
 use super::Pool;
-use super::lane::Cargo;
-use super::lanes::Tag;
+use super::lane::{Cargo, Tag};
 
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const FRAME_BYTES: usize = 256 << 10;

@@ -5,7 +5,7 @@
 
 use tidelog_protocol::{PartitionId, ProducerId};
 
-use super::lanes::Tag;
+use super::lane::Tag;
 
 /// Sessions are added a few at a time rather than by doubling, which would waste a third of the memory.
 const GROWTH: usize = 8;
