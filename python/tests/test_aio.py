@@ -27,23 +27,26 @@ def test_many_tasks_share_a_producer_with_a_small_buffer(stream):
 
 
 def test_cancelled_reads_lose_nothing(stream):
-    async def write(client):
+    async def write(client, cancellations):
         async with await client.producer(stream) as producer:
             for n in range(200):
+                # A writer that ran ahead would leave no read waiting, to be cancelled.
+                await cancellations.acquire()
                 await (await producer.send("van", str(n)))
 
     async def main():
-        client, numbers, cancelled = aio.Client(), [], 0
+        client, numbers, cancellations = aio.Client(), [], asyncio.Semaphore(0)
         async with await client.reader(stream) as reader:
-            writing = asyncio.create_task(write(client))
+            writing = asyncio.create_task(write(client, cancellations))
             while len(numbers) < 200:
                 read = asyncio.create_task(reader.read())
                 await asyncio.sleep(0.001)
-                cancelled += read.cancel()
+                if read.cancel():
+                    cancellations.release()
                 with contextlib.suppress(asyncio.CancelledError):
                     numbers += [int(record.value) for record in await read]
         await writing
-        assert numbers == list(range(200)) and cancelled > 0
+        assert numbers == list(range(200))
 
     asyncio.run(main())
 
