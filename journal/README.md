@@ -101,6 +101,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [1,000 starved nodes take each other for dead](false-alarms.md)
 - [On separate machines, packets are the cost](packets.md)
 - [1,000 nodes lose a zone](losing-a-zone.md)
+- [1,000 nodes under load: five causes](a-thousand-nodes.md)
+- [96 servers, and the real day](a-hundred-machines.md)
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
   - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)

@@ -22,8 +22,19 @@ Relaying also means that producers never learn who leads. After an election nine
 
 ## The choice
 
-Relay is the default. Dialling leaders is still an option, since it has not been compared on a large cluster, where relaying
-means that every node talks to every other.
+Relay is the default. We meant to remove the other unless it won on separate machines. It does, for a few busy pools. This is delivery
+p99 in ms on two-core servers, one run each:
+
+| servers | pools | records/s for each server | relay | dial leaders |
+|---|---|---|---|---|
+| 24 | 24 | 45,000 | 77 | **47** |
+| 24 | 24 | 55,000 | 175 | **63** |
+| 24 | 192 | 35,000 | **83 to 142** | 420 |
+| 96 | 768 relayed, 42 or 45 dialling | 20,000 | **158** | 881 to 2,458 |
+
+Homes are drawn at random, so with one pool for each node some relay for several and others for none. Dialling spares them that, and a
+hop. But its packets grow with pools times leaders. So it stays, for up to about one pool a node in a few dozen nodes.
+[The rest of those runs.](a-hundred-machines.md)
 
 With 50,000 clients on nine nodes, a cold start at 300,000 records a second had no errors, but a delivery p99 of 470 ms. The
 generator was itself 300 ms late while it dialled. The whole day has not been timed that way.

@@ -2,7 +2,8 @@
 
 The likely cause was [found and mended at nine nodes](bugs/starved-clusters-stall.md). The false alarms there were a symptom. Producers'
 probes grew with their backlog, until one turn of a node took longer than its peers would wait. We changed no time limit. What follows
-was written before that, and the run that it describes has not been repeated.
+was written before that, and the run that it describes has not been repeated on that machine. It has since
+[passed on 100 machines, and failed on eight cores](a-thousand-nodes.md).
 
 ## What happened
 

@@ -1,6 +1,6 @@
 # 1,000 nodes lose a zone
 
-This is only partly solved.
+This is the first try. [The second](a-thousand-nodes.md) found the causes, and passed at the full rate on 100 machines.
 
 `workloads/lost-zone.toml`, on 40 two-core machines with 25 nodes each. We had wanted 100 machines, and could not get them.
 

@@ -65,7 +65,7 @@ alone is worth. It holds receipts for 150 ms at most, and at the peak many took 
 Both runs were limited by the machines that made the load, with 2,600 connections each. The second was offered 750,000 a second. It
 fell a minute behind, lost a parent's leader in a split, and still ended with no errors.
 
-The real day, 3 million a second from 50,000 connections, has not been run. We never had more than 77 machines, load included.
+We had no more than 77 machines then, load included. [The real day and 96 servers came later](a-hundred-machines.md), and changed the rounds.
 
 ## Slow machines
 

@@ -6,7 +6,7 @@
 //! node.
 //!
 //! In a large cluster, nodes that already share a partition are put together again where their load
-//! allows. A node then replicates with a few *partners*, however many partitions it has.
+//! allows. A node then replicates with a few *companions*, however many partitions it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,7 +47,7 @@ pub(super) struct Host {
     zone: usize,
     machine: usize,
     /// The nodes that it shares an open partition with, and itself.
-    partners: FastSet<NodeId>,
+    companions: FastSet<NodeId>,
 }
 
 impl Placer {
@@ -58,8 +58,8 @@ impl Placer {
             let (id, unused) = (node.member.id, zones.len());
             let zone = *zones.entry(&node.zone).or_insert(unused);
             let machine = *machines.entry(node.member.address.host()).or_insert(hosts.len());
-            let (fitness, partners) = (survey.fitness(id), FastSet::default());
-            hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, partners });
+            let (fitness, companions) = (survey.fitness(id), FastSet::default());
+            hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, companions });
         }
         hosts.shuffle(random);
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
@@ -133,7 +133,8 @@ impl Placer {
         for _ in 0..count {
             let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
             let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
-            let strangers = |host: &Host| chosen.iter().filter(|it| !it.partners.contains(&host.id)).count();
+            let strangers =
+                |host: &Host| chosen.iter().filter(|it| !it.companions.contains(&host.id)).count();
             let costed = others.map(|host| (host, host.load + stranger_cost * strangers(host) as f64));
             let best = costed.min_by(|(a, a_cost), (b, b_cost)| {
                 let by_rank = (a.fitness, crowding(a)).cmp(&(b.fitness, crowding(b)));
@@ -182,7 +183,7 @@ impl Placer {
         for id in replicas {
             self.update(*id, |host| {
                 host.load += weight;
-                host.partners.extend(replicas);
+                host.companions.extend(replicas);
             });
         }
         leader.into_iter().for_each(|id| self.update(id, |host| host.leads += 1));

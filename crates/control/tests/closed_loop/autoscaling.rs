@@ -106,8 +106,7 @@ fn a_thousand_nodes_follow_a_ramp_at_eight_records_a_partition() {
         .iter()
         .flat_map(|it| [0, 1, 2].map(|n| BTreeSet::from([it.replicas[n], it.replicas[(n + 1) % 3]])))
         .collect();
-    println!("{} pairs", pairs.len());
-    assert!(2 * pairs.len() <= 4 * nodes.len(), "a node has at most four partners on average");
+    assert!(2 * pairs.len() <= 4 * nodes.len(), "a node has at most four companions on average");
 }
 
 #[test]
