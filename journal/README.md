@@ -29,6 +29,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A voter deleted its log because of an old dismissal](bugs/old-dismissal-deleted-a-voters-log.md)
   - [Replacing a voter that was down left only two, and one of those was wiped](bugs/replacing-a-voter-left-only-two.md)
   - [One zone had most of the votes, and then took them all](bugs/one-zone-had-the-votes.md)
+  - [A machine that came back was given second copies of its own files](bugs/two-copies-on-a-returning-machine.md)
   - [More ways in which the longest log could not lead](bugs/longest-log-could-not-lead.md)
   - [A burst of heartbeats drew the same entries dozens of times](bugs/heartbeats-drew-the-same-entries.md)
   - [A reshard was rolled back only because every node was slow](bugs/slow-reshard-rolled-back.md)

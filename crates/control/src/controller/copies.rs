@@ -38,7 +38,7 @@ impl Copier {
         for entry in survey.map.moving() {
             let (proven, awaited): (Vec<_>, Vec<_>) =
                 stayers(survey, entry).into_iter().partition(|node| has_file(survey, *node, entry));
-            match proven.get(..entry.copies.into()) {
+            match apart(survey, proven, entry).get(..entry.copies.into()) {
                 Some(kept) if drop.len() < FILES_PER_TICK => {
                     let spare = entry.partition.replicas.iter().filter(|node| !kept.contains(node));
                     drop.extend(spare.map(|node| (entry.partition.id, *node)));
@@ -123,8 +123,24 @@ fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) 
         let (id, crowding) = (node.member.id, taken.iter().filter(|zone| **zone == node.zone).count());
         (crowding, survey.fitness(id), inbound.is_full(survey, id), node.placed.len() + inbound.files(id))
     };
-    let may_hold = |id| !holders.contains(&id) && survey.may_join(id, &stayers, entry.copies.into());
+    // A machine's nodes come back one by one, so the first must not be given the files of the next.
+    let may_hold = |id| {
+        let rivals =
+            if survey.census.uptime(survey.now, id) < survey.policy.rest { holders } else { &stayers };
+        !holders.contains(&id) && survey.may_join(id, rivals, entry.copies.into())
+    };
     fit.iter().filter(|node| may_hold(node.member.id)).min_by_key(rank).map(|node| node.member.id)
+}
+
+/// The first of `holders` on each machine. There are two if a node has come back in the middle of a move.
+fn apart(survey: &Survey, holders: Vec<NodeId>, entry: &Entry) -> Vec<NodeId> {
+    let mut kept = Vec::new();
+    for holder in holders {
+        if survey.may_join(holder, &kept, entry.copies.into()) {
+            kept.push(holder);
+        }
+    }
+    kept
 }
 
 /// The holders that are to keep a file, the earliest first.

@@ -80,6 +80,46 @@ fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
     assert_eq!(Tally { transfers: 0, ..cluster.tally }, Tally::default());
 }
 
+/// Six nodes on three machines, with sealed files, and some nodes down until those are due to move.
+fn three_machines_with_long_down(down: &[usize]) -> Cluster {
+    let mut cluster = Cluster::found(6, 1);
+    for (n, node) in cluster.nodes.iter_mut().enumerate().skip(3) {
+        node.member.address = format!("node{}:{}", n % 3, 7000 + n).as_str().into();
+    }
+    cluster.run(5);
+    cluster.create(8, StreamSettings::default()).unwrap();
+    cluster.traffic.records_per_s = 1600.0;
+    cluster.make_history(2);
+    cluster.run(1);
+    cluster.copying_stalls = true;
+    down.iter().for_each(|n| cluster.nodes[*n].up = false);
+    cluster.run(40);
+    cluster
+}
+
+#[test]
+fn the_first_node_of_a_machine_to_return_is_not_given_the_files_of_the_next() {
+    let mut cluster = three_machines_with_long_down(&[1, 4]);
+    cluster.restart(1);
+    cluster.run(1);
+    let first: BTreeSet<_> = cluster.map.placed_on(NodeId(2)).collect();
+    assert_eq!(cluster.map.placed_on(NodeId(5)).find(|id| first.contains(id)), None);
+}
+
+#[test]
+fn two_copies_on_one_machine_do_not_stand_in_for_a_holder_that_is_down() {
+    let mut cluster = three_machines_with_long_down(&[1]);
+    (cluster.nodes[2].up, cluster.nodes[5].up) = (false, false);
+    cluster.run(4);
+    cluster.restart(1);
+    cluster.copying_stalls = false;
+    cluster.run(5);
+    let on_machine = |n: u64| -> BTreeSet<_> {
+        [n, n + 3].into_iter().flat_map(|id| cluster.map.placed_on(NodeId(id))).collect()
+    };
+    assert_eq!(on_machine(3), on_machine(1));
+}
+
 #[test]
 fn a_short_restart_moves_no_data_and_the_node_gets_its_leaders_back() {
     let mut cluster = busy(4, 3);
