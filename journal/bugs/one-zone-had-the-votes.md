@@ -22,19 +22,20 @@ become three too, since two of four are enough to stop a group.
 
 ## When the only spares in reach would give one zone the majority
 
-These were weighed by argument. Only the last was built.
+These were weighed by argument. Only the last two were built.
 
 | | |
 |---|---|
 | Replace at once, as before | Best if the silent zone is dead. If it is only cut off, a passing fault has left the cluster depending on one zone. |
 | Shrink the group | Four voters in two zones need three, just as five with one away do. Nothing is gained, and the silent zone cannot help when it returns. |
 | Keep the seat for ever | A zone that is dead would cost slack for ever. |
-| **Keep it for an hour, or until the node is drained** | The zone's return restores a majority even if another has been lost meanwhile. |
+| Keep it for an hour, or until the node is drained | The zone's return restores a majority even if another has been lost meanwhile. But for that hour one more death stops the group, and ends it if the zone is dead too. |
+| **Keep it for a minute, or until the node is drained** | It outlasts a passing cut or a reboot. After that the group has slack again with no operator, and is spread anew when the zone returns. |
 
 **The price.** Five voters run with four up, and can lose one more. Three run with two, and can lose none. `status` is not healthy
-for that hour, and draining another voter waits. A new controller begins the hour again.
+for that minute, and draining another voter waits. A new controller begins the minute again. During a longer cut, one zone does have a majority.
 
 There is one exception. A group of three does not wait for a zone that has only one node. That is as likely as the death of any
-node, and two such deaths within an hour would end the cluster. Another zone then has two of three votes until the node is back.
+node, and a second death would end the cluster. Another zone then has two of three votes until the node is back.
 
 **Left open.** A group that has shrunk to three does not grow back to five.

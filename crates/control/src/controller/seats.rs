@@ -4,6 +4,7 @@
 //! zones or machines, a majority should need no one of them: `journal/bugs/one-zone-had-the-votes.md`.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use tidelog_protocol::{LogId, NodeId, marks};
 
@@ -16,6 +17,9 @@ use crate::Change;
 const FEWEST_VOTERS: usize = 3;
 /// A group that was founded with more shrinks to this many.
 const MOST_VOTERS: usize = 5;
+/// How long a silent zone keeps seats that could only go to a zone that would then be needed. A group has little
+/// or nothing to spare meanwhile.
+const ZONE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A group's next voters, and why.
 type Reseating = (Vec<NodeId>, &'static str);
@@ -83,7 +87,7 @@ impl Seating<'_, '_> {
         let has_company =
             self.survey.staying().filter(|node| node.zone == self.survey.zone(voter)).count() > 1;
         self.survey.staying().any(|node| node.member.id == voter)
-            && census.downtime(now, map, voter) < policy.forget_after
+            && census.downtime(now, map, voter) < policy.forget_after.min(ZONE_PATIENCE)
             && (has_company || self.wanted.len() > FEWEST_VOTERS)
     }
 

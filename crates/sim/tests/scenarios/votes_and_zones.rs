@@ -102,6 +102,21 @@ fn a_lost_zone_gives_up_its_seats_when_it_is_drained_or_has_been_silent_for_long
 }
 
 #[test]
+fn a_zone_is_lost_for_good_and_later_another_voter_dies() {
+    three_zones(9, 3).play(|s| {
+        expect_spread(s, 3);
+        let lost = [0, 1, 2];
+        lost.into_iter().for_each(|node| s.cut_power(node));
+        let have_moved = s.comes_true(secs(80), |world| !has_seats(world, &lost));
+        s.expect(Promise::Recovery, have_moved, "two voters of three are left with nothing to spare");
+        s.wait(secs(2));
+        let voter = s.leader(METADATA);
+        s.cut_power(voter);
+        s.create("afterwards");
+    });
+}
+
+#[test]
 fn the_only_node_of_a_zone_dies_and_then_another_of_three_voters() {
     Scenario::of(5, 1).in_zones(3).play(|s| {
         s.cut_power(2);
