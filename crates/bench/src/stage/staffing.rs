@@ -10,6 +10,8 @@ use crate::workload::{Action, Mode, Workload};
 /// Well under what one worker can do at one record a frame, which leaves it room to catch up after a stall.
 const SENDS_PER_WORKER: f64 = 20_000.0;
 const DELIVERIES_PER_WORKER: f64 = 40_000.0;
+/// Among this many, no two records share a send or a receipt's read, and every socket is out of the cache.
+const MANY_CLIENTS: u32 = 10_000;
 /// A process may have 20,000 files open, and a connection that is being replaced takes two.
 const CONNECTIONS_PER_WORKER: u32 = 12_000;
 
@@ -30,8 +32,9 @@ impl Need {
         let connections_each = if options.dial_leaders { 1 + cluster.nodes as u32 } else { 1 };
         // A key that has two producers, or moves between them, needs both in one worker.
         let pairs = fleet.shared_keys > 0 || events.iter().any(|e| e.action == Action::RestartProducers);
+        let effort = if clients >= MANY_CLIENTS { 2.0 } else { 1.0 };
         Self {
-            wanted: heaviest_rate(workload) / SENDS_PER_WORKER,
+            wanted: effort * heaviest_rate(workload) / SENDS_PER_WORKER,
             least: clients.saturating_mul(connections_each).div_ceil(CONNECTIONS_PER_WORKER),
             most: clients.min(if pairs { fleet.producers / 2 } else { clients }).max(1),
         }
@@ -63,7 +66,8 @@ pub(super) fn places(workload: &Workload, options: &Options) -> Result<Vec<(Role
     ];
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let wanted: f64 = needs.iter().map(|(_, need)| need.wanted.ceil()).sum();
-    let total = options.workers.unwrap_or((wanted as u32).min(cores as u32 / 2));
+    let eighths = if workload.fleet.clients >= MANY_CLIENTS { 5 } else { 4 };
+    let total = options.workers.unwrap_or((wanted as u32).min(cores as u32 * eighths / 8));
 
     let mut places = Vec::new();
     for (at, (role, need)) in needs.iter().enumerate() {
