@@ -33,6 +33,9 @@ ten seeds before, and twenty after.
 
 Both zone scenarios were also played once with larger zones. With 100 nodes they took 1.7 and 2.1 s, and with 333 they took 1.5 and 1.6 s.
 
+Later a form of the second option was added after all. A node says that it is [cut off from most voters](bugs/what-the-fourth-search-found.md), which
+it knows within a second or so. The try after such a node is one that it could not reach, and otherwise only every third is.
+
 A client that has never had an answer knows only its seeds, and tries them at random.
 
 ## A new home does not know who is dead

@@ -264,6 +264,9 @@ impl Home {
 
     fn learn(&mut self, members: Members, net: &mut dyn Network) {
         let drawn = members.contacts.iter().find(|contact| contact.is_in_reach).cloned();
+        if !members.is_cut_off {
+            self.quick_moves = 0;
+        }
         self.directory.learn(members);
         if let Some(drawn) = drawn
             && std::mem::replace(&mut self.discovery, Discovery::Remember) == Discovery::Spread
