@@ -22,6 +22,11 @@ Scenario: `a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_ot
 **A voter that could not reach the controller kept calls for a second, and then refused them.** Only a reshard's outcome went round by another
 voter. Now everything does, once the voter has seen no leader for 400 ms. Scenario: `an_operators_home_is_a_voter_that_cannot_reach_the_controller`.
 
+**A home that reached no replica gave up.** It kept the write for a second, or refused it, though its neighbours could reach the leader. Answers already
+went round a cut link. Now such a home hands the errand to any neighbour. Scenario: `a_home_reaches_no_other_replica`.
+
+**A home was judged only when a lane timed out**, and each refusal put that off by up to half a second. A refusal is now such a moment too.
+
 ## One that would not have ended
 
 **A deposed leader knew of no voter that was left.** The metadata group's leader was paused, and one of its followers was replaced. Then the other

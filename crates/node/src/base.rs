@@ -5,6 +5,7 @@ use rand::seq::IteratorRandom;
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{FastMap, LogId, NodeId, Now, Random, codec, marks};
+use tidelog_replica::Errand;
 use tidelog_storage::Store;
 
 use crate::links::Links;
@@ -93,6 +94,14 @@ impl Base {
             let turned_away_at = links.turned_away_at(*node).filter(|_| heeds_refusals);
             (links.is_overdue(*node), turned_away_at, links.is_slow(*node), random.random::<u32>())
         })
+    }
+
+    /// A neighbour, for an errand whose home reaches no replica. Only the home's own links may be at fault.
+    pub fn way_round(&mut self, errand: &Errand) -> Option<NodeId> {
+        if !errand.is_at_home() || !marks::rule("a home that reaches no replica asks a neighbour") {
+            return None;
+        }
+        self.any_other(&self.links.connected().collect::<Vec<_>>())
     }
 
     /// `tried` found no leader for `log`, perhaps because it is cut off. The next member may do better.

@@ -10,6 +10,7 @@ use tidelog_protocol::{Instant, LogId, NodeId, Partition, marks};
 use tidelog_replica::{Errand, Task};
 
 use crate::Node;
+use crate::base::Base;
 use crate::brokers::Brokers;
 use crate::message::{MAX_HOPS, PeerMessage};
 
@@ -42,11 +43,15 @@ impl Node {
                 // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
                 let is_lost = |group: &Group| group.is_recovering() || group.is_adrift(self.base.now.instant);
                 let local = self.partitions.replica(id).map(|it| (it.group.leader(), is_lost(&it.group)));
-                let elsewhere = || self.base.likely_leader(LogId::Partition(id), replicas);
+                let elsewhere = |base: &Base| base.likely_leader(LogId::Partition(id), replicas);
                 match local {
                     Some((Some(leader), _)) if leader != self.base.me => self.forward(Some(leader), errand),
-                    Some((None, true)) if errand.hops < 2 && elsewhere().is_some() => {
-                        self.forward(elsewhere(), errand)
+                    Some((None, true))
+                        if errand.hops < 2
+                            && let Some(to) =
+                                elsewhere(&self.base).or_else(|| self.base.way_round(&errand)) =>
+                    {
+                        self.forward(Some(to), errand)
                     }
                     Some((None, true)) if errand.hops == 1 => {
                         self.answer(errand.caller, errand.unavailable())
@@ -67,7 +72,14 @@ impl Node {
                         let any = self.base.any_other(replicas);
                         self.forward(any, errand);
                     }
-                    None => self.forward(elsewhere(), errand),
+                    // Its home is a replica, and has sent it here because it is cut off from the others.
+                    None if replicas.contains(&errand.caller.node) => {
+                        let others: Vec<_> =
+                            replicas.iter().copied().filter(|it| *it != errand.caller.node).collect();
+                        let any = self.base.any_other(&others);
+                        self.forward(any, errand);
+                    }
+                    None => self.forward(elsewhere(&self.base), errand),
                 }
             }
             Standing::Sealed(_) | Standing::Gone => self.redirect(errand),
@@ -100,7 +112,7 @@ impl Node {
     }
 
     pub(crate) fn forward(&mut self, to: Option<NodeId>, errand: Errand) {
-        match to.filter(|_| errand.hops < MAX_HOPS) {
+        match to.or_else(|| self.base.way_round(&errand)).filter(|_| errand.hops < MAX_HOPS) {
             Some(to) => self.send_on(to, Errand { hops: errand.hops + 1, ..errand }),
             None => self.answer(errand.caller, errand.unavailable()),
         }

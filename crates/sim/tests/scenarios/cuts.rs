@@ -191,3 +191,19 @@ fn a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
         s.expect(Promise::Majority, wasted.get() <= 2, format_args!("{} probes are wasted", wasted.get()));
     });
 }
+
+#[test]
+fn a_home_reaches_no_other_replica() {
+    for is_replica in [true, false] {
+        let scenario = Scenario::of(5, 1).needs("a home that reaches no replica asks a neighbour");
+        scenario.variant(format!("is a replica: {is_replica}")).play(|s| {
+            let members: [_; 3] = s.members(P1);
+            let home = if is_replica { members[0] } else { s.outsider(P1) };
+            s.write_through(home);
+            s.save(Van(1));
+            let others: Vec<_> = members.into_iter().filter(|node| *node != home).map(Host::Node).collect();
+            s.cut(&[Host::Node(home)], &others);
+            s.save(Van(1));
+        });
+    }
+}

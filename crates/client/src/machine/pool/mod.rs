@@ -250,7 +250,7 @@ impl<T> Endpoint for Pool<T> {
             self.on_denied(why);
         }
         if let Some(NodeFrame::Receipt(receipt)) = self.home.receive(now.instant, conn, frame, net) {
-            self.on_receipt(now.instant, receipt);
+            self.on_receipt(now.instant, receipt, net);
         }
     }
 

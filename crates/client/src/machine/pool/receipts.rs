@@ -1,5 +1,6 @@
 //! What a producer does about each verdict.
 
+use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{Receipt, Refusal, Routes, Verdict};
 use tidelog_protocol::{Instant, marks};
 
@@ -9,7 +10,12 @@ use super::{Pool, ProducerHandle};
 use crate::Reason;
 
 impl<T> Pool<T> {
-    pub(super) fn on_receipt(&mut self, now: Instant, Receipt { session, verdict }: Receipt) {
+    pub(super) fn on_receipt(
+        &mut self,
+        now: Instant,
+        Receipt { session, verdict }: Receipt,
+        net: &mut dyn Network,
+    ) {
         // A gap shows only that there is a leader. One with no room gives that answer too.
         if !matches!(verdict, Verdict::Pending | Verdict::Gap { .. } | Verdict::Busy | Verdict::Unavailable) {
             self.lanes.release(session.partition);
@@ -65,6 +71,7 @@ impl<T> Pool<T> {
             Verdict::Unavailable => {
                 self.direct.forget_leader(session.partition);
                 lane.on_unavailable(now, self.home.random());
+                self.home.complain(now, lane.stalled_since(), net);
                 self.lanes.hold_up(tag);
             }
             Verdict::StreamDeleted => {
