@@ -27,9 +27,18 @@ went round a cut link. Now such a home hands the errand to any neighbour. Scenar
 
 **A home was judged only when a lane timed out**, and each refusal put that off by up to half a second. A refusal is now such a moment too.
 
-## One that would not have ended
+## Two that might never have ended
 
 **A deposed leader knew of no voter that was left.** The metadata group's leader was paused, and one of its followers was replaced. Then the other
 follower was paused, and the old leader woke. The newcomer asked it for a trial vote. A leader answers that with a heartbeat to its followers, whose
 answers would depose it. But one was silent, and the other had no seat. A leader now steps down when a candidate's log ends in a later term than its own.
 Scenario: `a_deposed_leader_knows_of_no_voter_that_is_left`.
+
+**Elections outran a crowded link.** Two replicas without a leader each took the other for the better informed, and passed every errand there and back.
+Our own change above had just made them do it with calls too. That filled a narrow link, until a round trip took about 0.7 s. An election was tried again after
+400 ms at most, so every vote came too late, and the queue stayed. An election now gets two of the link's latest round trips, as it already got
+[time for its syncs](elections-outran-slow-disks.md). An errand is not passed back to its home, and a call goes round only from its own.
+Scenario: `votes_take_half_a_second_to_come_back`.
+
+That scenario still failed. Over so slow a link both followers stood before either heard of the other, granted each other's trial votes, and split the real
+vote three times running. Now the one with the shorter log, or else the lower id, withdraws when it hears the other.

@@ -44,6 +44,9 @@ pub trait Peers {
     /// How long the disk of `node`, which may be this one, has lately taken to sync. Zero if that is not known.
     fn sync_time(&self, node: NodeId) -> std::time::Duration;
 
+    /// How long a message last took to get to `node` and back. Zero if that is not known.
+    fn round_trip(&self, node: NodeId) -> std::time::Duration;
+
     /// Sends `message` to the replica of `log` on `to`. It may be lost, doubled or overtaken.
     fn send(&mut self, to: NodeId, log: LogId, message: Message);
 }

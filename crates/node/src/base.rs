@@ -78,10 +78,17 @@ impl Base {
 
     /// The best guess at who leads `log`, other than this node. Any member would pass a message on.
     pub fn likely_leader(&self, log: LogId, members: &[NodeId]) -> Option<NodeId> {
+        self.likely_leader_except(log, members, self.me)
+    }
+
+    /// The same, leaving out one more node.
+    pub fn likely_leader_except(&self, log: LogId, members: &[NodeId], except: NodeId) -> Option<NodeId> {
         // A member that has never been tried is presumed reachable, and finding out costs most of a second.
         let answering = members.iter().filter(|member| self.links.is_connected(**member));
         let guesses = self.leader_hints.get(&log).into_iter().chain(answering).chain(members);
-        let mut guesses = guesses.copied().filter(|node| *node != self.me && self.links.is_reachable(*node));
+        let mut guesses = guesses
+            .copied()
+            .filter(|node| ![self.me, except].contains(node) && self.links.is_reachable(*node));
         // A slow node is about to lose what it leads, and would be slow to pass anything on.
         guesses.clone().find(|node| !self.links.is_slow(*node)).or_else(|| guesses.next())
     }

@@ -43,7 +43,10 @@ impl Node {
                 // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
                 let is_lost = |group: &Group| group.is_recovering() || group.is_adrift(self.base.now.instant);
                 let local = self.partitions.replica(id).map(|it| (it.group.leader(), is_lost(&it.group)));
-                let elsewhere = |base: &Base| base.likely_leader(LogId::Partition(id), replicas);
+                // A home that is a replica would not have sent it on if it could help.
+                let elsewhere = |base: &Base| {
+                    base.likely_leader_except(LogId::Partition(id), replicas, errand.caller.node)
+                };
                 match local {
                     Some((Some(leader), _)) if leader != self.base.me => self.forward(Some(leader), errand),
                     Some((None, true))
@@ -70,13 +73,6 @@ impl Node {
                     // A probe follows a silence, so the usual way may be dead without this node knowing yet.
                     None if errand.hops == 0 && errand.is_probe() => {
                         let any = self.base.any_other(replicas);
-                        self.forward(any, errand);
-                    }
-                    // Its home is a replica, and has sent it here because it is cut off from the others.
-                    None if replicas.contains(&errand.caller.node) => {
-                        let others: Vec<_> =
-                            replicas.iter().copied().filter(|it| *it != errand.caller.node).collect();
-                        let any = self.base.any_other(&others);
                         self.forward(any, errand);
                     }
                     None => self.forward(elsewhere(&self.base), errand),

@@ -17,6 +17,8 @@ const STAGGER: Duration = Duration::from_millis(40);
 const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
 /// An election takes a sync on the candidate and then one on each voter. Each may queue behind another.
 const SYNCS_AN_ELECTION: u32 = 4;
+/// It takes one round trip, and the voters hear of the result half of one later. A queue may grow meanwhile.
+const TRIPS_AN_ELECTION: u32 = 2;
 /// How long a leader that has resigned over damage lets the others try, before it stands again.
 const STAND_ASIDE: Duration = Duration::from_secs(2);
 
@@ -70,16 +72,20 @@ impl Group {
         if now >= self.stand_at || is_invited {
             self.invitation = None;
             self.give_election_time(around);
-            if !self.is_election_syncing(around) {
+            if !self.is_election_under_way(around) {
                 self.stand();
             }
         }
     }
 
-    /// Whether this term's votes may still be on their way to slow disks. A new term would make them useless.
-    fn is_election_syncing(&self, around: &Surroundings<'_>) -> bool {
+    /// Whether this term's votes may still be crossing slow links or disks. A new term would make them useless.
+    fn is_election_under_way(&self, around: &Surroundings<'_>) -> bool {
         let (peers, age) = (&*around.peers, around.now.instant - self.term_began.1);
-        let has_had_time = |node| age >= peers.sync_time(node).saturating_mul(SYNCS_AN_ELECTION);
+        let has_had_time = |node| {
+            age >= peers.sync_time(node).saturating_mul(SYNCS_AN_ELECTION)
+                && (age >= peers.round_trip(node).saturating_mul(TRIPS_AN_ELECTION)
+                    || !marks::rule("an election is given time for its messages"))
+        };
         let could_vote = |node| (node == self.me || peers.is_reachable(node)) && has_had_time(node);
         self.leader().is_none()
             && self.last().term < self.raw.raft.term
@@ -189,14 +195,30 @@ impl Group {
         is_eligible && settled && self.may_back(self.last(), peers)
     }
 
+    /// Over a slow link the stagger keeps no two apart. They would grant each other's trial votes, and split the
+    /// real one. So the lesser withdraws, for as long as the other needs.
+    fn give_way_to(&mut self, rival: NodeId, last: LogPosition, now: Instant, peers: &dyn Peers) {
+        let round_trip = peers.round_trip(rival);
+        if round_trip > STAGGER * 2
+            && self.raw.raft.state == StateRole::PreCandidate
+            && (last, rival) > (self.last(), self.me)
+            && self.may_back(last, peers)
+            && marks::rule("of two whose trial votes cross, one withdraws")
+        {
+            self.forget_leader();
+            self.stand_at = now + round_trip.min(RETRY.end) * TRIPS_AN_ELECTION;
+        }
+    }
+
     /// Whether a request for a vote, or for a trial vote, should reach Raft.
     pub(super) fn may_vote(
         &mut self,
         candidate: NodeId,
         trial: bool,
         last: LogPosition,
-        peers: &mut dyn Peers,
+        around: &mut Surroundings<'_>,
     ) -> bool {
+        let (now, peers) = (around.now.instant, &mut *around.peers);
         if trial {
             self.note_not_leading(candidate);
             // A heartbeat would not bring this news if the followers that it knows of have all left since.
@@ -215,6 +237,7 @@ impl Group {
                 self.send(leader, Body::StillLeading, peers);
                 return false;
             }
+            self.give_way_to(candidate, last, now, peers);
         } else {
             // An election is under way, so think afresh about when to start another.
             self.stand_at = Instant::NEVER;

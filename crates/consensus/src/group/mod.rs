@@ -150,7 +150,7 @@ impl Group {
             return;
         }
         match &mut message {
-            Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around.peers) => return,
+            Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around) => return,
             Raft::Append { after, commit, entries } => self.stop_if_forked(*after, entries, *commit),
             Raft::HeartbeatAck { .. } if !self.heeds_heartbeat_from(from) => return,
             Raft::TakeOver if around.reluctant => return,

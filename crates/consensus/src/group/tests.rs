@@ -25,6 +25,10 @@ impl Peers for Quiet {
         false
     }
 
+    fn round_trip(&self, _: NodeId) -> Duration {
+        Duration::ZERO
+    }
+
     fn sync_time(&self, _: NodeId) -> Duration {
         Duration::ZERO
     }

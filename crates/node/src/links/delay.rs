@@ -34,6 +34,8 @@ pub(super) struct Delay {
     least: Option<Duration>,
     timings: u32,
     least_before: Option<Duration>,
+    /// The latest, with whatever was queued on the way.
+    round_trip: Duration,
     peer_sync_time: Duration,
     stands_out_since: Option<Instant>,
     is_stalled: bool,
@@ -59,7 +61,8 @@ impl Delay {
     pub fn on_timing(&mut self, now: Instant, timing: &Timing) {
         (self.to_echo, self.peer_sync_time) = (Some((timing.sent_at_us, now)), timing.sync_time);
         if let Some((stamp, held)) = timing.echo {
-            let delay = (now - Instant(stamp)).saturating_sub(held).saturating_add(timing.sync_time);
+            self.round_trip = (now - Instant(stamp)).saturating_sub(held);
+            let delay = self.round_trip.saturating_add(timing.sync_time);
             self.least = Some(self.least.map_or(delay, |least| least.min(delay)));
             self.timings = self.timings.saturating_add(1);
         }
@@ -84,6 +87,10 @@ impl Delay {
 
     pub fn peer_sync_time(&self) -> Duration {
         self.peer_sync_time
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -373,6 +373,10 @@ impl Peers for Links {
         }
     }
 
+    fn round_trip(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map(|link| link.delay.round_trip()).unwrap_or_default()
+    }
+
     fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {
         self.spoke_raft = true;
         self.post(to, PeerMessage::Raft(log, message));

@@ -207,3 +207,18 @@ fn a_home_reaches_no_other_replica() {
         });
     }
 }
+
+#[test]
+fn votes_take_half_a_second_to_come_back() {
+    Scenario::of(4, 1)
+        .needs("an election is given time for its messages")
+        .needs("of two whose trial votes cross, one withdraws")
+        .play(|s| {
+            let ([leader, a, b], home) = (s.members(P1), s.outsider(P1));
+            s.write_through(home);
+            s.save(Van(1));
+            [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(260)));
+            s.kill(leader);
+            s.save(Van(1));
+        });
+}
