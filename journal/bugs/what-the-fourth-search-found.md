@@ -27,7 +27,7 @@ went round a cut link. Now such a home hands the errand to any neighbour. Scenar
 
 **A home was judged only when a lane timed out**, and each refusal put that off by up to half a second. A refusal is now such a moment too.
 
-## Two that might never have ended
+## Three that might never have ended
 
 **A deposed leader knew of no voter that was left.** The metadata group's leader was paused, and one of its followers was replaced. Then the other
 follower was paused, and the old leader woke. The newcomer asked it for a trial vote. A leader answers that with a heartbeat to its followers, whose
@@ -42,3 +42,7 @@ Scenario: `votes_take_half_a_second_to_come_back`.
 
 That scenario still failed. Over so slow a link both followers stood before either heard of the other, granted each other's trial votes, and split the real
 vote three times running. Now the one with the shorter log, or else the lower id, withdraws when it hears the other.
+
+**One partition's entries stopped another's writes.** With a memory limit of 134 KiB, a follower took entries and was then cut off from their leader. It could
+never learn that they were committed, so they stayed in memory. Its node said "busy" for the partitions that it led. [Followers had the same flaw](follower-full-of-uncommitted-entries.md).
+While the disk has nothing to do, a partition with nothing in flight now takes one batch. Scenario: `a_leaders_memory_is_full_of_another_groups_entries`.

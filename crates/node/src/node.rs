@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use tidelog_archive::Archive;
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame};
+use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame, marks};
 use tidelog_replica::Feeds;
 use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
@@ -187,9 +187,15 @@ impl Node {
     }
 
     /// Leaders stop taking records well before followers must, so that what is under way can finish.
-    pub(crate) fn has_room_to_lead(&self) -> bool {
-        !self.base.store.is_full()
-            && self.buffered_bytes + self.partitions.waiting_bytes < self.budget.to_lead()
+    ///
+    /// With nothing to write, what fills the memory may be stuck for good, behind a cut link. A partition that
+    /// `is_idle` then gets one batch at a time.
+    pub(crate) fn has_room_to_lead(&self, is_idle: bool) -> bool {
+        let store = &self.base.store;
+        let may_trickle =
+            || is_idle && !store.is_writing() && marks::rule("an idle partition may always take one batch");
+        !store.is_full()
+            && (self.buffered_bytes + self.partitions.waiting_bytes < self.budget.to_lead() || may_trickle())
     }
 
     /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones

@@ -86,6 +86,7 @@ impl Node {
     pub(crate) fn submit(&mut self, errand: Errand) {
         let leading = self.partitions.replica(errand.partition()).filter(|it| it.group.can_propose());
         let entries_in_flight = leading.map(|replica| replica.group.entries_in_flight());
+        let is_idle = entries_in_flight == Some(0) && leading.is_some_and(|it| it.waiting_bytes() == 0);
         if errand.hops > 1 && leading.is_some() {
             let sender = errand.caller.broker.unwrap_or(errand.caller.node);
             self.base.links.post(sender, PeerMessage::Leads(LogId::Partition(errand.partition())));
@@ -99,7 +100,7 @@ impl Node {
             self.answer(errand.caller, NodeFrame::Receipt(receipt));
         }
         let adds_records = matches!(&errand.task, Task::Write(batch) if !batch.records.is_empty());
-        let refused = if adds_records && !self.has_room_to_lead() {
+        let refused = if adds_records && !self.has_room_to_lead(is_idle) {
             Some(errand)
         } else {
             self.partitions.submit(self.base.now.instant, errand)

@@ -54,3 +54,26 @@ fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
         s.save(Van(1));
     });
 }
+
+#[test]
+fn a_leaders_memory_is_full_of_another_groups_entries() {
+    Scenario::of(3, 2)
+        .with_nodes(|node| node.memory_bytes = 256 << 10)
+        .needs("an idle partition may always take one batch")
+        .play(|s| {
+            s.assume_apart(P1, P2);
+            let (stuffer, stuffed) = (s.leader(P1), s.leader(P2));
+            let [first, second] = [P1, P2].map(|partition| s.van_in(partition));
+            s.write_through(stuffer);
+            s.save(first);
+            // The entry arrives, and the news that it is committed never does.
+            let answers = s.hold(acks(P1));
+            s.send(Reading { padding_bytes: 100_000, ..first.into() });
+            s.catch(answers);
+            s.wait(ms(20));
+            s.hold(raft(P1).to(stuffed));
+            s.release(answers);
+            s.write_through(stuffed);
+            s.save(second);
+        });
+}
