@@ -129,5 +129,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Moving a leader for balance cost more than a crash](bugs/balance-cost-more-than-a-crash.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
+  - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

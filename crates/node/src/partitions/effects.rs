@@ -121,7 +121,7 @@ fn outlook<'a>(map: &'a Map, replica: &Replica) -> Outlook<'a> {
     let is_open = || matches!(map.standing(id), Standing::Open(_));
     Outlook {
         intent: map.intent_of(id),
-        freeze_is_void: replica.frozen_by().is_some_and(|intent| map.has_ended(intent) && is_open()),
+        void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
         key_expiry: map.stream(replica.spec().stream).and_then(|stream| stream.settings.key_expiry),
         is_published: replica.is_final() && !is_open(),
     }

@@ -56,8 +56,9 @@ impl Default for Tuning {
 pub struct Outlook<'a> {
     /// The pending intent that it is a parent in.
     pub intent: Option<&'a Intent>,
-    /// The intent that froze it is over, and yet the partition is open: that intent was aborted.
-    pub freeze_is_void: bool,
+    /// The intent that froze it, if that is over and yet the partition is open: it was aborted. The entries that
+    /// are applied in this very turn may freeze it for another.
+    pub void_freeze: Option<IntentId>,
     /// The map shows the partition as sealed, so nothing is left to drive.
     pub is_published: bool,
     /// How long its stream remembers the `key_seq` of a key that has no new records.

@@ -50,7 +50,10 @@ impl AsPartner {
                 turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
             }
             let has_waited_long = self.press_for_decision(intent, turn);
-            if turn.outlook.freeze_is_void && marks::rule("a frozen parent asks the map") {
+            let is_this = |void| {
+                void == intent.id || !marks::rule("the map's word voids only the freeze that it is about")
+            };
+            if turn.outlook.void_freeze.is_some_and(is_this) && marks::rule("a frozen parent asks the map") {
                 marks::reached("frozen parent learnt of the abort from the map");
                 return Some(Command::Abort(intent.id));
             }

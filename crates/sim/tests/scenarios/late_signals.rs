@@ -1,5 +1,7 @@
 //! Signals of one reshard that turn up during the next, or after everything is over.
 
+use tidelog_node::Purpose;
+
 use crate::script::*;
 
 fn merging() -> Scenario {
@@ -30,6 +32,35 @@ fn a_thaw_and_a_freeze_arrive_during_the_next_merge() {
         s.wait(ms(20));
         s.release(frozen);
         s.succeeds(&merge);
+    });
+}
+
+/// Found by the random search: `journal/bugs/new-freeze-taken-for-a-void-one.md`.
+#[test]
+fn a_new_leader_goes_from_a_void_freeze_to_a_live_one_in_one_turn() {
+    merging().needs("the map's word voids only the freeze that it is about").play(|s| {
+        let [leader, heir, other] = s.members(P2);
+        let decider = s.leader(P1);
+        s.assume(heir != decider);
+        let [late_freeze, _] = abort_unheard(s);
+        let (freeze, seal) = (s.hold(signals!(Freeze)), s.hold(acks(P1)));
+        let merge = s.merge(P1, P2);
+        s.catch(freeze);
+        s.deliver(late_freeze);
+        s.wait(ms(1));
+        s.release(freeze);
+        s.reach(&merge, Step::Sealing);
+        // The heir has both freezes, and comes back knowing only that the first was committed.
+        s.hold(appends(P2).from(leader));
+        s.hold(raft_to(Purpose::Stand, P2).from(other));
+        s.cut_power(heir);
+        s.start(heir);
+        s.wait(ms(100));
+        s.kill(leader);
+        s.successor(P2, leader);
+        s.wait(ms(20));
+        s.lift(seal);
+        s.ends(&merge);
     });
 }
 
