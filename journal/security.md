@@ -39,14 +39,33 @@ measurements found that it builds fastest. We did not try aws-lc-rs.
 
 ## What TLS costs
 
-`day.toml` at `--rate-scale 0.1 --set 'phase.*.seconds=6'`, on nine nodes, in alternating runs. The shared machine's load
-average was 60 to 96 on 32 cores. No run had errors, and none met the workload's times.
+The first half of `day.toml` at its full rate, from night to peak, on an idle machine. One run each, with no errors.
 
-| | server CPU seconds | delivery p50, ms | delivery p99, ms | members expelled |
+| | records a server CPU-second | delivery p99 on the ramp and at the peak | reshard wait p99 | reshard pause p50 |
 |---|---|---|---|---|
-| plain | 86, 55, 80 | 11, 141, 21 | 150, 877, 166 | 0, 0, 0 |
-| TLS | 130, 146, 135 | 51, 16, 29 | 4,751, 322, 2,245 | 11, 0, 0 |
+| plain | 32,600 | 32 and 35 ms | 34 ms | 14 ms |
+| TLS | 28,300 | 40 and 36 ms | 51 ms | 32 ms |
 
-So about 1.8 times the CPU here, and a much worse tail. This day is squeezed into 30 seconds, so its 2,000 readers change
-nodes far more often than in the real one, and each change is a handshake. We did not profile it, and have not measured
-the whole day or an idle machine. Keeping a reader's idle connections for longer than 3 seconds is the first thing to try.
+So TLS takes 15% more CPU, and its reshard wait just **misses** 50 ms. We take that for handshakes: a child is often on a node that its
+readers have no connection to. Keeping a reader's idle connections for longer than 3 seconds is the first thing to try.
+
+An earlier build, whose loop made every TLS send itself, took 1.8 times the CPU in three pairs of runs. That was a day squeezed into 30 seconds,
+on a machine with a load average of 60 to 96, and its p99 reached seconds.
+
+```sh
+tidelog certs --dir certs --hosts 127.0.0.1
+TIDELOG_CREDENTIALS=certs/admin.toml tidelog bench workloads/day.toml --node-flags '--identity certs/node-127.0.0.1.toml'
+```
+
+## What it all costs when it is not used
+
+We built the program without the check of rights, TLS, the Kinesis and dashboard routes, and the counting of records and waits for the
+metrics. These are alternating runs of [the day's peak](the-beat.md) on an idle machine.
+
+| | records a server CPU-second | delivery p99 | the generator's CPU seconds |
+|---|---|---|---|
+| without them | 41,100, 41,000, 41,100 | 31, 32, 32 ms | 61.6, 61.8, 60.7 |
+| as shipped | 40,500, 39,900, 39,800 | 33, 33, 34 ms | 62.4, 63.7, 64.8 |
+
+The difference is 2.5%, and it is there in every pair. But the generator runs none of that code, and differs by as much. So we take it for
+the order of the runs or the layout of the two programs. It is an upper bound, and not a proof of zero.

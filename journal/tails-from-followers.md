@@ -32,4 +32,10 @@ two, on a node that holds both, and in a beat that has records for both, save a 
 
 A follower that falls behind also holds its readers back, and says nothing. A leader cannot be behind.
 
-We have not compared them on an idle machine or at the day's full rate, where more beats have records for both partitions.
+At the full rate it came out the same. These are on an idle machine, with three alternating runs of [the day's peak](the-beat.md) and one of each fleet.
+
+| records a CPU-second, and delivery p99 | leaders | told at once |
+|---|---|---|
+| peak | 37,900, 38,100, 37,600; 34 ms | 35,700, 37,100, 35,900; 34 to 35 ms |
+| fleet-16 at 200,000 a second | 60,800; 32 ms | 58,300; 48 ms |
+| fleet-256 at 100,000 | 38,500; 29 ms | 38,000; 31 ms |
