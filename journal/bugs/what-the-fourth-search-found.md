@@ -46,3 +46,10 @@ vote three times running. Now the one with the shorter log, or else the lower id
 **One partition's entries stopped another's writes.** With a memory limit of 134 KiB, a follower took entries and was then cut off from their leader. It could
 never learn that they were committed, so they stayed in memory. Its node said "busy" for the partitions that it led. [Followers had the same flaw](follower-full-of-uncommitted-entries.md).
 While the disk has nothing to do, a partition with nothing in flight now takes one batch. Scenario: `a_leaders_memory_is_full_of_another_groups_entries`.
+
+## After that
+
+**One machine got two votes, a third time.** A voter's disk was wiped behind a cut link, and its successor joined within 0.4 s. The map said that the old voter was gone. But
+the leader had not yet missed it, and a lost voter left first only if it had been missed. So the successor became a fourth voter beside it. The same machine's disk was lost again before the
+removal was committed, and the metadata group never had a leader again. The map's word is now enough.
+Scenario: `a_voter_is_wiped_and_replaced_before_its_silence_is_noticed`.

@@ -52,9 +52,13 @@ impl Membership {
             learner: self.learner,
         };
         let leaves_first = |voter: &NodeId| {
-            !is_current(*voter)
-                && (is_gone(*voter)
-                    || !marks::rule("a voter that may come back leaves after its replacement votes"))
+            if is_gone(*voter) {
+                // Behind a cut link, it may not have been silent for long enough to seem so.
+                !is_current(*voter) || marks::rule("a lost voter leaves first, however current it seems")
+            } else {
+                !is_current(*voter)
+                    && !marks::rule("a voter that may come back leaves after its replacement votes")
+            }
         };
         let next = match (self.learner, wanted.iter().find(|node| !self.voters.contains(node))) {
             (Some(learner), _) if !wanted.contains(&learner) => Self::of(&self.voters),

@@ -343,3 +343,22 @@ fn a_deposed_leader_knows_of_no_voter_that_is_left() {
         s.create("afterwards");
     });
 }
+
+#[test]
+fn a_voter_is_wiped_and_replaced_before_its_silence_is_noticed() {
+    Scenario::of(3, 1)
+        .with_nodes(|node| node.control.tick = ms(20))
+        .needs("a lost voter leaves first, however current it seems")
+        .play(|s| {
+            let [.., wiped] = s.members::<3>(METADATA);
+            // Word that its connections have closed is held up, until after its successor has joined.
+            s.isolate(wiped);
+            s.wipe(wiped);
+            s.wait(ms(280));
+            s.mend_all();
+            s.start(wiped);
+            let has_four =
+                s.comes_true(secs(2), |world| world.nodes().any(|node| voters_on(world, node) == 4));
+            s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
+        });
+}
