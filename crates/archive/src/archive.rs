@@ -46,6 +46,7 @@ pub struct Archive {
     puller: Puller,
     lender: Lender,
     scrubber: Scrubber,
+    check_after: Instant,
     outbox: Outbox,
 }
 
@@ -57,6 +58,7 @@ impl Archive {
             puller: Puller::new(options.bytes_per_s, random),
             lender: Lender::default(),
             scrubber: Scrubber::new(&options, store),
+            check_after: Instant(0),
             outbox: Vec::new(),
         }
     }
@@ -96,6 +98,11 @@ impl Archive {
     /// How many files may have been damaged while the node was down, and have yet to be read.
     pub fn unchecked(&self) -> usize {
         self.scrubber.suspects()
+    }
+
+    /// How long the node's syncs now take. The check after a start slows down for them.
+    pub fn on_sync_time(&mut self, sync_time: Duration) {
+        self.scrubber.on_sync_time(sync_time);
     }
 
     /// Handles a message from another node's archive.
@@ -148,6 +155,12 @@ impl Archive {
     /// Does what is due, and says when more will be.
     pub fn turn(&mut self, now: Instant, store: &mut Store, out: &mut Vec<(NodeId, Message)>) -> Instant {
         out.append(&mut self.outbox);
-        self.puller.turn(now, store, out).min(self.scrubber.turn(now, store))
+        let check_at = if now < self.check_after { self.check_after } else { self.scrubber.turn(now, store) };
+        self.puller.turn(now, store, out).min(check_at)
+    }
+
+    /// Reads no file just to check it before this time, as the disk has more urgent work. The last call counts.
+    pub fn put_off_checking(&mut self, until: Instant) {
+        self.check_after = until;
     }
 }

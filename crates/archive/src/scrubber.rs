@@ -4,7 +4,7 @@
 //!
 //! - *Suspects* are the files that something may have touched while the node was down. The node does not
 //!   count as healthy until they have been read. On a small disk that is every file. On a large one it is
-//!   the open segments, the newest sealed files, and any that has lost its stamp.
+//!   the open segments, the newest sealed files, and any that has lost its stamp. They give way to slow syncs.
 //! - *Fresh* files have just been sealed. A seal does not read the segment, so it keeps any damage.
 //! - The *round* is every file, again and again.
 
@@ -22,13 +22,16 @@ const LEAST_BYTES_A_FILE: u64 = 256 << 10;
 const MAX_FRESH: usize = 256;
 /// How many times the usual rate a burst goes at.
 const BURST_SPEED: u64 = 8;
+/// A disk whose syncs take this long has nothing to spare, and elections and writes are waiting for it.
+const SLOW_SYNC: Duration = Duration::from_millis(50);
 
 pub struct Scrubber {
     suspects: Pass,
     fresh: Pass,
     round: Pass,
-    /// Holds those two back while they spend their bursts, which would otherwise take the whole disk.
+    /// Holds back those two's bursts, and the suspects while syncs are slow. They would take the whole disk.
     ceiling: Pace,
+    are_syncs_slow: bool,
     round_at: Instant,
     rest: Duration,
     spot_check_bytes: u64,
@@ -64,6 +67,7 @@ impl Scrubber {
             fresh: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             round: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             ceiling: Pace::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
+            are_syncs_slow: false,
             round_at: Instant::NEVER,
             rest: options.scrub_rest,
             spot_check_bytes: options.spot_check_bytes,
@@ -74,6 +78,10 @@ impl Scrubber {
 
     pub fn suspects(&self) -> usize {
         self.suspects.files.len()
+    }
+
+    pub fn on_sync_time(&mut self, sync_time: Duration) {
+        self.are_syncs_slow = sync_time >= SLOW_SYNC;
     }
 
     /// Clears the files that look untouched, but for as many of the newest as a start has time for.
@@ -111,7 +119,7 @@ impl Scrubber {
     pub fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
         self.is_waiting = false;
         let was_suspect = self.suspects.files.contains(&partition);
-        self.ceiling.spend(now, if was_suspect { 0 } else { step.bytes });
+        self.ceiling.spend(now, if was_suspect && !self.are_syncs_slow { 0 } else { step.bytes });
         let passes = [&mut self.suspects, &mut self.fresh, &mut self.round];
         // If two passes are at the very same place, the step is as good for one as for the other.
         if let Some(pass) = passes.into_iter().find(|pass| pass.place == Some((partition, step.from))) {
@@ -135,7 +143,7 @@ impl Scrubber {
         }
         let allowed_at = self.ceiling.ready_at();
         let mut passes = [
-            (self.suspects.due_at(), &mut self.suspects),
+            (self.suspects.due_at().max(allowed_at), &mut self.suspects),
             (self.fresh.due_at().max(allowed_at), &mut self.fresh),
             (self.round.due_at().max(allowed_at), &mut self.round),
         ];

@@ -122,7 +122,7 @@ impl SyncTimer {
         self.pending.iter_mut().for_each(|(_, began)| *began = *began + busy);
     }
 
-    pub(super) fn sync_time(&self, now: Instant, is_shunned: bool) -> Duration {
+    pub fn sync_time(&self, now: Instant, is_shunned: bool) -> Duration {
         let memory = if is_shunned { SYNC_MEMORY_WHEN_SHUNNED } else { SYNC_MEMORY };
         if now - self.ended_at < memory { self.last_known(now) } else { self.waited(now) }
     }

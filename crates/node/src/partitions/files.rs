@@ -1,11 +1,18 @@
 //! Telling the archive, from the map, which files to fetch and from whom.
 
+use std::time::Duration;
+
+use tidelog_consensus::Group;
 use tidelog_control::Standing;
 use tidelog_protocol::{Instant, PartitionId, marks};
 
 use crate::Node;
 use crate::message::PeerMessage;
 use crate::suspicion::registered_at;
+
+/// After a start, writes wait for logs to be replayed, and nothing but health waits for files to be checked. So
+/// replay has the disk to itself, unless it takes this long.
+const RECOVERY_FIRST_FOR: Duration = Duration::from_secs(8);
 
 impl Node {
     /// Has the partition's file copied or mended from its other replicas.
@@ -27,8 +34,12 @@ impl Node {
         while let Some(id) = self.archive.next_damaged() {
             self.fetch_file(id);
         }
+        let (now, limit) = (self.base.now.instant, self.started_at + RECOVERY_FIRST_FOR);
+        let is_recovering = now < limit && self.groups().any(Group::is_recovering);
+        self.archive.put_off_checking(if is_recovering { limit } else { now });
+        self.archive.on_sync_time(self.base.links.syncs.sync_time(now, false));
         let mut messages = Vec::new();
-        let wake_at = self.archive.turn(self.base.now.instant, &mut self.base.store, &mut messages);
+        let wake_at = self.archive.turn(now, &mut self.base.store, &mut messages);
         for (to, message) in messages {
             self.base.links.post(to, PeerMessage::Archive(message));
         }
