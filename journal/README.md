@@ -70,6 +70,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [An old disk could forget that it had been found out](bugs/exposed-disk-forgot-that-it-was-exposed.md)
   - [A seal carried a flipped bit along, unseen](bugs/rot-carried-into-a-sealed-file.md)
   - [A node could not always start on a full disk](bugs/no-start-on-a-full-disk.md)
+  - [Checking files held up a restart](bugs/checking-files-held-up-a-restart.md)
   - [Copying a file took two disk jobs for each step](bugs/copying-took-two-jobs-a-step.md)
 
 ## Running a cluster
@@ -120,6 +121,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [The simulator](simulator.md)
 - [Checking every record](checking-every-record.md)
 - [Power loss on separate machines](power-loss.md)
+- [An hour of faults](an-hour-of-faults.md)
 - Bugs:
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)

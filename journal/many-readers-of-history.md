@@ -29,8 +29,8 @@ about 20 KB, and each page scans a chunk of 256 KiB. They now get the library's 
 wide reader that is given a very small one.
 
 The rest is a million small reads, done as fast as the nodes could. Four at a time keeps history off the disk's queue,
-but not off the processors. A node that is taking writes now gives history 256 MiB a second, with each read counted as at
-least 64 KiB, which is 4,096 small reads. One that is taking none has no limit. The figure comes from arithmetic, to get
+but not off the processors. At first, a node that was taking writes gave history 256 MiB a second, with each read counted as at
+least 64 KiB, which is 4,096 small reads. One that was taking none had no limit. The figure came from arithmetic, to get
 nine nodes through a million reads in about 30 s. We meant to compare three settings, and the machine was never quiet
 enough to tell them apart.
 
@@ -60,9 +60,7 @@ every reader of it. A partition whose readers were there before the seal now sta
 
 ## What is left
 
-The one full run on an idle machine was stopped too soon to report. Its p99 was 50 to 80 ms in most seconds while the narrow readers were at work.
-In the short runs it was 20 to 25 from the third second on.
-
-We suspect the benchmark's proxies, which only a workload with a network fault has. Each is one thread, took half as much processor time as its node,
-and carries history and Raft alike. That is not confirmed. It does point at a real gap: **history yields the loop, and not the network.** A node
+In the first full run on an idle machine, p99 was 50 to 80 ms in most seconds while the narrow readers were at work. We suspected the benchmark's
+proxies, which only a workload with a network fault has. Each was one thread, and carried history and Raft alike. With three threads each,
+[the workload passed](../docs/scale.md#deep-history). That points at a real gap: **history yields the loop, and not the network.** A node
 whose link is full of history would delay its writes. A cure would have to steer history by the waits of live commits.

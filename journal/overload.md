@@ -59,3 +59,14 @@ last phase, which failed. It now offers three times the rate that the cluster do
 
 After the [loops of a starved cluster](bugs/starved-clusters-stall.md) were mended, it passed on a busy machine. It saved 155,000 to 270,000 a second,
 as the other work came and went. No election began during the flood, no record was sent twice, and no client left its home.
+
+On an idle machine, one run each:
+
+| offered a second | 300,000 | 400,000 | 1,000,000 | 1,300,000 |
+|---|---|---|---|---|
+| saved a second | 292,000 | 334,000 | 384,000 | 371,000 |
+| the largest node, MB | 148 | 223 | 261 | 261 |
+
+So throughput does not fall at three times what the cluster can take. The audit has seen elections in 2 of 12 floods, at load averages near 90. One lot
+came from [moving leaders for balance](bugs/balance-cost-more-than-a-crash.md), and is fixed. In the other, the metadata group and three ledgers left a live
+leader, and we have not found why.
