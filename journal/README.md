@@ -126,6 +126,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
+  - [What the audit still finds](bugs/what-the-audit-still-finds.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
   - [Moving a leader for balance cost more than a crash](bugs/balance-cost-more-than-a-crash.md)
