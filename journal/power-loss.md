@@ -47,13 +47,48 @@ machines went off, then the other four, and some majorities were gone for 10 s.
 The build without the log's sync carried on through the loss of one machine. Its peers remembered writes that its disk lacked, and it
 caught up before voting, as it would with a restored disk. A test that only ever hits one node proves nothing about syncs.
 
-## Again, on the finished code
+## Again, on 24 machines
 
 Storage had changed since, so we played the same faults on 24 machines. A majority was two whole zones, switched off one straight after
 the other. As it is, it saved 2,779,940 records through 265 reshards. With buffered writes, the 8 MB log and `key_seq`, it saved 2,779,669
 through 250. Neither run had an error. The broken builds were not run again.
 
 The larger cluster did show [some writes waiting longer than is promised](bugs/clients-stayed-in-a-cut-off-zone.md).
+
+## A third time
+
+Each row is one run. `854a256` differs from `e2bb556` in one rule of membership and in the check of files after a start, and not in how it
+writes or syncs. The machines' processors differ by up to a factor of two, so the times are rough.
+
+| build | machines | saved | reshards | longest write | result |
+|---|---|---|---|---|---|
+| `e2bb556` as it is | 6 | 2,780,138 | 174 | 11.5 s | no errors |
+| `e2bb556`, buffered writes, 8 MB log, all syncs; `key_seq` on | 6 | 2,776,909 | 343 | 10.5 s | no errors |
+| `854a256` as it is; `key_seq` on | 6 | 2,780,138 | 169 | 11.1 s | no errors |
+| `854a256` as it is | 24 | 2,780,138 | 359 | 7.8 s | no errors |
+| `e2bb556`, buffered, the log not synced, write-back every 2 s | 6 | 580,395 | 49 | | **8,728 lost**, 30 duplicated, 33,055 past a seal, 184,282 unanswered, 38,468 undelivered |
+| `e2bb556`, buffered, 8 MB log, segments and snapshots not synced | 6 | 380,961 | 31 | | **380,961 undelivered**, 383,716 unanswered. Each node logged 28 to 67 damaged files. |
+
+The broken builds again got 36 s of faults in a run of 48 s. The test still sees a missing sync of either kind.
+
+On 24 machines, clients no longer stayed in the zone that was cut off. The longest write there took 5.1 s, of which two zones were off for about 3,
+and it was answered before the partition healed. The 7.8 s was where two zones were off for about 7.
+
+## Open: a cut that does not follow the zones
+
+The workload checks records, and has no time limit. But in two of the three six-machine runs that passed, some writes waited 11 s, from the start
+of a one-way cut until it had healed. The power was off for only 2 s of that. So we ran `854a256` with two cuts of 15 s and no power loss. Both parted
+two machines, of different zones, from the other four. Clients could reach all six, and every partition had a majority on one side.
+
+| the cut | longest write | saved meanwhile |
+|---|---|---|
+| both ways | 1.2 s | all that was offered |
+| then, nothing from the four reaches the two | **9.7 s** | under half of it, for the first 4 s |
+
+No record was wrong, but the promise is 5 s. **The cause is not known, and it is not fixed.** The direction may not matter. Both sides saw their
+links go within 1.5 s, and in the run of `e2bb556` as it is, a two-way cut also cost a third of the rate. Our guess is that both sides then lead some
+partitions, and a client's one [home](finding-a-home.md) reaches only one side's. Cutting off a whole zone cannot do that, and on 24 machines it held
+writes for about 1.3 s, one way or both.
 
 ## What it does not show
 
