@@ -8,7 +8,7 @@ These runs had eight cores of a machine whose load average was 105 to 240. None 
 | `e2bb556` | 8102 | 60 of 61 | `overload-by-many` had four elections. |
 | `854a256` | 8201 | 59 of 61 | In `secured-crowd`, writes waited over 7 s after a SIGTERM. In `crowd-in-a-storm`, a reader went 1.85 s without printing a checkpoint, against 1.5. |
 
-Three things want a cause.
+With the machine to itself, `854a256` passed all 61 on seed 8301. That does not explain the failures, and three things want a cause.
 
 **A secured crowd loses a node.** Writes already waited 0.6 s before the fault. Afterwards 265 producers were slow, on every partition, and
 acknowledgements came in pulses three seconds apart. That looks like clients leaving slow homes together, and each move costing a handshake on a node with no
