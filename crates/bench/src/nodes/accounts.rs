@@ -33,6 +33,17 @@ pub struct Statement {
     pub rss_mb: f64,
 }
 
+/// What the cluster holds at one moment, of the things that could leak. None where it cannot be seen.
+#[derive(Clone, Copy, Debug)]
+pub struct Footprint {
+    /// Of the largest node.
+    pub rss_mb: Option<f64>,
+    /// Of the node with the most.
+    pub open_files: Option<f64>,
+    /// Of all nodes, since records move between them.
+    pub disk_mb: Option<f64>,
+}
+
 /// One run of one node.
 #[derive(Clone, Debug)]
 pub struct Process {
@@ -46,6 +57,15 @@ impl Process {
     pub fn new(node: usize, pid: u32, listen: &str, http: &str) -> Self {
         let listen_port = listen.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or(0);
         Self { node, pid, http: http.into(), listen_port }
+    }
+
+    pub fn rss_mb(&self) -> Option<f64> {
+        let mut statement = Statement::default();
+        read_proc(self.pid, &mut statement).map(|()| statement.rss_mb)
+    }
+
+    pub fn open_files(&self) -> Option<f64> {
+        Some(fs::read_dir(format!("/proc/{}/fd", self.pid)).ok()?.count() as f64)
     }
 
     /// The nodes of somebody else's cluster that run on this machine: those that have one of its

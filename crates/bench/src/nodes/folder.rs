@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
@@ -44,6 +44,11 @@ pub fn corrupt(folder: &Path, random: &mut Random) -> io::Result<usize> {
         file.write_all_at(&[!byte[0]], position)?;
     }
     Ok(files.len().min(FILES_TO_CORRUPT))
+}
+
+/// The room that it takes on the disk.
+pub fn bytes(folder: &Path) -> u64 {
+    files(folder).iter().filter_map(|file| Some(file.metadata().ok()?.blocks() * 512)).sum()
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {

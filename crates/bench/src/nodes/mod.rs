@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard};
 use anyhow::{Context, Result, bail};
 use tidelog_local::{Cluster, NodeSpec, Signal};
 
-pub use accounts::{Statement, Usage};
+pub use accounts::{Footprint, Statement, Usage};
 pub use proxy::{Impairment, proxy};
 pub use scratch::{clear_up_and_exit, folder_for_run};
 
@@ -158,6 +158,18 @@ impl Nodes {
 
     pub fn dashboard(&self) -> Option<String> {
         self.accounts.processes().into_iter().next().map(|process| process.http)
+    }
+
+    /// It blocks.
+    pub fn footprint(&self) -> Footprint {
+        let processes = self.accounts.processes();
+        let most = |figure: fn(&Process) -> Option<f64>| processes.iter().filter_map(figure).reduce(f64::max);
+        let specs = self.are_ours().then(|| self.cluster().nodes().to_vec());
+        Footprint {
+            rss_mb: most(Process::rss_mb),
+            open_files: most(Process::open_files),
+            disk_mb: specs.map(|specs| specs.iter().map(|spec| folder::bytes(&spec.dir) as f64 / 1e6).sum()),
+        }
     }
 
     /// Describes the nodes that have exited by themselves since the last call.

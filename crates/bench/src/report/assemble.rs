@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidelog_protocol::wire::Description;
 use tidelog_protocol::{FastMap, PartitionId};
 
-use super::{Event, History, Phase, Readers, Report, Workers, expect, html};
+use super::{Event, History, Phase, Readers, Report, Workers, expect, footprint, html, ratio, round};
 use crate::check::Errors;
 use crate::clock::{Micros, SECOND, millis, seconds};
 use crate::events::Happening;
@@ -69,6 +69,7 @@ impl Report {
                 .and_then(|usage| ratio(usage.scanned_bytes, usage.yielded_bytes)),
             lineage_depth: depth(lineage),
             redelivered,
+            footprint: footprint::Trends::new(&stage.footprints.lock().expect("a panic ends the run")),
             workers: run.workers(),
             phases: (0..workload.phases.len()).map(|n| run.phase(n)).collect(),
             readers: run.readers(),
@@ -197,12 +198,4 @@ fn depth(lineage: &Description) -> u32 {
         depths.insert(partition.id, deepest_parent.map_or(0, |depth| depth + 1));
     }
     depths.into_values().max().unwrap_or(0)
-}
-
-fn ratio(amount: f64, per: f64) -> Option<f64> {
-    (per > 0.0).then(|| round(amount / per))
-}
-
-fn round(number: f64) -> f64 {
-    (number * 1e3).round() / 1e3
 }

@@ -2,6 +2,7 @@
 
 mod assemble;
 mod expect;
+mod footprint;
 mod html;
 mod progress;
 mod summary;
@@ -44,6 +45,7 @@ pub struct Report {
     pub(crate) scanned_bytes_per_delivered_byte: Option<f64>,
     pub(crate) lineage_depth: u32,
     pub(crate) redelivered: u64,
+    pub(crate) footprint: footprint::Trends,
     pub(crate) workers: Workers,
     pub(crate) phases: Vec<Phase>,
     pub(crate) readers: Vec<Readers>,
@@ -133,6 +135,14 @@ impl Report {
     pub(crate) fn worst_p99_ms(&self) -> Option<f64> {
         self.phases.iter().filter_map(|phase| phase.delivery_ms.p99.or(phase.ack_ms.p99)).reduce(f64::max)
     }
+}
+
+fn ratio(amount: f64, per: f64) -> Option<f64> {
+    (per > 0.0).then(|| round(amount / per))
+}
+
+fn round(number: f64) -> f64 {
+    (number * 1e3).round() / 1e3
 }
 
 /// `1234567.8` as `1,234,568`.

@@ -10,6 +10,8 @@ use crate::measure::Percentiles;
 
 /// A generator that is later than this has made the figures worse than the cluster deserves.
 const NOTICEABLE_LAG_MS: f64 = 10.0;
+/// In a shorter run nothing has had time to level off.
+const LONG_RUN_S: f64 = 300.0;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -68,6 +70,11 @@ impl Report {
             ),
             format!("lineage\t{} deep", self.lineage_depth),
         ];
+        rows.extend(
+            self.footprint
+                .rows()
+                .filter(|_| self.phases.iter().map(|it| it.seconds).sum::<f64>() >= LONG_RUN_S),
+        );
         let caught_up = |it: &super::History| {
             format!("{}\t{} old records in {:.1} s", it.name, thousands(it.records as f64), it.seconds)
         };

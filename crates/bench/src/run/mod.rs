@@ -40,6 +40,7 @@ pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Res
         stage.start().await?;
         watchers.spawn(watch::lineage(stage.clone()));
         watchers.spawn(watch::accounts(stage.clone()));
+        watchers.spawn(watch::footprints(stage.clone()));
         watchers.spawn(report::show_progress(stage.clone()));
         for (n, _) in stage.workload.readers.iter().enumerate().filter(|(_, spec)| !spec.start_early()) {
             watchers.spawn(watch::placing(stage.clone(), n));

@@ -13,6 +13,8 @@ use crate::stage::Stage;
 use crate::workload::{Mode, Origin};
 
 const POLL: Duration = Duration::from_millis(250);
+/// Counting files is slow, so it is done only as often as it takes to tell a trend.
+const FOOTPRINT_EVERY: Micros = 5 * SECOND;
 
 /// Follows the lineage, and tells the readers of each seal.
 pub async fn lineage(stage: Arc<Stage>) -> Result<()> {
@@ -54,6 +56,18 @@ pub async fn accounts(stage: Arc<Stage>) -> Result<()> {
         let next_edge = timetable.edges().iter().copied().find(|edge| *edge > due);
         due = (stage.clock.now() + 1).next_multiple_of(SECOND).min(next_edge.unwrap_or(Micros::MAX));
     }
+}
+
+/// Notes what the nodes hold, at least once in each third of the phases.
+pub async fn footprints(stage: Arc<Stage>) -> Result<()> {
+    let (start, end) = (stage.timetable().start(), stage.timetable().end());
+    let count = 3 * (end - start).div_ceil(3 * FOOTPRINT_EVERY);
+    for n in 0..count {
+        stage.clock.sleep_until(start + (end - start) * n / count).await;
+        let footprint = block_in_place(|| stage.nodes.footprint());
+        stage.footprints.lock().expect("nothing panics under it").push(footprint);
+    }
+    Ok(())
 }
 
 /// Waits until these readers have taken their places. If that is at the stream's end, all that is sent

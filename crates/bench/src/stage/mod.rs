@@ -26,7 +26,7 @@ pub use self::tally::Tally;
 use crate::clock::{self, Clock, MILLISECOND, Micros, SECOND, Timetable};
 use crate::fleet::Shard;
 use crate::link::{Inbox, Order, Role, Share};
-use crate::nodes::{Hosting, Nodes, Statement};
+use crate::nodes::{Footprint, Hosting, Nodes, Statement};
 use crate::workload::Workload;
 
 /// Time for the word to get round.
@@ -60,6 +60,8 @@ pub struct Stage {
     /// The open partitions, when last seen.
     pub open: watch::Sender<Option<Description>>,
     pub statements: Mutex<BTreeMap<Micros, Statement>>,
+    /// Evenly spaced over the phases.
+    pub footprints: Mutex<Vec<Footprint>>,
     pub show_progress: bool,
     /// The time of day at which `clock` began.
     epoch: Duration,
@@ -83,6 +85,7 @@ impl Stage {
             observer: crate::client(&nodes.seeds, hasty)?.admin(),
             open: watch::Sender::default(),
             statements: Mutex::default(),
+            footprints: Mutex::default(),
             show_progress: options.show_progress,
             epoch,
             timetable: OnceLock::new(),

@@ -22,6 +22,8 @@ pub struct Workload {
     pub(crate) history: Option<History>,
     #[serde(rename = "phase")]
     pub(crate) phases: Vec<Phase>,
+    /// How many times the phases are played. Parsing writes them out, and leaves none here.
+    repeat: Option<u16>,
     #[serde(default)]
     pub(crate) readers: Vec<Readers>,
     #[serde(default, rename = "event")]

@@ -10,7 +10,7 @@ impl Workload {
     /// Parses `text`, after applying overrides such as `fleet.clients=10000` or `phase.*.seconds=5`.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self> {
         // Only errors that come straight from the text can point at their line.
-        let workload: Self = if overrides.is_empty() {
+        let mut workload: Self = if overrides.is_empty() {
             toml::from_str(text)?
         } else {
             let mut document = Value::Table(toml::from_str(text)?);
@@ -19,8 +19,17 @@ impl Workload {
             }
             document.try_into()?
         };
+        workload.write_out_repeats();
         workload.validate()?;
         Ok(workload)
+    }
+
+    fn write_out_repeats(&mut self) {
+        let Some(rounds) = self.repeat.take() else { return };
+        let numbered =
+            |round, phase: &Phase| Phase { name: format!("{}-{round}", phase.name), ..phase.clone() };
+        let play = |round| self.phases.iter().map(move |phase| numbered(round, phase));
+        self.phases = (1..=rounds).flat_map(play).collect();
     }
 
     fn validate(&self) -> Result<()> {
@@ -169,6 +178,13 @@ mod tests {
         assert_eq!(day_with("phase.peak.rate=[1, 2]").unwrap().phases[2].rate, Between(1.0, 2.0));
         assert_eq!(day_with("readers.0.name=audit").unwrap().readers[0].name, "audit");
         assert!(day_with("event=[{at=1, do='kill'}]").unwrap().events[0].action.is_fault());
+    }
+
+    #[test]
+    fn repeated_phases_are_numbered_by_their_round() {
+        let days = day_with("repeat=3").unwrap();
+        assert_eq!((days.phases.len(), days.phases[7].name.as_str()), (15, "peak-2"));
+        assert!(day_with("repeat=0").is_err());
     }
 
     #[test]
