@@ -26,7 +26,7 @@ move, which is cheap. After 30 s its sealed files are copied, which is not. A su
 them. Silence counts only while this controller was listening. These values are judgement, not measurement.
 
 **Retention goes by the median of the nodes' clocks**, from the moment of the seal. One clock that is a year fast, the
-controller's own included, deletes nothing.
+controller's own included, deletes nothing. [A slow one did, at first.](bugs/one-slow-clock-deleted-history.md)
 
 **Placement is a plain scan** for the fittest node, in the least used zone, with the least load. The model's day of
 1,000 nodes and about 4,000 partitions, 155 simulated seconds, runs in about 6 s, model included, so we built no heap.

@@ -20,7 +20,7 @@ pub struct Report {
     pub zone: String,
     /// This run of its process.
     pub boot: BootId,
-    /// Its wall clock. Retention goes by the median, so one wrong clock deletes nothing.
+    /// Its wall clock. Retention goes by all the nodes' clocks, so one wrong clock deletes nothing.
     pub clock: Timestamp,
     /// The index of the map that the rest is measured against.
     pub map_index: u64,

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Timestamp, marks};
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId, marks};
 
+use super::clock::Clock;
 use crate::map::Entry;
 use crate::{Change, Map, Policy, Registration, Report};
 
@@ -42,8 +43,7 @@ pub(super) struct Census {
     heard: FastMap<NodeId, Heard>,
     /// The actual voters of the metadata group and the ledgers, and when they were reported.
     voters: BTreeMap<LogId, (Instant, Vec<NodeId>)>,
-    /// The median of the nodes' clocks at the last tick.
-    clock: Option<Now>,
+    pub clock: Clock,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
     /// The slow nodes. It is `None` before the first tick.
@@ -69,7 +69,7 @@ impl Census {
             listening_since: now,
             heard,
             voters,
-            clock: None,
+            clock: Clock::default(),
             holder_added_at: None,
             shunned_until: None,
             overload: Duration::ZERO,
@@ -102,14 +102,14 @@ impl Census {
         }
     }
 
-    pub fn tick(&mut self, now: Now, map: &Map, since_last: Duration) {
+    pub fn tick(&mut self, now: Instant, map: &Map, since_last: Duration) {
         if since_last > self.patience(map) {
-            self.listening_since = now.instant;
+            self.listening_since = now;
         }
         self.holder_added_at.get_or_insert(map.index());
-        let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now.instant, map, it.id())).collect();
-        let mut clocks: Vec<_> = up.iter().map(|it| later(it.report.clock, now.instant - it.at)).collect();
-        clocks.sort_unstable();
+        let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now, map, it.id())).collect();
+        let fewest = self.fewest_clocks(now, map);
+        self.clock.set(now, up.iter().map(|it| (it.report.clock, it.at)), fewest);
         let short = up.iter().filter(|it| it.report.strained || it.report.lateness > STARVED_LATENESS);
         self.overload = if 3 * short.count() > up.len() {
             LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
@@ -117,8 +117,17 @@ impl Census {
             self.overload.saturating_sub(since_last)
         };
         let accused = if self.is_overloaded() { Vec::new() } else { accused(&up) };
-        self.clock = clocks.get(clocks.len().saturating_sub(1) / 2).map(|&wall| Now { wall, ..now });
-        self.shun(now.instant, map, &accused);
+        self.shun(now, map, &accused);
+    }
+
+    /// Three clocks outvote a wrong one. Fewer must do once no more are coming, but a metadata group of several
+    /// voters commits nothing without two nodes.
+    fn fewest_clocks(&self, now: Instant, map: &Map) -> usize {
+        match self.voters(now, map, LogId::Metadata) {
+            _ if !self.is_warm(now, map) => 3,
+            Some([_]) => 1,
+            _ => 2,
+        }
     }
 
     fn shun(&mut self, now: Instant, map: &Map, accused: &[NodeId]) {
@@ -158,11 +167,6 @@ impl Census {
         let has_had_time = |id| map.silent().contains(&id) || !self.downtime(now, map, id).is_zero();
         let ids = map.nodes().filter(|node| !node.superseded).map(|node| node.member.id);
         ids.filter(|id| !self.is_up(now, map, *id) && has_had_time(*id)).collect()
-    }
-
-    /// The time of day as most nodes have it.
-    pub fn clock(&self, now: Now) -> Timestamp {
-        self.clock.map_or(now.wall, |then| later(then.wall, now.instant - then.instant))
     }
 
     /// How long a node may be silent and still be up.
@@ -308,8 +312,4 @@ fn starved(up: &[&Heard]) -> impl Iterator<Item = NodeId> {
     let limit = STARVED_LATENESS.max(typical.saturating_mul(STARVED_FACTOR));
     let late = up.iter().filter(move |it| it.report.lateness > limit);
     late.map(|it| it.id()).filter(|_| marks::rule("a starved node is shunned on its own word"))
-}
-
-fn later(time: Timestamp, by: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_add(by.as_millis() as u64))
 }

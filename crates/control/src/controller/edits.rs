@@ -25,7 +25,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             let replicas = (0..partitions)
                 .map(|_| placer.place(survey, settings.replicas.into(), IDLE_WEIGHT))
                 .collect();
-            Ok(Edit::CreateStream(NewStream { name, hash, settings, at: survey.clock, replicas }))
+            Ok(Edit::CreateStream(NewStream { name, hash, settings, at: survey.time.latest, replicas }))
         }
         AdminChange::ConfigureStream(name, settings) => {
             let stream = named(name)?;

@@ -59,7 +59,7 @@ fn best_remains(survey: &Survey, placer: &mut Placer, partition: PartitionId) ->
     tracing::warn!(%partition, ?remains, "sealing by force");
     let count = survey.map.stream(survey.map.entry(partition)?.partition.stream)?.settings.replicas;
     let replicas = [(); 2].map(|()| placer.place(survey, count.into(), IDLE_WEIGHT));
-    Some(ForcedSeal { partition, remains, replicas, at: survey.clock })
+    Some(ForcedSeal { partition, remains, replicas, at: survey.time.latest })
 }
 
 fn remains_on(survey: &Survey, node: NodeId, id: PartitionId) -> Option<Remains> {

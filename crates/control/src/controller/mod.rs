@@ -21,6 +21,7 @@ mod agenda;
 mod autoscale;
 mod balance;
 mod census;
+mod clock;
 mod copies;
 mod edits;
 mod exposure;
@@ -136,6 +137,7 @@ impl Controller {
     }
 
     /// Takes the committed decision of an intent's deciding parent. A seal's children must have opened.
+    /// A new controller ignores a seal until it knows the time, and the parent repeats itself.
     pub fn on_outcome(
         &mut self,
         now: Now,
@@ -144,8 +146,9 @@ impl Controller {
         decision: Decision,
         orders: &mut Vec<Order>,
     ) {
-        if map.intent(intent).is_some_and(|intent| !map.is_condemned(intent.decider)) {
-            let at = self.census.clock(now);
+        let can_be_dated = self.census.clock.is_set() || decision == Decision::Aborted;
+        if can_be_dated && map.intent(intent).is_some_and(|intent| !map.is_condemned(intent.decider)) {
+            let at = self.census.clock.read(now).latest;
             self.agenda.propose(now.instant, Change::Publish { intent, decision, at }, orders);
         }
     }
@@ -174,7 +177,7 @@ impl Controller {
         if elapsed >= self.policy.tick {
             self.last_tick = now.instant;
             self.placer = None;
-            self.census.tick(now, map, elapsed);
+            self.census.tick(now.instant, map, elapsed);
             self.agenda.tick(now.instant, map, orders);
             self.publish_health(now.instant, map, orders);
             if self.census.is_warm(now.instant, map) {
@@ -235,9 +238,11 @@ impl Controller {
         let survey = Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda);
         let mut changes = seats::changes(&survey);
         changes.extend(self.copier.change(&survey));
-        let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-        changes.extend(force_seal::changes(&survey, placer));
-        changes.extend(retention::changes(&survey));
+        if self.census.clock.is_set() {
+            let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
+            changes.extend(force_seal::changes(&survey, placer));
+            changes.extend(retention::changes(&survey));
+        }
         changes.extend(self.census.forgettable(now.instant, map).map(Change::Forget));
         for change in changes {
             self.agenda.propose(now.instant, change, orders);

@@ -1,9 +1,9 @@
 //! Deleting old history: whole sealed partitions, in the order in which they were sealed.
 //!
-//! A partition's age counts from its seal, by the median of the nodes' clocks. Records therefore live
+//! A partition's age counts from its seal, by the nodes' common [clock](super::clock). Records therefore live
 //! somewhat longer than was asked, and never shorter because one clock is wrong.
 
-use tidelog_protocol::{PartitionId, Retention};
+use tidelog_protocol::{PartitionId, Retention, marks};
 
 use super::survey::Survey;
 use crate::Change;
@@ -27,12 +27,18 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
     let Retention { age: max_age, bytes: max_bytes } = lineage.stream.settings.retention;
     let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
     let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
-    let sealed = lineage.sealed().take(EXPIRIES_PER_TICK).filter_map(|id| survey.map.entry(id));
-    let expired = sealed.take_while(|entry| {
-        let age = survey.clock - entry.sealed_at;
+    let mut newest = None;
+    for entry in lineage.sealed().take(EXPIRIES_PER_TICK).filter_map(|id| survey.map.entry(id)) {
+        let age = survey.time.earliest - entry.sealed_at;
         let is_surplus = max_age.is_some_and(|max| age >= max) || max_bytes.is_some_and(|max| bytes > max);
         bytes = bytes.saturating_sub(entry.partition.ending.map_or(0, |ending| ending.bytes));
-        is_surplus && age >= survey.policy.linger
-    });
-    expired.last().map(|entry| entry.partition.id)
+        // One that a fast clock has dated goes with the next, which was sealed after it.
+        let is_misdated = entry.sealed_at > survey.time.latest;
+        if is_surplus && age >= survey.policy.linger {
+            newest = Some(entry.partition.id);
+        } else if !(is_misdated && marks::rule("a date in the future does not hold retention up")) {
+            break;
+        }
+    }
+    newest
 }

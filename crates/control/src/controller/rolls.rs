@@ -95,7 +95,8 @@ fn complaint(survey: &Survey, node: NodeId) -> Option<String> {
 
 fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings: usize) -> Option<String> {
     let load = survey.fresh_load(entry.partition.id)?;
-    let age = survey.clock - entry.opened_at;
+    // One that a fast clock has dated would otherwise stay young, and keep its records from retention.
+    let age = (survey.time.latest - entry.opened_at).max(entry.opened_at - survey.time.latest);
     let is_too_old = |limit| load.total_bytes > 0 && age >= survey.policy.rest.max(limit / RETENTION_STEPS);
     let is_too_big = |limit: u64| {
         let step = limit / u64::from(RETENTION_STEPS) / siblings as u64;

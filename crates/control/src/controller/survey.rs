@@ -4,18 +4,18 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId, Timestamp};
+use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId};
 
 use super::agenda::Agenda;
 use super::census::{Census, Fitness};
+use super::clock::TimeOfDay;
 use super::loads::{Load, Loads};
 use crate::{Map, NodeInfo, Policy};
 
 /// The cluster at one moment.
 pub(super) struct Survey<'a> {
     pub now: Instant,
-    /// The time of day, as most nodes have it.
-    pub clock: Timestamp,
+    pub time: TimeOfDay,
     pub map: &'a Map,
     pub policy: &'a Policy,
     pub census: &'a Census,
@@ -43,8 +43,8 @@ impl<'a> Survey<'a> {
         agenda: &'a Agenda,
     ) -> Self {
         let claimed = agenda.plans().flat_map(|plan| parents(plan.reshard)).collect();
-        let (clock, machines) = (census.clock(now), OnceCell::new());
-        Self { now: now.instant, clock, map, policy, census, loads, agenda, claimed, machines }
+        let (time, machines) = (census.clock.read(now), OnceCell::new());
+        Self { now: now.instant, time, map, policy, census, loads, agenda, claimed, machines }
     }
 
     pub fn fitness(&self, node: NodeId) -> Fitness {

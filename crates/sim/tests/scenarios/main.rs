@@ -9,6 +9,7 @@
 mod bad_disks;
 mod balance;
 mod beats;
+mod clocks;
 mod coverage;
 mod crashes;
 mod cuts;
