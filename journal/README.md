@@ -92,6 +92,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 
 - [The first version](first-version.md)
 - [The beat: wait once](the-beat.md)
+- [The beat, rounds and `--pace`: are three too many?](beat-or-rounds.md)
 - [Waves: what nine nodes do at the same moment](waves.md)
 - [Connections: relay through one node](connections.md)
 - [Finding a home when a zone is lost](finding-a-home.md)

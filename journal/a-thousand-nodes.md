@@ -77,4 +77,4 @@ The time for a change is from every seventh one, by clocks that may differ by te
   records a second. We took no profile. We suspect the pings and ticks that go on for 3 s after any Raft message, which companions
   thin out only when they share several partitions.
 - Pools are few and busy here. We have not run 1,000 nodes with producers on all of them.
-- The random search has no cluster large enough for rounds or brokers. Three scenarios cover them, beside those of lost zones.
+- The random search has no cluster large enough for brokers. Three scenarios cover them, beside those of lost zones. [Rounds were added to it later.](beat-or-rounds.md)

@@ -90,7 +90,7 @@ impl Node {
             self.base.post_or_detour(broker.unwrap_or(caller.node), PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
             if may_wait {
-                self.rounds.receipts.push((caller.conn, frame))
+                self.cadence.rounds.receipts.push((caller.conn, frame))
             } else {
                 self.clients.queue(caller.conn, frame)
             }

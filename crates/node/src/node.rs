@@ -14,9 +14,9 @@ use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 use crate::base::Base;
 use crate::brokers::Brokers;
 use crate::budget::Budget;
+use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
-use crate::intake::Intake;
 use crate::lateness::Lateness;
 use crate::ledgers::Ledgers;
 use crate::links::Links;
@@ -26,7 +26,6 @@ use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
 use crate::redirects::Redirects;
 use crate::reporting::Reporter;
-use crate::rounds::Rounds;
 use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
 use crate::{Config, Counters, founding};
@@ -49,9 +48,8 @@ pub struct Node {
     pub(crate) partitions: Partitions,
     pub(crate) archive: Archive,
     pub(crate) feeds: Feeds,
-    pub(crate) intake: Intake,
+    pub(crate) cadence: Cadence,
     pub(crate) router: Router,
-    pub(crate) rounds: Rounds,
     pub(crate) redirects: Redirects,
     pub(crate) clients: Clients,
     pub(crate) listings: Listings,
@@ -107,9 +105,8 @@ impl Node {
             map,
             partitions: Partitions::default(),
             feeds: Feeds::default(),
-            intake: Intake::default(),
+            cadence: Cadence::default(),
             router: Router::default(),
-            rounds: Rounds::default(),
             redirects: Redirects::default(),
             clients: Clients::default(),
             listings: Listings::default(),
@@ -142,21 +139,13 @@ impl Node {
         self.base.store.finish(done)
     }
 
-    /// Passes on the writes that waited for the beat, and advances nothing. Done between turns, it lets the
-    /// other nodes' writes arrive before this node proposes its own.
-    pub fn on_beat(&mut self, now: Now, net: &mut dyn Network) {
-        self.set_time(now);
-        self.release_writes();
-        self.send_all(net);
-    }
-
     /// Sends what waits for clients and other nodes, and says when more will be due.
-    fn send_all(&mut self, net: &mut dyn Network) -> Instant {
+    pub(crate) fn send_all(&mut self, net: &mut dyn Network) -> Instant {
         let due = self.flush_answers(net);
         if self.base.suspicion.may_speak(&self.base.store) {
             self.base.links.flush(self.base.store.mark(), self.map.map(), net);
         }
-        due.min(self.round_due())
+        due
     }
 
     /// The last turn `took` this long, and whoever runs the node cannot give it the time that its work needs.
@@ -177,7 +166,7 @@ impl Node {
         !self.groups().any(|group| group.could_hand_over(&self.base.links))
     }
 
-    fn set_time(&mut self, now: Now) {
+    pub(crate) fn set_time(&mut self, now: Now) {
         self.base.now = now;
         self.base.links.set_time(now.instant);
     }
@@ -341,10 +330,7 @@ impl Endpoint for Node {
         }
         let mut wake_at = self.turn_reporter(net).min(self.turn_metadata());
         self.follow_map();
-        if now.instant >= self.intake.due() {
-            self.release_writes();
-        }
-        self.turn_rounds();
+        self.turn_cadence();
         // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
         let place = (self.base.me, self.metadata.is_in_office());
         wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
@@ -359,7 +345,7 @@ impl Endpoint for Node {
         if !self.base.links.is_calm() || self.router.has_parked() {
             self.tick_at = self.tick_at.min(now.instant + TICK);
         }
-        wake_at = wake_at.min(self.tick_at).min(self.intake.due()).min(self.partitions.wake_at(now.instant));
+        wake_at = wake_at.min(self.tick_at).min(self.cadence_due()).min(self.partitions.wake_at(now.instant));
         let links = &self.base.links;
         let has_mail = !links.to_self.is_empty() || !links.events.is_empty();
         if has_mail || self.base.store.has_events() || self.metadata.has_orders() {

@@ -59,7 +59,7 @@ impl Node {
                     Some((None, true)) if errand.hops == 1 => {
                         self.answer(errand.caller, errand.unavailable())
                     }
-                    Some(_) if self.base.links.has_rounds() => self.rounds.errands.push(errand),
+                    Some(_) if self.base.links.has_rounds() => self.cadence.rounds.errands.push(errand),
                     Some(_) => self.submit(errand),
                     None if errand.is_at_home()
                         && let Some(broker) = self.router.brokers.choose(replicas, &self.base) =>

@@ -3,7 +3,8 @@
 //! | thread | does |
 //! |---|---|
 //! | the caller's | the node's loop: every socket of the protocol's port, and the node itself |
-//! | `wal`, `write`, `read` | the store's jobs |
+//! | `wal`, `chunks`, `write`, `read` | the store's jobs |
+//! | `courier` | a crowd of clients' socket writes, which the loop has prepared |
 //! | `side` | HTTP, signals and name look-ups |
 //!
 //! The others reach the loop only through its mailbox. All of them sleep until there is work.
@@ -46,7 +47,7 @@ pub struct Options {
     pub security: Security,
     /// The longest that a crowd of clients' writes wait for company. Longer saves CPU, and adds to every wait.
     pub beat: Duration,
-    /// The least time between the node's turns. Where packets are dear, a few milliseconds fill them better.
+    /// The least time between the node's turns. Unlike the beat it delays every hop, and Raft's messages too.
     pub pace: Duration,
     /// How the node itself behaves.
     pub node: NodeConfig,

@@ -7,14 +7,18 @@ use anyhow::{Context, Result};
 use tidelog_node::Node;
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, Now};
+use tidelog_storage::Job;
 
 use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::lanes::Lanes;
-use crate::net::Sockets;
+use crate::net::{Sockets, Stroke};
 
 /// How long a stopping node tries to hand its leadership over.
 const HANDOVER_TIME: Duration = Duration::from_secs(3);
+
+const WAITING: &str = "cannot wait for sockets";
+const SENDING: &str = "cannot start a thread to send with";
 
 /// What other threads send to the loop.
 pub(crate) enum Command {
@@ -55,34 +59,56 @@ impl NodeLoop {
     pub fn run(mut self) -> Result<()> {
         let (mut due, mut jobs) = (Instant(0), Vec::new());
         loop {
-            self.sockets
-                .wait(&self.clock, due.min(self.stop_by), &mut self.gate)
-                .context("cannot wait for sockets")?;
+            let stroke = self.sockets.wait(&self.clock, due.min(self.stop_by)).context(WAITING)?;
+            self.gate.node.set_beat(self.sockets.beat());
+            if let Some(Stroke::Beat(relayed_by)) = stroke
+                && self.node().keeps_beat()
+            {
+                self.pass_on_writes()?;
+                // Otherwise this node's own few writes would make one entry, and each other node's another.
+                self.sockets.sleep_until(&self.clock, relayed_by).context(WAITING)?;
+            }
             let now = self.clock.now();
-            for done in self.lanes.finished() {
-                self.gate.node.on_job_done(now, done)?;
-            }
-            self.sockets.receive(now, &mut self.gate);
-            self.obey(now);
-            due = self.gate.turn(now, self.sockets.network());
-
-            // The disk goes first, so that it works while the sockets are written.
-            self.gate.node.take_jobs(&mut jobs);
-            self.lanes.submit(&mut jobs, self.sockets.is_lull(now.instant));
-            self.sockets.flush().context("cannot start a thread to send with")?;
-            let took = self.clock.instant() - now.instant;
-            self.busy += took;
-            self.sockets.ration.fit_to(took);
-            if self.sockets.ration.is_short() {
-                self.gate.node.on_strain(took);
-            }
-
+            due = self.turn(now, &mut jobs)?;
             if self.is_stopping() && (self.node().may_stop() || now.instant >= self.stop_by) {
                 tracing::info!(handed_over = self.node().may_stop(), "stopped");
                 return Ok(());
             }
             std::thread::sleep(self.pace.saturating_sub(self.clock.instant() - now.instant));
         }
+    }
+
+    /// On the beat: reads the crowd, and relays all that it has written since the last.
+    fn pass_on_writes(&mut self) -> Result<()> {
+        let now = self.clock.now();
+        self.sockets.hear_clients(now, &mut self.gate);
+        self.gate.node.on_beat(self.clock.now(), self.sockets.network());
+        self.sockets.flush().context(SENDING)?;
+        self.busy += self.clock.instant() - now.instant;
+        Ok(())
+    }
+
+    /// Says when the node wants the next.
+    fn turn(&mut self, now: Now, jobs: &mut Vec<Job>) -> Result<Instant> {
+        for done in self.lanes.finished() {
+            self.gate.node.on_job_done(now, done)?;
+        }
+        self.sockets.receive(now, &mut self.gate);
+        self.obey(now);
+        let due = self.gate.turn(now, self.sockets.network());
+
+        // The disk goes first, so that it works while the sockets are written.
+        self.gate.node.take_jobs(jobs);
+        self.lanes.submit(jobs, self.sockets.is_lull(now.instant));
+        self.sockets.flush().context(SENDING)?;
+
+        let took = self.clock.instant() - now.instant;
+        self.busy += took;
+        self.sockets.ration.fit_to(took);
+        if self.sockets.ration.is_short() {
+            self.gate.node.on_strain(took);
+        }
+        Ok(due)
     }
 
     fn obey(&mut self, now: Now) {

@@ -31,8 +31,6 @@ use crate::message::{Envelope, PeerMessage};
 const OTHER_MESSAGES_BYTES: usize = 24 << 20;
 /// Longer than the wait between two probes.
 const TURNING_AWAY_COUNTS_FOR: Duration = Duration::from_secs(2);
-/// Among fewer nodes than this, each link is busy enough to fill its packets.
-const MANY_NODES: usize = 16;
 
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
@@ -60,9 +58,9 @@ pub(crate) struct Links {
     conns: FastMap<ConnId, Conn>,
     /// The links that have something to do in the next flush.
     busy: Vec<NodeId>,
-    /// Those that hold only relayed messages, which wait for the next [round](crate::rounds).
+    /// Those that hold only relayed messages, which wait for the next [round](crate::cadence).
     relaying: Vec<NodeId>,
-    cluster_size: usize,
+    has_rounds: bool,
     /// Whether no link needs to be looked at before the next of the node's chores.
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
@@ -106,7 +104,7 @@ impl Links {
             conns,
             busy,
             relaying: Vec::new(),
-            cluster_size: 0,
+            has_rounds: false,
             is_calm: true,
             waiting_bytes: 0,
             budget,
@@ -240,9 +238,9 @@ impl Links {
         }
     }
 
-    /// Whether the cluster is large enough for work to be done in [rounds](crate::rounds).
+    /// Whether the cluster is large enough for work to be done in [rounds](crate::cadence).
     pub fn has_rounds(&self) -> bool {
-        self.cluster_size >= MANY_NODES
+        self.has_rounds
     }
 
     pub fn holds_relayed(&self) -> bool {

@@ -79,9 +79,9 @@ impl Links {
         }
     }
 
-    /// Takes the map's word for which nodes are slow or silent, and which vote.
-    pub fn follow(&mut self, map: &Map) {
-        self.cluster_size = map.nodes().len();
+    /// Takes the map's word for which nodes are slow or silent, which vote, and how many there are.
+    pub fn follow(&mut self, map: &Map, rounds_from_nodes: usize) {
+        self.has_rounds = map.nodes().len() >= rounds_from_nodes;
         map.voters().clone_into(&mut self.voters);
         for (held, latest) in [(&mut self.shunned, map.slow()), (&mut self.silent, map.silent())] {
             if held != latest {

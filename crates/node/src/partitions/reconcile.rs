@@ -42,7 +42,7 @@ impl Node {
         touched.partitions.into_iter().for_each(|id| self.reconcile(id));
         self.reconcile_seats();
         self.clients.should_be_warned |= !self.base.links.is_slow(self.base.me);
-        self.base.links.follow(self.map.map());
+        self.base.links.follow(self.map.map(), self.config.rounds_from_nodes);
         self.base.suspicion.on_reconciled(self.map.map(), &mut self.base.store);
         self.reconsider_writes();
         self.unpark();

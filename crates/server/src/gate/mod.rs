@@ -5,8 +5,6 @@
 
 mod rules;
 
-use std::time::Duration;
-
 use tidelog_node::Node;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{AdminRequest, AdminResponse, ClientFrame, NodeFrame, Request, Response};
@@ -115,14 +113,6 @@ impl Endpoint for Gate {
 }
 
 impl Service for Gate {
-    fn set_beat(&mut self, period: Duration) {
-        self.node.set_beat(period);
-    }
-
-    fn on_beat(&mut self, now: Now, net: &mut dyn Network) {
-        self.node.on_beat(now, net);
-    }
-
     fn on_accepted(&mut self, now: Now, conn: ConnId) {
         self.node.on_accepted(now, conn);
     }

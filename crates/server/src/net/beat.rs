@@ -1,9 +1,9 @@
 //! When a crowd of clients is served.
 //!
 //! A gateway sends one small record at a time, and waking, reading and answering for each would be most of a
-//! node's work. So a node with many active clients serves them together, in two strokes a period. On the beat
-//! it also passes on the writes that it has been holding. The offbeat lets it send back early a write that has
-//! gone astray, so that its producer can still catch the beat.
+//! node's work. So a node with many active clients serves them together, in two strokes a period. In a small
+//! cluster it also passes on, on the beat, the writes that it has been holding. The offbeat lets it send back
+//! early a write that has gone astray, so that its producer can still catch the beat.
 //!
 //! A node with few active clients has little to gain, and serves each at once.
 
@@ -16,7 +16,7 @@ const PERIOD_PER_CLIENT: Duration = Duration::from_micros(100);
 /// How far into a period the offbeat comes. By then most of the beat's writes are saved.
 const OFFBEAT_PERCENT: u32 = 60;
 /// How much of a period a node waits for the writes that the others have passed on.
-const GATHERING_PERCENT: u32 = 20;
+const RELAYING_PERCENT: u32 = 20;
 /// How long active clients are counted before the period is reconsidered.
 const CENSUS_TIME: Duration = Duration::from_millis(250);
 
@@ -38,7 +38,7 @@ pub(super) struct Beat {
 
 /// A moment at which the crowd is served.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Stroke {
+pub(crate) enum Stroke {
     Offbeat,
     /// By this time, the writes that other nodes held should all have been relayed here.
     Beat(Instant),
@@ -99,7 +99,7 @@ impl Beat {
         }
         // A loop that is busy from beat to beat would otherwise never see a lull.
         self.lull_at = if missed_offbeat { now } else { offbeat_at };
-        Some(Stroke::Beat(at(GATHERING_PERCENT)))
+        Some(Stroke::Beat(at(RELAYING_PERCENT)))
     }
 
     /// From the offbeat to the next beat. It is always, if there is no beat or no time for offbeats.
@@ -151,7 +151,7 @@ mod tests {
         let mut beat = beat_for(5000);
         let mut has_lull = |ms: u32| {
             let stroke = beat.strike(Instant(0) + ms * MS, (1200 + ms) * MS);
-            matches!(stroke, Some(Stroke::Beat(gathered_at)) if beat.is_lull(gathered_at))
+            matches!(stroke, Some(Stroke::Beat(relayed_by)) if beat.is_lull(relayed_by))
         };
         assert_eq!([1, 21, 41, 61].map(&mut has_lull), [false, true, true, true]);
     }

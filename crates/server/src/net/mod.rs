@@ -37,7 +37,7 @@ use tidelog_protocol::{CredentialId, Instant, Now};
 
 use crate::clock::Clock;
 use crate::mailbox::MAIL;
-use beat::{Beat, Stroke};
+use beat::Beat;
 use connection::Party;
 use crowd::{CROWD, Crowd};
 use delivery::Delivery;
@@ -46,6 +46,7 @@ use ration::Ration;
 use table::Table;
 use transport::ReadBuffers;
 
+pub(crate) use beat::Stroke;
 pub(crate) use couriers::Couriers;
 pub(crate) use door::Limits;
 pub(crate) use listener::listen;
@@ -73,12 +74,6 @@ pub(crate) struct Traffic {
 /// An endpoint that others dial.
 pub(crate) trait Service: Endpoint {
     fn on_accepted(&mut self, now: Now, conn: ConnId);
-
-    /// From now on there is a beat at every multiple of `period`, unless that is zero.
-    fn set_beat(&mut self, period: Duration);
-
-    /// Passes on what has waited for the beat, and leaves all else to the next turn.
-    fn on_beat(&mut self, now: Now, net: &mut dyn Network);
 
     /// From its greeting on, the client on `conn` may do only what this credential allows.
     fn restrict(&mut self, conn: ConnId, id: CredentialId);
@@ -149,26 +144,23 @@ impl Sockets {
     }
 
     /// Sleeps until `due`, unless a socket is ready, mail arrives, the last turn left work or it is time to
-    /// serve the crowd.
-    pub fn wait(&mut self, clock: &Clock, due: Instant, service: &mut impl Service) -> io::Result<()> {
+    /// serve the crowd. In that last case it gives the stroke.
+    pub fn wait(&mut self, clock: &Clock, due: Instant) -> io::Result<Option<Stroke>> {
         self.beat.adapt(clock.instant());
-        service.set_beat(self.beat.period());
         self.crowd.set_waking(!self.beat.is_on(), self.poll.registry())?;
         let is_busy = self.table.has_work() || self.relieved;
         let due = if is_busy { Instant(0) } else { due.min(self.door.due()).min(self.beat.due()) };
         self.poll_until(due, clock)?;
-        let Some(stroke) = self.beat.strike(clock.instant(), clock.wall()) else { return Ok(()) };
+        let Some(stroke) = self.beat.strike(clock.instant(), clock.wall()) else { return Ok(None) };
         self.crowd.drain(|event| self.table.on_event(event))?;
         self.answers_are_due = true;
-        if let Stroke::Beat(gathered_at) = stroke {
-            self.hear_clients(clock.now(), service);
-            service.on_beat(clock.now(), &mut self.table);
-            self.flush()?;
-            // Otherwise this node's own few writes would make one entry, and each other node's another.
-            std::thread::sleep(gathered_at - clock.instant());
-            self.poll_until(Instant(0), clock)?;
-        }
-        Ok(())
+        Ok(Some(stroke))
+    }
+
+    /// Sleeps until `due` whatever happens meanwhile, and then notes all that has.
+    pub fn sleep_until(&mut self, clock: &Clock, due: Instant) -> io::Result<()> {
+        std::thread::sleep(due - clock.instant());
+        self.poll_until(Instant(0), clock)
     }
 
     fn poll_until(&mut self, due: Instant, clock: &Clock) -> io::Result<()> {
@@ -207,7 +199,8 @@ impl Sockets {
         }
     }
 
-    fn hear_clients(&mut self, now: Now, service: &mut impl Service) {
+    /// The clients' part of [`receive`](Self::receive).
+    pub fn hear_clients(&mut self, now: Now, service: &mut impl Service) {
         let waiting = self.table.readable_clients.len();
         let slice_bytes =
             (CLIENT_BYTES_PER_TURN / waiting.max(1)).clamp(MIN_CLIENT_SLICE_BYTES, MAX_CLIENT_SLICE_BYTES);

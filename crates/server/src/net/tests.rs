@@ -51,10 +51,6 @@ impl Endpoint for Echo {
 impl Service for Echo {
     fn on_accepted(&mut self, _: Now, _: ConnId) {}
 
-    fn set_beat(&mut self, _: Duration) {}
-
-    fn on_beat(&mut self, _: Now, _: &mut dyn Network) {}
-
     fn restrict(&mut self, _: ConnId, _: CredentialId) {}
 }
 
@@ -73,7 +69,7 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<Conn
         let mut sockets =
             Sockets::new(poll, listener, helpers, limits, None, Duration::from_millis(12)).unwrap();
         loop {
-            sockets.wait(&clock, Instant::NEVER, &mut echo).unwrap();
+            sockets.wait(&clock, Instant::NEVER).unwrap();
             sockets.receive(clock.now(), &mut echo);
             sockets.flush().unwrap();
         }

@@ -46,6 +46,8 @@ pub(super) struct Process {
     pub is_stopping: bool,
     map_index: u64,
     turn_ends_at: Instant,
+    /// In periods since the Unix epoch.
+    last_beat: u128,
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
@@ -77,8 +79,19 @@ impl Server {
 
 impl Process {
     pub fn new(node: Node) -> Self {
-        let (replicas, is_stopping, map_index, turn_ends_at, jobs, busy_until) = Default::default();
-        Self { id: node.identity().0, node, replicas, is_stopping, map_index, turn_ends_at, jobs, busy_until }
+        let (replicas, is_stopping, map_index, turn_ends_at, last_beat, jobs, busy_until) =
+            Default::default();
+        Self {
+            id: node.identity().0,
+            node,
+            replicas,
+            is_stopping,
+            map_index,
+            turn_ends_at,
+            last_beat,
+            jobs,
+            busy_until,
+        }
     }
 
     fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, random: &mut Random) {
@@ -159,6 +172,12 @@ impl World {
                 Arrival::Closed(_) => {}
             }
             hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
+        }
+        if let Some(beat) = (u128::from(moment.local.wall.0) * 1000).checked_div(self.setup.beat.as_micros())
+            && std::mem::replace(&mut process.last_beat, beat) != beat
+            && process.node.keeps_beat()
+        {
+            process.node.on_beat(moment.local, &mut sockets);
         }
         let wake_at = process.node.turn(moment.local, &mut sockets);
         drop(sockets);

@@ -87,6 +87,9 @@ impl Setup {
         if random.chance(0.2) {
             config.memory_bytes = random.magnitude(128 << 10, 2 << 20) as usize;
         }
+        if random.chance(0.1) {
+            config.rounds_from_nodes = random.random_range(2..=6);
+        }
         config.strict_recovery = random.chance(0.1);
         let control = &mut config.control;
         control.gone_after = control.down_after + random.span(ms(100), secs(8));

@@ -47,7 +47,7 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "16ms")]
     beat: Duration,
-    /// Work in turns at least this far apart, such as 3ms. It saves packets, and adds to each hop's wait
+    /// Work in turns at least this far apart, such as 3ms. It saves wake-ups and packets, and adds to each hop's wait
     #[arg(long, env = "TIDELOG_PACE", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "0s")]
     pace: Duration,

@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::NodeFrame;
+use tidelog_protocol::{Instant, marks};
 use tidelog_replica::Errand;
 
 use crate::Node;
@@ -32,25 +32,22 @@ pub(crate) struct Rounds {
 }
 
 impl Node {
-    /// Lets go of all that waits, if it is time to.
-    pub(crate) fn turn_rounds(&mut self) {
-        let now = self.base.now.instant;
-        if now < self.round_due() {
-            return;
-        }
-        self.rounds.next_at =
-            now + (GAP_PER_NODE * self.map.map().nodes().len() as u32).clamp(SHORTEST_GAP, LONGEST_GAP);
-        for errand in std::mem::take(&mut self.rounds.errands) {
+    /// Lets go of all that waits.
+    pub(super) fn begin_round(&mut self) {
+        marks::reached("work waited for a round");
+        let gap = (GAP_PER_NODE * self.map.map().nodes().len() as u32).clamp(SHORTEST_GAP, LONGEST_GAP);
+        self.cadence.rounds.next_at = self.base.now.instant + gap;
+        for errand in std::mem::take(&mut self.cadence.rounds.errands) {
             let is_still_served =
                 self.partitions.replica(errand.partition()).is_some_and(|it| !it.is_final());
             if is_still_served { self.submit(errand) } else { self.route(errand) }
         }
-        self.rounds.receipts.drain(..).for_each(|(conn, receipt)| self.clients.queue(conn, receipt));
+        self.cadence.rounds.receipts.drain(..).for_each(|(conn, receipt)| self.clients.queue(conn, receipt));
         self.base.links.release_relayed();
     }
 
-    pub(crate) fn round_due(&self) -> Instant {
-        let Rounds { errands, receipts, next_at } = &self.rounds;
+    pub(super) fn round_due(&self) -> Instant {
+        let Rounds { errands, receipts, next_at } = &self.cadence.rounds;
         let is_idle = errands.is_empty() && receipts.is_empty() && !self.base.links.holds_relayed();
         if is_idle { Instant::NEVER } else { *next_at }
     }

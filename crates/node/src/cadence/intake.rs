@@ -1,8 +1,6 @@
 //! Writes that wait at their client's node for the next beat.
 //!
-//! A gateway sends one small record at a time, and each costs a relay, a log entry, a share of an fsync and
-//! a push to every reader, unless it travels with others. Waiting for company at each of those steps would
-//! add the waits up. So records wait once, here, and everything further on gets its work in one burst.
+//! Records wait once, here, and everything further on gets its work in one burst.
 //!
 //! Beats fall on round numbers of the wall clock, so nodes whose clocks agree burst together, and a leader
 //! gets all its relayed records at once. Clocks that disagree cost efficiency and nothing else.
@@ -12,6 +10,7 @@
 
 use std::time::Duration;
 
+use tidelog_protocol::net::Network;
 use tidelog_protocol::{Instant, Now, Timestamp, marks};
 use tidelog_replica::Errand;
 
@@ -23,8 +22,8 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 const BEATS_OF_YOUTH: u32 = 4;
 
 #[derive(Default)]
-pub(crate) struct Intake {
-    /// Zero while nothing is held.
+pub(super) struct Intake {
+    /// Zero while clients are served at once.
     period: Duration,
     held: Vec<Errand>,
     held_bytes: usize,
@@ -47,22 +46,34 @@ impl Intake {
 }
 
 impl Node {
-    /// From now on, writes wait for a multiple of `period`, unless that is zero.
+    /// From now on there is a beat at every multiple of `period`, unless that is zero.
     pub fn set_beat(&mut self, period: Duration) {
-        self.intake.period = period;
+        self.cadence.intake.period = period;
+    }
+
+    /// Whether writes wait for the beat. In a large cluster they wait for rounds instead.
+    pub fn keeps_beat(&self) -> bool {
+        !self.cadence.intake.period.is_zero() && !self.base.links.has_rounds()
+    }
+
+    /// Passes on the writes that waited for the beat, and advances nothing. Done between turns, it lets the
+    /// other nodes' writes arrive before this node proposes its own.
+    pub fn on_beat(&mut self, now: Now, net: &mut dyn Network) {
+        self.set_time(now);
+        self.release_writes();
+        self.send_all(net);
     }
 
     /// Takes a write from one of this node's own clients.
     pub(crate) fn take_in(&mut self, errand: Errand) {
-        // In a large cluster it will wait for a round instead.
-        let period = if self.base.links.has_rounds() { Duration::ZERO } else { self.intake.period };
-        if period.is_zero() || self.intake.held_bytes >= MAX_HELD_BYTES {
+        let Intake { period, held_bytes, .. } = self.cadence.intake;
+        if !self.keeps_beat() || held_bytes >= MAX_HELD_BYTES {
             self.release_writes();
         }
         let is_grown = |opened_at: Timestamp| self.base.now.wall - opened_at >= period * BEATS_OF_YOUTH;
-        if !period.is_zero() && self.map.map().settled_since(errand.partition()).is_some_and(is_grown) {
+        if self.keeps_beat() && self.map.map().settled_since(errand.partition()).is_some_and(is_grown) {
             marks::reached("write waited for the beat");
-            self.intake.hold(self.base.now, errand);
+            self.cadence.intake.hold(self.base.now, errand);
         } else {
             self.route(errand);
         }
@@ -72,15 +83,15 @@ impl Node {
     pub(crate) fn reconsider_writes(&mut self) {
         let map = self.map.map();
         let is_unsettled = |errand: &mut Errand| map.settled_since(errand.partition()).is_none();
-        for errand in self.intake.held.extract_if(.., is_unsettled).collect::<Vec<_>>() {
-            self.intake.held_bytes -= errand.bytes();
+        for errand in self.cadence.intake.held.extract_if(.., is_unsettled).collect::<Vec<_>>() {
+            self.cadence.intake.held_bytes -= errand.bytes();
             self.route(errand);
         }
     }
 
-    pub(crate) fn release_writes(&mut self) {
-        let mut held = std::mem::take(&mut self.intake.held);
+    pub(super) fn release_writes(&mut self) {
+        let mut held = std::mem::take(&mut self.cadence.intake.held);
         held.drain(..).for_each(|errand| self.route(errand));
-        (self.intake.held, self.intake.held_bytes) = (held, 0);
+        (self.cadence.intake.held, self.cadence.intake.held_bytes) = (held, 0);
     }
 }
