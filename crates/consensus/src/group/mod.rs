@@ -1,7 +1,15 @@
 //! One replica of one Raft group.
+//!
+//! [`progress`] moves every entry from the library to the disk, the peers and the owner. The other files are
+//! what happens less often: an [`election`], a [`recovery`] after a start, a change of [`members`], and a
+//! leader's duties, which begin in [`leading`].
 
+mod confirming;
 mod election;
+mod handover;
 mod leading;
+mod members;
+mod nudging;
 mod progress;
 mod recovery;
 mod snapshots;
@@ -16,7 +24,7 @@ use raft::{RawNode, StateRole};
 use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, codec, marks};
 use tidelog_storage::Log;
 
-pub use self::leading::Round;
+pub use self::confirming::Round;
 use self::leading::Tenure;
 pub use self::progress::Committed;
 use self::progress::Unsynced;
@@ -129,9 +137,8 @@ impl Group {
 
     /// Takes a message from the replica on `from`.
     pub fn receive(&mut self, from: NodeId, Message(body): Message, around: &mut Surroundings<'_>) {
-        let seeks_group = matches!(body, Body::Inquire { .. } | Body::Raft(_, Raft::AskVote { .. }));
-        if seeks_group && !self.members.contains(from) && self.may_dismiss() {
-            self.send(from, Body::Dismissed { index: self.applied.index }, around.peers);
+        if matches!(body, Body::Inquire { .. } | Body::Raft(_, Raft::AskVote { .. })) {
+            self.dismiss_if_removed(from, around.peers);
         }
         match body {
             Body::Inquire { demand } => self.on_inquire(around.now.instant, from, demand, around.peers),
@@ -227,33 +234,6 @@ impl Group {
     /// The last entry that the owner was given.
     pub fn applied(&self) -> LogPosition {
         self.applied
-    }
-
-    /// Whether the last change of members is over. Until then, earlier members may be needed for an election.
-    pub fn has_settled_members(&self) -> bool {
-        self.members_are_vouched_for
-    }
-
-    fn may_dismiss(&self) -> bool {
-        self.members_are_vouched_for
-            || !marks::rule("a removed voter keeps its log until its removal is durable")
-    }
-
-    /// Asks `voters` whether the group has gone on without this replica, since it would not be told.
-    pub fn ask_if_dismissed(&self, voters: &[NodeId], peers: &mut dyn Peers) {
-        // A leader that asked would be taken for having resigned.
-        if !self.is_leader() {
-            voters
-                .iter()
-                .for_each(|voter| self.send(*voter, Body::Inquire { demand: LogPosition::default() }, peers));
-        }
-    }
-
-    /// Whether the group has gone on without this replica, so that nobody needs to hear from it.
-    pub fn is_dismissed(&self) -> bool {
-        let stands =
-            |index| index >= self.log.last_index() || !marks::rule("a later entry voids a dismissal");
-        self.dismissed_at.is_some_and(stands) && !self.is_leader()
     }
 
     fn last(&self) -> LogPosition {

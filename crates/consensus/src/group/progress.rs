@@ -10,7 +10,7 @@ use tidelog_storage::{Entry, HardState};
 use super::Group;
 use crate::log::{Command, entry_from_library};
 use crate::message::{Body, Raft};
-use crate::{Membership, Peers, Surroundings};
+use crate::{Peers, Surroundings};
 
 /// How much is replayed in one turn, so that a starting node keeps answering its peers.
 const REPLAY_BYTES: u64 = 1 << 20;
@@ -181,28 +181,6 @@ impl Group {
             Command::Owner(command) => apply(Committed::Entry { position, command, block: &entry.block }),
             Command::Members { next, .. } => self.change_members(next),
         }
-    }
-
-    fn change_members(&mut self, next: Membership) {
-        self.members_are_vouched_for = next == self.members;
-        self.members = next;
-        self.tell_library_of_members();
-    }
-
-    /// A voter may be elected with its own removal in its log, and may be the only one that can be. The
-    /// library cannot lead from outside the group, so it hears of the removal once the leader has handed over.
-    pub(super) fn tell_library_of_members(&mut self) {
-        if self.library_members != self.members && !self.is_outgoing_leader() {
-            for change in self.library_members.changes_to(&self.members) {
-                self.raw.apply_conf_change(&change).expect("each step leaves the group a voter");
-            }
-            self.library_members = self.members.clone();
-        }
-    }
-
-    /// It leads without a vote, and only until a voter has caught up and taken over.
-    pub(super) fn is_outgoing_leader(&self) -> bool {
-        self.is_leader() && !self.members.voters.contains(&self.me)
     }
 
     /// Takes the word of the cluster map that the entry at `position` is committed. Returns whether this

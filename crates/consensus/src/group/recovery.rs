@@ -121,7 +121,7 @@ impl Group {
             }
             return;
         }
-        // A leader that asked would be taken for having resigned.
+        // Its log has won an election, so the inquiry is over. And one that asked would be taken to have resigned.
         if self.is_leader() {
             return;
         }

@@ -1,0 +1,92 @@
+//! Handing leadership over. Nothing can be proposed meanwhile, so a successor is not waited for long.
+
+use std::time::Duration;
+
+use raft::ProgressState;
+use tidelog_protocol::{Instant, NodeId, marks};
+
+use super::Group;
+use crate::{Peers, Surroundings};
+
+/// How long writes wait for a successor to take over, apart from its syncs.
+const HANDOVER_TIME: Duration = Duration::from_millis(500);
+/// A successor syncs the last entry and then its own vote. Each may queue behind another.
+const SYNCS_A_HANDOVER: u32 = 4;
+/// The longest that writes wait for those.
+const HANDOVER_SYNCS_TIME: Duration = Duration::from_secs(2);
+/// How far behind a follower may be and still count as keeping up, in entries.
+const KEEPING_UP: u64 = 64;
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// When to give up on the one that is under way.
+    until: Option<Instant>,
+    /// Writes get a turn between a handover that failed and the next.
+    not_before: Instant,
+}
+
+impl Handover {
+    pub fn wake_at(&self) -> Instant {
+        self.until.unwrap_or(Instant::NEVER)
+    }
+}
+
+impl Group {
+    /// Hands leadership to `successor`, or else to the voter that is furthest along. Returns whether
+    /// there was one fit to take it.
+    pub fn hand_over(&mut self, successor: Option<NodeId>, around: &Surroundings<'_>) -> bool {
+        if !self.can_propose() || around.now.instant < self.tenure().handover.not_before {
+            return self.raw.raft.lead_transferee.is_some();
+        }
+        let candidates =
+            self.members.voters.iter().copied().filter(|voter| successor.is_none_or(|it| it == *voter));
+        let fit = candidates.filter(|voter| *voter != self.me && self.keeps_up(*voter, around.peers));
+        let Some(successor) = fit.min_by_key(|voter| self.lag(*voter)) else { return false };
+        self.raw.transfer_leader(successor.0);
+        let until = around.now.instant + self.handover_time(successor, around.peers);
+        self.tenure().handover.until = Some(until);
+        true
+    }
+
+    /// A leader that gives up too soon lengthens its log, and so spoils the election that it has asked for.
+    /// But a successor is not waited for if only its own disk is slow.
+    fn handover_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
+        if !marks::rule("a handover is given time for its syncs") {
+            return HANDOVER_TIME;
+        }
+        let sync_time = peers.sync_time(self.me).min(peers.sync_time(successor));
+        HANDOVER_TIME + HANDOVER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_HANDOVER))
+    }
+
+    /// Whether it leads, and some other voter could.
+    pub fn could_hand_over(&self, peers: &dyn Peers) -> bool {
+        self.is_leader()
+            && self.members.voters.iter().any(|voter| *voter != self.me && peers.is_reachable(*voter))
+    }
+
+    /// Gives up on a successor that has had its time, and looks for one if this node would rather not lead.
+    pub(super) fn mind_handover(&mut self, around: &Surroundings<'_>) {
+        let now = around.now.instant;
+        if now >= self.tenure().handover.wake_at() {
+            marks::reached("handover timed out");
+            self.raw.raft.abort_leader_transfer();
+            // If the group has gone on without this replica, only the answer to a heartbeat will say so.
+            self.raw.ping();
+            self.tenure().handover = Handover { until: None, not_before: now + HANDOVER_TIME * 2 };
+        }
+        if around.reluctant {
+            self.hand_over(None, around);
+        }
+    }
+
+    fn lag(&self, follower: NodeId) -> Option<u64> {
+        let (progress, log) = (self.raw.raft.prs().get(follower.0)?, &self.raw.raft.raft_log);
+        // After a snapshot it is probed until the next entry, and in a quiet group that never comes.
+        let is_known = progress.state == ProgressState::Replicate || progress.matched == log.last_index();
+        is_known.then(|| log.committed.saturating_sub(progress.matched))
+    }
+
+    pub(super) fn keeps_up(&self, follower: NodeId, peers: &dyn Peers) -> bool {
+        peers.is_reachable(follower) && self.lag(follower).is_some_and(|lag| lag <= KEEPING_UP)
+    }
+}

@@ -1,0 +1,103 @@
+//! Replacing members, a step at a time, and letting those go that have been removed. A partition does neither.
+
+use bytes::Bytes;
+use tidelog_protocol::{LogPosition, NodeId, marks};
+
+use super::Group;
+use crate::log::Command;
+use crate::message::Body;
+use crate::{Membership, Peers, Surroundings};
+
+impl Group {
+    /// Takes the next safe step, if there is one, towards having `wanted` as the voters. A voter
+    /// `is_gone` if its disk is known to be lost.
+    pub fn move_members_towards(
+        &mut self,
+        wanted: &[NodeId],
+        is_gone: impl Fn(NodeId) -> bool,
+        around: &Surroundings<'_>,
+    ) {
+        if wanted.is_empty()
+            || !self.can_propose()
+            || self.tenure().last_change_of_members > self.applied.index
+        {
+            return;
+        }
+        if self.is_outgoing_leader() {
+            marks::reached("leader is not a voter");
+            self.hand_over(None, around);
+            return;
+        }
+        // The library hangs if a leader removes itself, so that is left to its successor.
+        if !wanted.contains(&self.me) && wanted.iter().any(|voter| self.hand_over(Some(*voter), around)) {
+            return;
+        }
+        let is_current = |node| node == self.me || self.keeps_up(node, around.peers);
+        let next = match self.members.step_towards(wanted, self.me, is_current, is_gone) {
+            Some(next) => {
+                marks::reached("membership changed");
+                tracing::info!(log = ?self.id, members = ?next, "changing a group's members");
+                next
+            }
+            None if self.members_are_vouched_for => return,
+            None => self.members.clone(),
+        };
+        let index = self.append(&Command::Members { next, committed: self.applied.index }, Bytes::new());
+        self.tenure().last_change_of_members = index;
+    }
+
+    pub(super) fn change_members(&mut self, next: Membership) {
+        self.members_are_vouched_for = next == self.members;
+        self.members = next;
+        self.tell_library_of_members();
+    }
+
+    /// A voter may be elected with its own removal in its log, and may be the only one that can be. The
+    /// library cannot lead from outside the group, so it hears of the removal once the leader has handed over.
+    pub(super) fn tell_library_of_members(&mut self) {
+        if self.library_members != self.members && !self.is_outgoing_leader() {
+            for change in self.library_members.changes_to(&self.members) {
+                self.raw.apply_conf_change(&change).expect("each step leaves the group a voter");
+            }
+            self.library_members = self.members.clone();
+        }
+    }
+
+    /// It leads without a vote, and only until a voter has caught up and taken over.
+    pub(super) fn is_outgoing_leader(&self) -> bool {
+        self.is_leader() && !self.members.voters.contains(&self.me)
+    }
+
+    /// Whether the last change of members is over. Until then, earlier members may be needed for an election.
+    pub fn has_settled_members(&self) -> bool {
+        self.members_are_vouched_for
+    }
+
+    /// Tells a node that is looking for the group that it is no member, if that is so.
+    pub(super) fn dismiss_if_removed(&self, node: NodeId, peers: &mut dyn Peers) {
+        let is_durable = || {
+            self.members_are_vouched_for
+                || !marks::rule("a removed voter keeps its log until its removal is durable")
+        };
+        if !self.members.contains(node) && is_durable() {
+            self.send(node, Body::Dismissed { index: self.applied.index }, peers);
+        }
+    }
+
+    /// Asks `voters` whether the group has gone on without this replica, since it would not be told.
+    pub fn ask_if_dismissed(&self, voters: &[NodeId], peers: &mut dyn Peers) {
+        // A leader that asked would be taken for having resigned.
+        if !self.is_leader() {
+            voters
+                .iter()
+                .for_each(|voter| self.send(*voter, Body::Inquire { demand: LogPosition::default() }, peers));
+        }
+    }
+
+    /// Whether the group has gone on without this replica, so that nobody needs to hear from it.
+    pub fn is_dismissed(&self) -> bool {
+        let stands =
+            |index| index >= self.log.last_index() || !marks::rule("a later entry voids a dismissal");
+        self.dismissed_at.is_some_and(stands) && !self.is_leader()
+    }
+}
