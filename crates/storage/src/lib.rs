@@ -12,13 +12,15 @@
 //! - No byte is used before its checksum has matched.
 //! - A log that may have lost something that was durable comes back [demoted](Log::is_demoted).
 
+mod basics;
 mod cache;
+mod content;
 #[cfg(test)]
 mod decoder_tests;
 mod disk;
 mod entry;
 mod error;
-mod job;
+mod lane;
 mod log;
 mod options;
 mod piece;
@@ -26,14 +28,16 @@ mod segment;
 mod store;
 mod wal;
 
+pub use basics::Mark;
+pub use content::Lost;
 pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Space};
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unreadable};
-pub use job::{Done, Job, Lane};
-pub use log::{Log, Lost};
+pub use lane::Lane;
+pub use log::Log;
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
-pub use store::{Counters, Event, Glance, Mark, Scrubbed, Store, Upkeep};
+pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Store, Upkeep};
 
 /// The version of everything that this crate writes.
 const FORMAT_VERSION: u32 = 1;

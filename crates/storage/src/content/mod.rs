@@ -1,9 +1,13 @@
 //! What a log holds. The same few changes build it while the node runs and rebuild it at a restart.
 
+mod snapshot;
+mod tail;
+
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::LogPosition;
 
-use super::{StoredSnapshot, Tail};
+pub use self::snapshot::StoredSnapshot;
+use self::tail::Tail;
 use crate::segment::Chunk;
 use crate::{Entry, HardState};
 

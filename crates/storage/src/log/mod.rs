@@ -3,24 +3,19 @@
 //! Every change shows at once, and is durable when [`Store::durable`](crate::Store::durable) reaches what
 //! [`Store::written`](crate::Store::written) said after it.
 
-mod content;
 mod cutter;
 mod damage;
-mod snapshot;
 mod state;
-mod tail;
 
 use std::cell::{Ref, RefCell};
 use std::fmt;
 use std::rc::Rc;
 
-pub use content::{Content, Image, Lost};
 pub use cutter::Cutter;
-pub use snapshot::StoredSnapshot;
 pub use state::{Shared, State};
-use tail::Tail;
 use tidelog_protocol::LogId;
 
+use crate::content::{Content, Lost, StoredSnapshot};
 use crate::wal::Op;
 use crate::{Entry, HardState, Snapshot, Unreadable};
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
+use super::Cutter;
 use super::damage::Damage;
-use super::{Content, Cutter, StoredSnapshot};
 use crate::cache::Cache;
+use crate::content::{Content, StoredSnapshot};
 use crate::segment::{Chunk, Closing, SegmentFile};
 use crate::wal::{Hold, Op, Queue};
 use crate::{Disk, Entry, FileName, Lane, Options, Snapshot, Unreadable};

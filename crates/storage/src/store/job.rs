@@ -2,34 +2,25 @@
 
 use std::fmt;
 
-use crate::store::Outcome;
+use super::Store;
+use crate::{Fatal, Lane};
 
-/// Which jobs may run beside which.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
-    /// Writes that acknowledgements wait for. There is never more than one.
-    Wal,
-    /// Chunks on their way to their segments. Any number may run at once, and the more do, the more of their
-    /// syncs the disk can share. Acknowledgements of large entries wait for these too.
-    Chunks,
-    /// All other changes to the disk. They must run one at a time, in the order given.
-    Write,
-    /// Reads, in any order and any number at once.
-    Read,
-}
+/// How a job's result is taken in, back on the loop. Each kind of job is thereby told in one place, from
+/// its start to its end.
+pub(super) type Outcome = Box<dyn FnOnce(&mut Store) -> Result<(), Fatal> + Send>;
 
 /// Blocking work on the disk.
 pub struct Job {
     lane: Lane,
-    pub(crate) can_wait: bool,
+    pub(super) can_wait: bool,
     work: Box<dyn FnOnce() -> Outcome + Send>,
 }
 
-/// What came of a [`Job`], for [`Store::finish`](crate::Store::finish).
-pub struct Done(pub(crate) Outcome);
+/// What came of a [`Job`], for [`Store::finish`].
+pub struct Done(pub(super) Outcome);
 
 impl Job {
-    pub(crate) fn new(lane: Lane, work: impl FnOnce() -> Outcome + Send + 'static) -> Self {
+    pub(super) fn new(lane: Lane, work: impl FnOnce() -> Outcome + Send + 'static) -> Self {
         Self { lane, can_wait: false, work: Box::new(work) }
     }
 

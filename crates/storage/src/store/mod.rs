@@ -1,40 +1,38 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
-mod basics;
 mod flush;
+mod job;
 mod open;
 mod placing;
 mod reads;
 mod recent;
 mod refill;
+mod removal;
 mod repairs;
 mod replay;
 mod room;
 mod salvage;
 mod scrub;
+mod sealing;
 mod segments;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
-pub use basics::{Basics, Mark};
 use bytes::Bytes;
 use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 
-use self::basics::Boot;
+pub use self::job::{Done, Job};
 use self::reads::Shelf;
 use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
 pub use self::scrub::{Glance, Scrubbed};
-use crate::error::WriteError;
-use crate::log::{Image, Shared};
+use crate::basics::{Basics, Boot, Mark};
+use crate::content::Image;
+use crate::log::Shared;
 use crate::wal::{Hold, Op, Writer};
-use crate::{Done, Fatal, FileName, Job, Lane, Log, Unreadable};
-
-/// How a job's result is taken in, back on the loop. Each kind of job is thereby told in one place, from
-/// its start to its end.
-pub type Outcome = Box<dyn FnOnce(&mut Store) -> Result<(), Fatal> + Send>;
+use crate::{Fatal, Lane, Log, Unreadable};
 
 /// News from the store.
 #[derive(Debug)]
@@ -206,19 +204,6 @@ impl Store {
         self.sealed.iter().copied()
     }
 
-    /// Removes a log and its files, a partition's sealed file included.
-    pub fn remove(&mut self, id: LogId) {
-        let was_sealing = self.logs.get(&id).is_some_and(|log| log.state().sealing.is_some());
-        self.drop_log(id);
-        if let LogId::Partition(partition) = id {
-            self.shelf.forget(partition);
-            self.shared.damage.borrow_mut().forget(partition);
-            if self.sealed.remove(&partition) || was_sealing {
-                self.delete(FileName::Sealed(partition));
-            }
-        }
-    }
-
     /// Adds to `jobs` all that can start now. Call it after every batch of changes.
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
         self.free_old_writes();
@@ -258,34 +243,5 @@ impl Store {
             let result = work();
             Box::new(|store| then(store, result))
         }));
-    }
-
-    fn drop_log(&mut self, id: LogId) {
-        let Some(log) = self.logs.remove(&id) else { return };
-        log.change(|state, shared| {
-            let hold = shared.wal.borrow_mut().push_held(Op::Remove(id));
-            self.held_removals.extend((state.job == Some(Lane::Chunks)).then_some((state.serial, hold)));
-            state.removed = true;
-            state.holds.clear();
-            shared.delete_once_durable(
-                state.snapshot_file().into_iter().chain(state.partition().map(FileName::Segment)),
-            );
-        });
-    }
-
-    fn delete_doomed_files(&mut self) {
-        let (shared, durable) = (self.shared.clone(), self.durable());
-        while let Some((_, file)) = shared.doomed.borrow_mut().pop_front_if(|(write, _)| *write <= durable) {
-            // A log that has been made again writes over its old segment.
-            if !matches!(file, FileName::Segment(partition) if self.has_log(LogId::Partition(partition))) {
-                self.delete(file);
-            }
-        }
-    }
-
-    fn delete(&mut self, file: FileName) {
-        let disk = self.shared.disk.clone();
-        let work = move || disk.remove(file).map_err(WriteError::from);
-        self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
     }
 }

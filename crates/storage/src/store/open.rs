@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use tidelog_protocol::{BootId, LogId, NodeId, Random};
 
-use super::basics::Boot;
+use super::Store;
 use super::reads::Shelf;
 use super::room::with_spare_room;
 use super::salvage::Salvage;
-use super::{Basics, Store};
+use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
 use crate::log::Shared;
 use crate::wal::{Op, Queue, Writer};

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::marks;
 
-use crate::log::Content;
+use crate::content::Content;
 use crate::segment::{Chunk, SegmentFile};
 use crate::{Entry, Unreadable};
 

@@ -6,8 +6,8 @@ use std::io;
 use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, marks};
 
-use super::Basics;
-use crate::log::{Content, Image};
+use crate::basics::Basics;
+use crate::content::{Content, Image};
 use crate::segment::Chunk;
 use crate::wal::{Op, Scan, Subject};
 use crate::{Entry, Options};

@@ -1,39 +1,18 @@
-//! Each log's background work: moving chunks to its segment, saving its snapshot, and sealing it.
+//! Each log's background work, one job at a time: choosing the next, moving chunks to its segment, and saving its
+//! snapshot. The other two kinds are [placing](super::placing) and [sealing](super::sealing).
 
-use std::sync::Arc;
+use tidelog_protocol::PartitionId;
 
-use bytes::Bytes;
-use tidelog_protocol::{LogId, Partition, PartitionId, ProducerId, marks};
-
-use super::{Event, Store};
-use crate::log::{Content, Image, Shared, State, StoredSnapshot};
-use crate::segment::{self, Appending, Chunk, Closing, Footer, SegmentFile};
-use crate::{Fatal, Lane, Log, Snapshot, Unreadable};
+use super::Store;
+use crate::content::{Content, StoredSnapshot};
+use crate::log::{Shared, State};
+use crate::segment::{self, Appending, Chunk, SegmentFile};
+use crate::{Fatal, Lane, Log, Snapshot};
 
 /// Bounds how long one log holds up the others' jobs.
 const MAX_CHUNKS_A_JOB: usize = 16;
 
 impl Store {
-    /// Turns the partition's log, up to the position of its ending, into its sealed file, and then drops the
-    /// log. A crash leaves one or the other. [`Event::Sealed`] says when it is done.
-    ///
-    /// It does nothing, and returns `false`, unless the partition has ended and the log has that entry.
-    pub fn seal(&mut self, partition: &Partition, producers: Vec<(ProducerId, u64)>, keys: Bytes) -> bool {
-        let (Some(ending), Some(log)) = (partition.ending, self.logs.get(&LogId::Partition(partition.id)))
-        else {
-            return false;
-        };
-        log.change(|state, shared| {
-            if state.sealing.is_none() && state.content.has(ending.position) {
-                state.content.commit_to(ending.position.index);
-                let closing = Closing { partition: partition.clone(), ending, producers, keys };
-                state.sealing = Some(Box::new(closing));
-                state.ask_for_attention(shared);
-            }
-            state.sealing.is_some()
-        })
-    }
-
     pub(super) fn start_segment_jobs(&mut self) {
         for id in self.shared.attention.take() {
             if let Some(log) = self.logs.get(&id).filter(|log| log.state().job.is_none()).cloned() {
@@ -122,44 +101,14 @@ impl Store {
         });
     }
 
-    /// Says whether the seal could start.
-    fn start_seal(&mut self, partition: PartitionId, state: &mut State, shared: &Shared) -> bool {
-        if take_back_chunks(state, shared).is_err() {
-            return false;
-        }
-        let Some(closing) = state.sealing.as_deref().filter(|_| state.may_write_file(shared)) else {
-            state.ask_for_attention(shared);
-            return false;
-        };
-        let (closing, end) = (closing.clone(), closing.ending.position.index);
-        let mut appending = self.plan_chunks(partition, state, end, usize::MAX);
-        let Content { outline, tail } = &state.content;
-        let planned =
-            outline.settled() + appending.chunks.iter().map(|entries| entries.len() as u64).sum::<u64>();
-        appending.chunks.extend((planned < end).then(|| tail.between(planned, end).cloned().collect()));
-        let (chunks, written_bytes) = (outline.chunks.clone(), end_of(&outline.chunks));
-        let work = move || segment::seal(&appending, chunks, closing);
-        self.spawn_for(Lane::Write, state, work, move |store, log, result| {
-            if let (Some(footer), Some(_)) = (store.unless_full(result)?, log) {
-                store.counters.file_bytes += footer.at() - written_bytes;
-                store.on_sealed(Arc::new(footer));
-            }
-            Ok(())
-        });
-        true
-    }
-
-    /// A sealed file has been given its name, durably.
-    pub(super) fn on_sealed(&mut self, footer: Arc<Footer>) {
-        let partition = footer.id;
-        self.drop_log(LogId::Partition(partition));
-        self.sealed.insert(partition);
-        self.shelf.keep_footer(footer);
-        self.events.push_back(Event::Sealed(partition));
-    }
-
     /// The whole chunks that the entries up to `through` make.
-    fn plan_chunks(&self, partition: PartitionId, state: &State, through: u64, most: usize) -> Appending {
+    pub(super) fn plan_chunks(
+        &self,
+        partition: PartitionId,
+        state: &State,
+        through: u64,
+        most: usize,
+    ) -> Appending {
         let Content { outline, tail } = &state.content;
         let (mut after, mut appending) = (outline.settled(), self.appending_to(partition, state));
         for end in state.cutter.ends.iter().copied().take_while(|end| *end <= through).take(most) {
@@ -211,35 +160,6 @@ impl State {
     }
 }
 
-fn end_of(chunks: &[Chunk]) -> u64 {
+pub(super) fn end_of(chunks: &[Chunk]) -> u64 {
     chunks.last().map_or(0, |chunk| chunk.region.end())
-}
-
-/// Replicas have different entries after the one that ended the partition, and a chunk may have been cut
-/// among those. Such chunks go back to memory, and to the write-ahead log before the seal overwrites them.
-fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable> {
-    let Some(end) = state.sealing.as_ref().map(|closing| closing.ending.position.index) else {
-        return Ok(());
-    };
-    let chunks = &state.content.outline.chunks;
-    let kept = chunks.partition_point(|chunk| chunk.last_index <= end);
-    if kept == chunks.len() {
-        return Ok(());
-    }
-    marks::reached("storage: chunk taken back for a seal");
-    let mut entries = Vec::new();
-    for chunk in &chunks[kept..] {
-        entries.extend_from_slice(&state.read_chunk(chunk.last_index, shared)?);
-    }
-    let Image { mut outline, entries: unchunked } = state.content.image();
-    entries.extend(unchunked);
-    outline.chunks.truncate(kept);
-    state.content = Image { outline, entries }.into();
-    state.cutter = Default::default();
-    state.cut_chunks(shared);
-    if kept <= state.synced_chunks {
-        (state.synced_chunks, state.wants_sync) = (kept, false);
-        state.restate_before_writing_file(shared);
-    }
-    Ok(())
 }

@@ -44,12 +44,12 @@ impl Manifest {
         bytes.resize((bytes.len() + piece::CHECKSUM_BYTES).next_multiple_of(512) - piece::CHECKSUM_BYTES, 0);
         piece::close(&mut bytes, 0, 0);
         // If only one copy is good, it must not be the one that a crash can tear.
-        let is_current = |copy| {
+        let revision_of = |copy| {
             let read = disk.read(copy, 0, MAX_BYTES).unwrap_or_default();
             Self::decode(&read).ok().flatten().map(|manifest| manifest.revision)
         };
         let mut copies = COPIES;
-        copies.sort_by_cached_key(|copy| is_current(*copy));
+        copies.sort_by_cached_key(|copy| revision_of(*copy));
         for copy in copies {
             disk.resize(copy, bytes.len() as u64)?;
             disk.write(copy, 0, &bytes)?;

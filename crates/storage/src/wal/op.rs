@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::LogId;
 
-use crate::log::{Image, StoredSnapshot};
+use crate::basics::Basics;
+use crate::content::{Image, StoredSnapshot};
 use crate::segment::Chunk;
-use crate::store::Basics;
 use crate::{Entry, HardState};
 
 /// One change.

@@ -1,0 +1,100 @@
+//! The end of a partition's log: its last entries, its tables and a footer go to its segment, which is renamed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_protocol::{LogId, Partition, PartitionId, ProducerId, marks};
+
+use super::segments::end_of;
+use super::{Event, Store};
+use crate::content::{Content, Image};
+use crate::log::{Shared, State};
+use crate::segment::{self, Closing, Footer};
+use crate::{Lane, Unreadable};
+
+impl Store {
+    /// Turns the partition's log, up to the position of its ending, into its sealed file, and then drops the
+    /// log. A crash leaves one or the other. [`Event::Sealed`] says when it is done.
+    ///
+    /// It does nothing, and returns `false`, unless the partition has ended and the log has that entry.
+    pub fn seal(&mut self, partition: &Partition, producers: Vec<(ProducerId, u64)>, keys: Bytes) -> bool {
+        let (Some(ending), Some(log)) = (partition.ending, self.logs.get(&LogId::Partition(partition.id)))
+        else {
+            return false;
+        };
+        log.change(|state, shared| {
+            if state.sealing.is_none() && state.content.has(ending.position) {
+                state.content.commit_to(ending.position.index);
+                let closing = Closing { partition: partition.clone(), ending, producers, keys };
+                state.sealing = Some(Box::new(closing));
+                state.ask_for_attention(shared);
+            }
+            state.sealing.is_some()
+        })
+    }
+
+    /// Says whether the seal could start.
+    pub(super) fn start_seal(&mut self, partition: PartitionId, state: &mut State, shared: &Shared) -> bool {
+        if take_back_chunks(state, shared).is_err() {
+            return false;
+        }
+        let Some(closing) = state.sealing.as_deref().filter(|_| state.may_write_file(shared)) else {
+            state.ask_for_attention(shared);
+            return false;
+        };
+        let (closing, end) = (closing.clone(), closing.ending.position.index);
+        let mut appending = self.plan_chunks(partition, state, end, usize::MAX);
+        let Content { outline, tail } = &state.content;
+        let planned =
+            outline.settled() + appending.chunks.iter().map(|entries| entries.len() as u64).sum::<u64>();
+        appending.chunks.extend((planned < end).then(|| tail.between(planned, end).cloned().collect()));
+        let (chunks, written_bytes) = (outline.chunks.clone(), end_of(&outline.chunks));
+        let work = move || segment::seal(&appending, chunks, closing);
+        self.spawn_for(Lane::Write, state, work, move |store, log, result| {
+            if let (Some(footer), Some(_)) = (store.unless_full(result)?, log) {
+                store.counters.file_bytes += footer.at() - written_bytes;
+                store.on_sealed(Arc::new(footer));
+            }
+            Ok(())
+        });
+        true
+    }
+
+    /// A sealed file has been given its name, durably.
+    pub(super) fn on_sealed(&mut self, footer: Arc<Footer>) {
+        let partition = footer.id;
+        self.drop_log(LogId::Partition(partition));
+        self.sealed.insert(partition);
+        self.shelf.keep_footer(footer);
+        self.events.push_back(Event::Sealed(partition));
+    }
+}
+
+/// Replicas have different entries after the one that ended the partition, and a chunk may have been cut
+/// among those. Such chunks go back to memory, and to the write-ahead log before the seal overwrites them.
+fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable> {
+    let Some(end) = state.sealing.as_ref().map(|closing| closing.ending.position.index) else {
+        return Ok(());
+    };
+    let chunks = &state.content.outline.chunks;
+    let kept = chunks.partition_point(|chunk| chunk.last_index <= end);
+    if kept == chunks.len() {
+        return Ok(());
+    }
+    marks::reached("storage: chunk taken back for a seal");
+    let mut entries = Vec::new();
+    for chunk in &chunks[kept..] {
+        entries.extend_from_slice(&state.read_chunk(chunk.last_index, shared)?);
+    }
+    let Image { mut outline, entries: unchunked } = state.content.image();
+    entries.extend(unchunked);
+    outline.chunks.truncate(kept);
+    state.content = Image { outline, entries }.into();
+    state.cutter = Default::default();
+    state.cut_chunks(shared);
+    if kept <= state.synced_chunks {
+        (state.synced_chunks, state.wants_sync) = (kept, false);
+        state.restate_before_writing_file(shared);
+    }
+    Ok(())
+}
