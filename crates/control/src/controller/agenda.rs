@@ -8,7 +8,7 @@ use tidelog_protocol::{Instant, IntentId, NodeId, PartitionId, marks};
 use super::Order;
 use crate::{Applied, Change, Edit, Map, Plan, Policy, Standing};
 
-/// Raft drops proposals while it tries to hand leadership over. After this long, one is made again.
+/// A proposal that has not been applied after this long may be made again. The map judges each as it applies it.
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Rollbacks in a row double a partition's rest, and its next intent's time, at most this often.
 const MAX_DOUBLINGS: u32 = 3;

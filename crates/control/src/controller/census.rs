@@ -6,19 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, Instant, LogId, NodeId, marks};
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 
 use super::clock::Clock;
+use super::shunning::Shunning;
 use crate::map::Entry;
 use crate::{Change, Map, Policy, Registration, Report};
-
-/// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
-const OVERLOAD_MEMORY: u32 = 3;
-const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
-/// A node that is usually this late for its own timers is starved, unless the others are late too.
-const STARVED_LATENESS: Duration = Duration::from_millis(100);
-/// It must be this many times as late as a typical node.
-const STARVED_FACTOR: u32 = 4;
 
 /// How much a node should be given, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,12 +37,9 @@ pub(super) struct Census {
     /// The actual voters of the metadata group and the ledgers, and when they were reported.
     voters: BTreeMap<LogId, (Instant, Vec<NodeId>)>,
     pub clock: Clock,
+    pub shunning: Shunning,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
-    /// The slow nodes. It is `None` before the first tick.
-    shunned_until: Option<BTreeMap<NodeId, Instant>>,
-    /// For how much longer the cluster counts as overloaded.
-    overload: Duration,
 }
 
 #[derive(Debug)]
@@ -57,23 +47,12 @@ pub(super) struct Heard {
     pub report: Report,
     pub at: Instant,
     up_since: Instant,
-    accused_since: Option<Instant>,
 }
 
 impl Census {
     pub fn new(me: NodeId, now: Instant, policy: Policy) -> Self {
-        let (heard, voters) = Default::default();
-        Self {
-            me,
-            policy,
-            listening_since: now,
-            heard,
-            voters,
-            clock: Clock::default(),
-            holder_added_at: None,
-            shunned_until: None,
-            overload: Duration::ZERO,
-        }
+        let (heard, voters, clock, shunning) = Default::default();
+        Self { me, policy, listening_since: now, heard, voters, clock, shunning, holder_added_at: None }
     }
 
     pub fn record(&mut self, now: Instant, mut report: Report) {
@@ -90,8 +69,7 @@ impl Census {
         report.lacking.sort_unstable();
         let up_since =
             same_boot.filter(|last| now - last.at < self.policy.gone_after).map_or(now, |it| it.up_since);
-        let accused_since = last.and_then(|last| last.accused_since);
-        self.heard.insert(report.member.id, Heard { report, at: now, up_since, accused_since });
+        self.heard.insert(report.member.id, Heard { report, at: now, up_since });
     }
 
     pub fn on_applied(&mut self, map: &Map, change: &Change) {
@@ -107,17 +85,11 @@ impl Census {
             self.listening_since = now;
         }
         self.holder_added_at.get_or_insert(map.index());
-        let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now, map, it.id())).collect();
+        let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now, map, it.report.member.id)).collect();
         let fewest = self.fewest_clocks(now, map);
         self.clock.set(now, up.iter().map(|it| (it.report.clock, it.at)), fewest);
-        let short = up.iter().filter(|it| it.report.strained || it.report.lateness > STARVED_LATENESS);
-        self.overload = if 3 * short.count() > up.len() {
-            LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
-        } else {
-            self.overload.saturating_sub(since_last)
-        };
-        let accused = if self.is_overloaded() { Vec::new() } else { accused(&up) };
-        self.shun(now, map, &accused);
+        let reports: Vec<_> = up.iter().map(|it| &it.report).collect();
+        self.shunning.tick(now, since_last, &reports, map, &self.policy);
     }
 
     /// Three clocks outvote a wrong one. Fewer must do once no more are coming, but a metadata group of several
@@ -128,38 +100,6 @@ impl Census {
             Some([_]) => 1,
             _ => 2,
         }
-    }
-
-    fn shun(&mut self, now: Instant, map: &Map, accused: &[NodeId]) {
-        // The last controller's verdicts stand. It may have been the slow node itself.
-        let inherited = || map.slow().iter().map(|id| (*id, now + self.policy.quarantine)).collect();
-        let shunned = self.shunned_until.get_or_insert_with(inherited);
-        shunned.retain(|_, until| now < *until);
-        let patience = self.policy.slow_after.max(map.report_interval() * 2);
-        for (id, heard) in &mut self.heard {
-            heard.accused_since = accused.contains(id).then(|| heard.accused_since.unwrap_or(now));
-            // One that is shunned already is timed too seldom to be accused without a break.
-            let is_shunned = shunned.contains_key(id);
-            // Each node that is shunned makes the others busier, and so likelier to be accused in turn.
-            let has_room = is_shunned || 3 * (shunned.len() + 1) <= map.nodes().len();
-            if heard.accused_since.is_some_and(|since| is_shunned || now - since >= patience)
-                && has_room
-                && shunned.insert(*id, now + self.policy.quarantine).is_none()
-            {
-                tracing::warn!(node = %heard.report.member.address, "a node is slow, and will be given no work");
-            }
-        }
-    }
-
-    /// Whether many nodes are short of processor time, or lately were. What is saved is then less than what
-    /// is offered, and it is chance which nodes are the slowest.
-    pub fn is_overloaded(&self) -> bool {
-        !self.overload.is_zero()
-    }
-
-    /// The nodes that their peers have lately found much too slow.
-    pub fn slow(&self) -> BTreeSet<NodeId> {
-        self.shunned_until.iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
     /// The nodes that have had time to report and have not. The last controller's word stands until they do.
@@ -272,44 +212,4 @@ impl Census {
                 && heard.is_some_and(|heard| now - heard.at < map.report_interval() * 2)
         })
     }
-}
-
-impl Heard {
-    fn id(&self) -> NodeId {
-        self.report.member.id
-    }
-}
-
-/// The nodes that are starved, or slow by the word of two others and of most that have timed them. If many
-/// are, the cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would
-/// help with neither.
-fn accused(up: &[&Heard]) -> Vec<NodeId> {
-    let mut accusers = BTreeMap::<NodeId, usize>::new();
-    for peer in up.iter().flat_map(|heard| &heard.report.slow_peers) {
-        *accusers.entry(*peer).or_default() += 1;
-    }
-    accusers.retain(|_, count| *count >= 2);
-    for peer in up.iter().flat_map(|heard| &heard.report.quick_peers) {
-        accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
-    }
-    accusers.retain(|_, count| *count > 0);
-    accusers.extend(starved(up).map(|id| (id, 1)));
-    if 3 * accusers.len() > up.len() {
-        return Vec::new();
-    }
-    let stands_out = |suspect: &&&Heard| {
-        let zone = || up.iter().filter(|it| it.report.zone == suspect.report.zone);
-        zone().count() == 1 || zone().any(|it| !accusers.contains_key(&it.id()))
-    };
-    up.iter().filter(|it| accusers.contains_key(&it.id())).filter(stands_out).map(|it| it.id()).collect()
-}
-
-/// The nodes that say that they are much later for their own timers than the median.
-fn starved(up: &[&Heard]) -> impl Iterator<Item = NodeId> {
-    let mut all: Vec<_> = up.iter().map(|it| it.report.lateness).collect();
-    all.sort_unstable();
-    let typical = all.get(all.len() / 2).copied().unwrap_or_default();
-    let limit = STARVED_LATENESS.max(typical.saturating_mul(STARVED_FACTOR));
-    let late = up.iter().filter(move |it| it.report.lateness > limit);
-    late.map(|it| it.id()).filter(|_| marks::rule("a starved node is shunned on its own word"))
 }

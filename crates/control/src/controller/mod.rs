@@ -4,8 +4,8 @@
 //! needs to be right for the log to be safe: the map checks every change, and each parent's own log
 //! decides its seal.
 //!
-//! Reports feed the [`census`] of nodes and the [`loads`] of partitions. At every tick each policy looks
-//! at a [`Survey`] of those and says what it wants:
+//! Reports feed the [`census`] of nodes, with its [`clock`] and its [`shunning`] of slow ones, and the [`loads`]
+//! of partitions. At every tick each policy looks at a [`Survey`] of those and says what it wants:
 //!
 //! | policy | wants |
 //! |---|---|
@@ -33,6 +33,7 @@ mod requests;
 mod retention;
 mod rolls;
 mod seats;
+mod shunning;
 mod status;
 mod survey;
 
@@ -195,7 +196,7 @@ impl Controller {
     }
 
     fn publish_health(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
-        let (slow, silent) = (self.census.slow(), self.census.silent(now, map));
+        let (slow, silent) = (self.census.shunning.slow(), self.census.silent(now, map));
         if slow != *map.slow() {
             self.agenda.propose(now, Change::Slow(slow), orders);
         }

@@ -68,7 +68,7 @@ impl<'a> Choice<'a> {
             })
         };
         let may_merge = trend.is_warm(self.survey.now)
-            && !self.survey.census.is_overloaded()
+            && !self.survey.census.shunning.is_overloaded()
             && self.parts.iter().all(is_heard);
         let wanted = trend.steer(self.survey.now, self.count, load).clamp(self.min, self.max);
         let crowded_out = self.split(wanted, load);

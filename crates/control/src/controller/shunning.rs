@@ -1,0 +1,112 @@
+//! Which nodes are too slow to be given work, and whether it is really the whole cluster that is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidelog_protocol::{Instant, NodeId, marks};
+
+use crate::{Map, Policy, Report};
+
+/// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
+const OVERLOAD_MEMORY: u32 = 3;
+const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
+/// A node that is usually this late for its own timers is starved, unless the others are late too.
+const STARVED_LATENESS: Duration = Duration::from_millis(100);
+/// It must be this many times as late as a typical node.
+const STARVED_FACTOR: u32 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Shunning {
+    /// The nodes that were accused at the last tick, and since when they have been without a break.
+    accused_since: BTreeMap<NodeId, Instant>,
+    /// The slow nodes. It is `None` before the first tick.
+    shunned_until: Option<BTreeMap<NodeId, Instant>>,
+    /// For how much longer the cluster counts as overloaded.
+    overload: Duration,
+}
+
+impl Shunning {
+    /// Takes the latest reports of the nodes that are `up`.
+    pub fn tick(&mut self, now: Instant, since_last: Duration, up: &[&Report], map: &Map, policy: &Policy) {
+        let short = up.iter().filter(|it| it.strained || it.lateness > STARVED_LATENESS);
+        self.overload = if 3 * short.count() > up.len() {
+            LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
+        } else {
+            self.overload.saturating_sub(since_last)
+        };
+        let accused = if self.is_overloaded() { Vec::new() } else { accused(up) };
+        let since = |id| (id, self.accused_since.get(&id).copied().unwrap_or(now));
+        self.accused_since = accused.into_iter().map(since).collect();
+        self.shun(now, map, policy);
+    }
+
+    fn shun(&mut self, now: Instant, map: &Map, policy: &Policy) {
+        // The last controller's verdicts stand. It may have been the slow node itself.
+        let inherited = || map.slow().iter().map(|id| (*id, now + policy.quarantine)).collect();
+        let shunned = self.shunned_until.get_or_insert_with(inherited);
+        shunned.retain(|_, until| now < *until);
+        let patience = policy.slow_after.max(map.report_interval() * 2);
+        for (&id, &since) in &self.accused_since {
+            // One that is shunned already is timed too seldom to be accused without a break.
+            if let Some(until) = shunned.get_mut(&id) {
+                *until = now + policy.quarantine;
+                continue;
+            }
+            // Each node that is shunned makes the others busier, and so likelier to be accused in turn.
+            let has_room = 3 * (shunned.len() + 1) <= map.nodes().len();
+            if let Some(node) = map.member(id).filter(|_| has_room && now - since >= patience) {
+                tracing::warn!(node = %node.address, "a node is slow, and will be given no work");
+                shunned.insert(id, now + policy.quarantine);
+            }
+        }
+    }
+
+    /// Whether many nodes are short of processor time, or lately were. What is saved is then less than what
+    /// is offered, and it is chance which nodes are the slowest.
+    pub fn is_overloaded(&self) -> bool {
+        !self.overload.is_zero()
+    }
+
+    /// The nodes that their peers have lately found much too slow.
+    pub fn slow(&self) -> BTreeSet<NodeId> {
+        self.shunned_until.iter().flat_map(BTreeMap::keys).copied().collect()
+    }
+}
+
+/// The nodes that are starved, or slow by the word of two others and of most that have timed them. If many
+/// are, the cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would
+/// help with neither.
+fn accused(up: &[&Report]) -> Vec<NodeId> {
+    let mut accusers = BTreeMap::<NodeId, usize>::new();
+    for peer in up.iter().flat_map(|report| &report.slow_peers) {
+        *accusers.entry(*peer).or_default() += 1;
+    }
+    accusers.retain(|_, count| *count >= 2);
+    for peer in up.iter().flat_map(|report| &report.quick_peers) {
+        accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
+    }
+    accusers.retain(|_, count| *count > 0);
+    accusers.extend(starved(up).map(|id| (id, 1)));
+    if 3 * accusers.len() > up.len() {
+        return Vec::new();
+    }
+    let stands_out = |suspect: &&&Report| {
+        let zone = || up.iter().filter(|it| it.zone == suspect.zone);
+        zone().count() == 1 || zone().any(|it| !accusers.contains_key(&it.member.id))
+    };
+    up.iter()
+        .filter(|it| accusers.contains_key(&it.member.id))
+        .filter(stands_out)
+        .map(|it| it.member.id)
+        .collect()
+}
+
+/// The nodes that say that they are much later for their own timers than the median.
+fn starved(up: &[&Report]) -> impl Iterator<Item = NodeId> {
+    let mut all: Vec<_> = up.iter().map(|it| it.lateness).collect();
+    all.sort_unstable();
+    let typical = all.get(all.len() / 2).copied().unwrap_or_default();
+    let limit = STARVED_LATENESS.max(typical.saturating_mul(STARVED_FACTOR));
+    let late = up.iter().filter(move |it| it.lateness > limit);
+    late.map(|it| it.member.id).filter(|_| marks::rule("a starved node is shunned on its own word"))
+}
