@@ -1,0 +1,122 @@
+//! Disks that are slow, full, failing, emptied, old or damaged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_storage::{FileName, MemoryDisk};
+
+use crate::Host;
+use crate::dice::Dice;
+use crate::world::World;
+
+/// What can happen to a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// One bit changes.
+    Flip,
+    /// A run of bytes changes.
+    Garble,
+    /// It loses its end.
+    Cut,
+    /// It disappears.
+    Lose,
+}
+
+/// How an old disk comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restoration {
+    /// File by file, so that inodes give it away.
+    Files,
+    /// Block by block, so that only another node can tell.
+    Blocks,
+    /// The same, but the operator says so from then on.
+    DeclaredBlocks,
+}
+
+impl World {
+    /// Each of a node's disk jobs from now on takes this much longer.
+    pub fn slow_disk(&mut self, node: usize, extra: Duration) {
+        tracing::info!("n{node}'s disk takes {extra:?} more");
+        self.servers[node].disk_handicap = extra;
+    }
+
+    /// No disk job ends for this long. Zero ends a stall.
+    pub fn stall_disk(&mut self, node: usize, duration: Duration) {
+        tracing::info!("n{node}'s disk stalls for {duration:?}");
+        self.servers[node].stalled_until = self.now + duration;
+        self.wake(Host::Node(node));
+    }
+
+    /// From now on every disk takes about this long for each job.
+    pub fn slow_all_disks(&mut self, each: Duration) {
+        tracing::info!("every disk takes {each:?}");
+        (self.setup.disk_speed.fastest, self.setup.disk_speed.slowest) = (each, each + each / 10);
+    }
+
+    /// The next sync fails, which must stop the node.
+    pub fn fail_sync(&mut self, node: usize) {
+        tracing::info!("n{node}'s syncs fail");
+        self.servers[node].is_disk_failing = true;
+        self.servers[node].disk.fail_syncs();
+    }
+
+    /// Leaves a disk only this much room.
+    pub fn fill_disk(&mut self, node: usize, free_bytes: u64) {
+        tracing::info!("n{node}'s disk has {free_bytes} bytes left");
+        let server = &mut self.servers[node];
+        server.is_disk_full = true;
+        server.disk.set_capacity(Some(server.disk.used_bytes() + free_bytes));
+    }
+
+    /// Ends a stall, slowness, a lack of room and a failure to sync. The last takes a reboot.
+    pub fn repair_disk(&mut self, node: usize) {
+        self.servers[node].disk_handicap = Duration::ZERO;
+        if self.servers[node].stalled_until > self.now {
+            self.stall_disk(node, Duration::ZERO);
+        }
+        if self.servers[node].is_disk_failing {
+            self.cut_power(node);
+        }
+        if std::mem::take(&mut self.servers[node].is_disk_full) {
+            tracing::info!("n{node}'s disk has room again");
+            self.servers[node].disk.set_capacity(None);
+        }
+    }
+
+    /// Kills a node and empties its folder.
+    pub fn wipe(&mut self, node: usize) {
+        self.kill(node);
+        tracing::info!("n{node}'s folder is emptied");
+        self.servers[node].disk = Arc::new(MemoryDisk::new());
+    }
+
+    /// An image of a node's disk as it is now, whether or not the node is running.
+    pub fn back_up(&self, node: usize) -> MemoryDisk {
+        tracing::info!("n{node}'s disk is backed up");
+        MemoryDisk::clone(&self.servers[node].disk)
+    }
+
+    /// Kills a node and puts an old disk in.
+    pub fn restore(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) {
+        self.kill(node);
+        tracing::info!("n{node}'s disk is restored from a backup, by {how:?}");
+        let disk = if how == Restoration::Files { backup.copy() } else { backup.clone() };
+        disk.crash(&mut self.random);
+        disk.set_capacity(None);
+        self.servers[node].disk = Arc::new(disk);
+        self.servers[node].config.suspect_disk |= how == Restoration::DeclaredBlocks;
+    }
+
+    /// Damages `file`, or any one file, whether or not the node is running.
+    pub fn damage(&mut self, node: usize, file: Option<FileName>, damage: Damage) {
+        let (disk, random) = (&self.servers[node].disk, &mut self.random);
+        let Some(file) = file.or_else(|| disk.any_file(random)) else { return };
+        tracing::info!("n{node}'s {file}: {damage:?}");
+        match damage {
+            Damage::Flip => disk.flip(file, random),
+            Damage::Garble => disk.garble(file, random.magnitude(2, 2048) as usize, random),
+            Damage::Cut => disk.cut(file, random),
+            Damage::Lose => disk.lose(file),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Cuts, resets, stalls and delays on the network.
+
+use std::time::Duration;
+
+use crate::world::World;
+use crate::{Host, Weather};
+
+impl World {
+    /// Nothing gets from any of `from` to any of `to`.
+    pub fn cut_one_way(&mut self, from: &[Host], to: &[Host]) {
+        tracing::info!("cut {from:?} -> {to:?}");
+        from.iter().for_each(|from| to.iter().for_each(|to| self.net.cut(*from, *to)));
+    }
+
+    /// Nothing gets from one side to the other.
+    pub fn cut(&mut self, one: &[Host], other: &[Host]) {
+        self.cut_one_way(one, other);
+        self.cut_one_way(other, one);
+    }
+
+    /// Cuts a node off from all other nodes. Clients still reach it.
+    pub fn isolate(&mut self, node: usize) {
+        let others: Vec<_> = self.nodes().filter(|other| *other != node).map(Host::Node).collect();
+        self.cut(&[Host::Node(node)], &others);
+    }
+
+    /// Ends the cuts between two sides, both ways.
+    pub fn mend(&mut self, one: &[Host], other: &[Host]) {
+        tracing::info!("mend {one:?} <-> {other:?}");
+        self.net.mend(|a, b| {
+            (one.contains(&a) && other.contains(&b)) || (one.contains(&b) && other.contains(&a))
+        });
+    }
+
+    /// Ends every cut.
+    pub fn mend_all(&mut self) {
+        tracing::info!("mend all");
+        self.net.mend(|_, _| true);
+    }
+
+    /// Resets one of a host's connections.
+    pub fn reset_connection(&mut self, host: Host) {
+        tracing::info!("a connection of {host} is reset");
+        self.net.reset_one(host);
+    }
+
+    /// Holds up one direction of one of a host's connections.
+    pub fn stall_connection(&mut self, host: Host, duration: Duration) {
+        tracing::info!("a connection of {host} stalls for {duration:?}");
+        self.net.stall_one(host, self.now + duration);
+    }
+
+    /// Changes the conditions on every link.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.net.weather = weather;
+    }
+
+    /// All that a node sends from now on takes this much longer.
+    pub fn slow_sending(&mut self, node: usize, extra: Duration) {
+        tracing::info!("all that n{node} sends is {extra:?} late");
+        self.net.handicaps.insert(Host::Node(node), extra);
+    }
+}

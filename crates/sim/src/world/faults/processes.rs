@@ -1,0 +1,119 @@
+//! Starting, stopping, pausing and starving processes, and skewing their clocks.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_node::Node;
+
+use crate::check::Checked;
+use crate::dice::Dice;
+use crate::world::World;
+use crate::world::server::Process;
+use crate::{Host, require};
+
+impl World {
+    /// Starts a node, unless it is running or scrapped.
+    pub fn start(&mut self, node: usize) -> Checked {
+        if self.is_running(node) || self.servers[node].is_scrapped {
+            return Ok(());
+        }
+        let (host, now) = (Host::Node(node), self.now);
+        tracing::info!("{host} starts");
+        self.begin_process(host);
+        let local = self.cpu(host).moment(now).local;
+        let server = &mut self.servers[node];
+        match Node::start(server.config.clone(), server.disk.clone(), self.random.fork(), local) {
+            Ok(mut started) => {
+                started.set_beat(self.setup.beat);
+                let process = server.process.insert(Process::new(started));
+                tracing::info!("{host} is {}", process.id);
+                self.checker.uptime.on_started(process.id);
+            }
+            Err(error) => {
+                let has_cause = server.is_disk_failing || server.is_disk_full;
+                require!(Sanity, has_cause, "{host} does not start: {error}");
+                self.net.process_ended(host);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a node, and cuts its power while it is opening its folder.
+    pub fn start_and_lose_power(&mut self, node: usize) -> Checked {
+        self.servers[node].is_disk_failing = true;
+        self.servers[node].disk.fail_after(self.random.random_range(0..12));
+        self.start(node)?;
+        self.cut_power(node);
+        Ok(())
+    }
+
+    /// SIGKILL. Peers see a reset, and what was written and not synced is still there.
+    pub fn kill(&mut self, node: usize) {
+        if self.end_process(node) {
+            tracing::info!("n{node} is killed");
+            self.net.process_ended(Host::Node(node));
+        }
+    }
+
+    /// Peers hear nothing, and what was not synced is lost or torn.
+    pub fn cut_power(&mut self, node: usize) {
+        tracing::info!("n{node} loses power");
+        self.end_process(node);
+        self.net.power_lost(Host::Node(node));
+        self.servers[node].reboot(&mut self.random);
+    }
+
+    /// The machine is gone for good.
+    pub fn scrap(&mut self, node: usize) {
+        self.cut_power(node);
+        tracing::info!("n{node} is scrapped");
+        self.servers[node].is_scrapped = true;
+    }
+
+    /// SIGTERM. The node stops when it says that it may.
+    pub fn shut_down(&mut self, node: usize) {
+        tracing::info!("n{node} is asked to stop");
+        let (host, now) = (Host::Node(node), self.now);
+        let local = self.cpu(host).moment(now).local;
+        if let Some(process) = &mut self.servers[node].process {
+            process.is_stopping = true;
+            process.node.begin_shutdown(local);
+            self.wake(host);
+        }
+    }
+
+    fn end_process(&mut self, node: usize) -> bool {
+        let server = &mut self.servers[node];
+        let Some(process) = server.process.take() else { return false };
+        self.checker.uptime.on_stopped(self.now, process.id);
+        process.die(&server.disk, &mut self.random);
+        true
+    }
+
+    /// SIGSTOP. Its clocks run on.
+    pub fn pause(&mut self, host: Host) {
+        tracing::info!("{host} is paused");
+        self.cpu(host).is_paused = true;
+    }
+
+    /// SIGCONT.
+    pub fn resume(&mut self, host: Host) {
+        if std::mem::take(&mut self.cpu(host).is_paused) {
+            tracing::info!("{host} resumes");
+            self.cpu(host).turn_at = tidelog_protocol::Instant::NEVER;
+            self.wake(host);
+        }
+    }
+
+    /// Sets a wall clock this far ahead of the true time, or behind it.
+    pub fn skew_clock(&mut self, host: Host, skew_ms: i64) {
+        tracing::info!("{host}'s wall clock is {skew_ms} ms out");
+        self.cpu(host).wall_skew_ms = skew_ms;
+    }
+
+    /// From now on, each byte that a node receives takes this much of its time. Zero ends that.
+    pub fn starve(&mut self, node: usize, per_byte: Duration) {
+        tracing::info!("n{node} takes {per_byte:?} over each byte");
+        self.servers[node].time_per_byte = per_byte;
+    }
+}
