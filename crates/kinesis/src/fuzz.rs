@@ -12,9 +12,10 @@ use tidelog_protocol::{Offset, PartitionId, Timestamp};
 use tidelog_security::Authority;
 
 use crate::encoding::{Blob, Encoding, Time};
-use crate::names::{self, SequenceNumber};
+use crate::names::SequenceNumber;
 use crate::operations::{Operation, Subject};
 use crate::signature::Signature;
+use crate::token;
 
 const FIELDS: &str = "StreamName StreamARN ResourceARN ShardCount StreamModeDetails StreamMode Tags TagKeys Limit \
     NextToken ExclusiveStartShardId ShardFilter Type ShardId Timestamp Records PartitionKey Data ExplicitHashKey \
@@ -96,9 +97,9 @@ proptest! {
 
     #[test]
     fn a_damaged_token_is_refused(state: (String, u64), damage in damage()) {
-        let token = names::token(&state);
+        let token = token::encode(&state);
         let received = String::from_utf8_lossy(&damaged(token.clone(), &damage)).into_owned();
-        prop_assert_eq!(names::state_in(&received), (received == token).then_some(state));
+        prop_assert_eq!(token::decode("NextToken", &received).ok(), (received == token).then_some(state));
     }
 
     #[test]

@@ -7,8 +7,9 @@
 //! | module | knows |
 //! |---|---|
 //! | `signature` | who is asking |
-//! | `encoding`, `names`, `error` | how Kinesis spells things |
+//! | `encoding`, `names`, `token`, `error` | how Kinesis spells things |
 //! | `operations` | what each request means |
+//! | `view` | where a shard begins and ends, and what is in it |
 //! | `session`, `pages` | one caller's connections |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and requests are dated by the real clock")]
@@ -22,6 +23,8 @@ mod operations;
 mod pages;
 mod session;
 mod signature;
+mod token;
+mod view;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

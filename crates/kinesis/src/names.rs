@@ -3,11 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{HashRange, KeyHash, Offset, PartitionId, codec};
+use tidelog_protocol::{HashRange, KeyHash, Offset, PartitionId};
 
 /// Gives a type the serde of its `Display` and `FromStr`.
 macro_rules! serde_as_text {
@@ -144,17 +141,4 @@ impl FromStr for SequenceNumber {
             .filter(|number| number.to_string() == text)
             .ok_or("that is not a sequence number of this service")
     }
-}
-
-/// An iterator or a page token. It holds all of its state and grants nothing, so it needs no signature.
-pub(crate) fn token(state: &impl Serialize) -> String {
-    let mut bytes = codec::encode(state);
-    bytes.extend(codec::checksum(&bytes).to_le_bytes());
-    URL_SAFE_NO_PAD.encode(bytes)
-}
-
-pub(crate) fn state_in<T: DeserializeOwned>(token: &str) -> Option<T> {
-    let bytes = URL_SAFE_NO_PAD.decode(token).ok()?;
-    let (state, sum) = bytes.split_last_chunk()?;
-    codec::decode(state).ok().filter(|_| codec::checksum(state) == u32::from_le_bytes(*sum))
 }

@@ -6,11 +6,13 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Located, Page, PartitionId, SavedRecord, Timestamp};
 
-use super::iterators::{ShardIterator, View};
+use super::iterators::ShardIterator;
 use super::{Context, page_size};
 use crate::encoding::{Blob, Time};
 use crate::error::{Error, Kind, Result};
-use crate::names::{self, HashKeyRange, SequenceNumber, ShardId};
+use crate::names::{HashKeyRange, SequenceNumber, ShardId};
+use crate::token;
+use crate::view::View;
 
 /// An answer stops at the record that brings it to this size.
 const MAX_BYTES: usize = 1 << 20;
@@ -59,10 +61,8 @@ struct ChildShard {
 impl GetRecords {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Records> {
         let limit = page_size(self.limit, 10_000)?;
-        let ShardIterator { stream, partition, next, not_before } = names::state_in(&self.shard_iterator)
-            .ok_or_else(|| {
-                Kind::InvalidArgument.because("ShardIterator is not one that this service gave")
-            })?;
+        let ShardIterator { stream, partition, next, not_before } =
+            token::decode("ShardIterator", &self.shard_iterator)?;
         context.check_stream_is(&stream)?;
         let mut shard = match View::of(context.session, &stream, partition).await {
             Ok(shard) => shard,
@@ -85,7 +85,7 @@ impl GetRecords {
             Sequel::ChildShards(shard.children.iter().map(ChildShard::from).collect())
         } else {
             let not_before = if records.is_empty() { not_before } else { Timestamp(0) };
-            Sequel::NextShardIterator(names::token(&ShardIterator { stream, partition, next, not_before }))
+            Sequel::NextShardIterator(token::encode(&ShardIterator { stream, partition, next, not_before }))
         };
         Ok(Records { records, millis_behind_latest, sequel })
     }

@@ -1,15 +1,17 @@
 //! The operations. Each is a type with its request's fields, and a `run` that gives its answer.
 
+mod descriptions;
 mod get;
 mod iterators;
 mod put;
 mod resharding;
-mod settings;
+mod retention;
 mod shards;
 mod streams;
+mod tags;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::Stream;
+use tidelog_protocol::{Stream, StreamSettings};
 
 use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
@@ -47,15 +49,16 @@ macro_rules! operations {
 }
 
 operations! {
-    streams::{CreateStream, DeleteStream, ListStreams, DescribeStream, DescribeStreamSummary},
+    streams::{CreateStream, DeleteStream},
+    descriptions::{ListStreams, DescribeStream, DescribeStreamSummary},
     shards::{ListShards},
     put::{PutRecord, PutRecords},
     iterators::{GetShardIterator},
     get::{GetRecords},
     resharding::{SplitShard, MergeShards, UpdateShardCount},
-    settings::{IncreaseStreamRetentionPeriod, DecreaseStreamRetentionPeriod},
-    settings::{AddTagsToStream, RemoveTagsFromStream, ListTagsForStream},
-    settings::{TagResource, UntagResource, ListTagsForResource},
+    retention::{IncreaseStreamRetentionPeriod, DecreaseStreamRetentionPeriod},
+    tags::{AddTagsToStream, RemoveTagsFromStream, ListTagsForStream},
+    tags::{TagResource, UntagResource, ListTagsForResource},
 }
 
 impl Operation {
@@ -116,6 +119,18 @@ impl Context<'_> {
 
     fn arn(&self, stream: &str) -> String {
         names::arn(self.region, stream)
+    }
+
+    async fn settings(&self) -> Result<StreamSettings> {
+        Ok(self.session.admin.describe(self.stream()?, false).await?.stream.settings)
+    }
+
+    /// Reads the stream's settings and writes them back, so it may undo a change that is made in between.
+    async fn configure(&self, edit: impl FnOnce(&mut StreamSettings) -> Result<()>) -> Result<Done> {
+        let mut settings = self.settings().await?;
+        edit(&mut settings)?;
+        self.session.admin.configure_stream(self.stream()?, settings).await?;
+        Ok(Done {})
     }
 }
 

@@ -95,27 +95,16 @@ async fn put(records: &[PutRecord], context: &Context<'_>) -> Result<Vec<Result<
     let producer = context.session.producer(context.stream()?).await?;
     let mut outcomes = send(records, &producer).await;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
-    let was_deleted = |it: &Outcome| matches!(it, Outcome::Refused(why) | Outcome::Unknown(why) if *why == Reason::StreamDeleted);
+    let was_deleted = |it: &Outcome| {
+        matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
+    };
     if outcomes.iter().all(was_deleted) {
         outcomes = send(records, &producer).await;
     }
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
-        let sequence_number = match outcome {
-            Outcome::Saved { partition, offset: Some(offset) } => Ok(SequenceNumber::of(partition, offset)),
-            Outcome::Saved { partition, offset: None } => {
-                Ok(upper_bound(partition, &mut bounds, context).await)
-            }
-            Outcome::Refused(Reason::Cluster(refusal)) | Outcome::Unknown(Reason::Cluster(refusal)) => {
-                Err((*refusal).into())
-            }
-            Outcome::Refused(why) => {
-                Err(Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}")))
-            }
-            Outcome::Unknown(why) => Err(Kind::InternalFailure.because(format!("perhaps stored: {why}"))),
-        };
-        results
-            .push(sequence_number.map(|it| Placed { shard_id: ShardId(it.partition), sequence_number: it }));
+        let number = sequence_number(outcome, &mut bounds, context).await;
+        results.push(number.map(|it| Placed { shard_id: ShardId(it.partition), sequence_number: it }));
     }
     Ok(results)
 }
@@ -126,6 +115,24 @@ async fn send(records: &[PutRecord], producer: &Producer) -> Vec<Outcome> {
         deliveries.push(producer.send(record.write()).await);
     }
     futures_util::future::join_all(deliveries).await
+}
+
+async fn sequence_number(
+    outcome: Outcome,
+    bounds: &mut Vec<SequenceNumber>,
+    context: &Context<'_>,
+) -> Result<SequenceNumber> {
+    match outcome {
+        Outcome::Saved { partition, offset: Some(offset) } => Ok(SequenceNumber::of(partition, offset)),
+        Outcome::Saved { partition, offset: None } => Ok(upper_bound(partition, bounds, context).await),
+        Outcome::Refused(Reason::Cluster(refusal)) | Outcome::Unknown(Reason::Cluster(refusal)) => {
+            Err((*refusal).into())
+        }
+        Outcome::Refused(why) => {
+            Err(Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}")))
+        }
+        Outcome::Unknown(why) => Err(Kind::InternalFailure.because(format!("perhaps stored: {why}"))),
+    }
 }
 
 /// For a record whose receipt was lost, which is known to be saved but not where. The shard's present end is

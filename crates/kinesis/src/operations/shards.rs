@@ -6,8 +6,9 @@ use tidelog_protocol::{Partition, PartitionId, Timestamp};
 
 use super::{Context, page, page_size};
 use crate::encoding::Time;
-use crate::error::{Error, Kind, Result};
-use crate::names::{self, HashKeyRange, SequenceNumber, ShardId};
+use crate::error::{Kind, Result};
+use crate::names::{HashKeyRange, SequenceNumber, ShardId};
+use crate::token;
 
 #[derive(Serialize)]
 #[serde(rename_all = "PascalCase")]
@@ -115,14 +116,14 @@ impl ListShards {
         let (shards, has_more) = page(chosen.map(|status| Shard::from(&status.partition)), size);
         let (created_at, after) =
             (Some(description.stream.created_at), shards.last().map(|it| it.shard_id.0));
-        let next_token = has_more.then(|| names::token(&Listing { stream, created_at, wanted, after }));
+        let next_token = has_more.then(|| token::encode(&Listing { stream, created_at, wanted, after }));
         Ok(Shards { shards, next_token })
     }
 
     /// Kinesis refuses a token that comes with the first page's fields. Paginators send them, so we do not.
     fn listing(&self, context: &Context<'_>) -> Result<Listing> {
         if let Some(token) = &self.next_token {
-            let listing: Listing = names::state_in(token).ok_or_else(bad_token)?;
+            let listing: Listing = token::decode("NextToken", token)?;
             return context.check_stream_is(&listing.stream).map(|()| listing);
         }
         let (wanted, after) =
@@ -134,10 +135,6 @@ impl ListShards {
             after: after.max(self.exclusive_start_shard_id.map(|shard| shard.0)),
         })
     }
-}
-
-pub(super) fn bad_token() -> Error {
-    Kind::InvalidArgument.because("NextToken is not one that this service gave")
 }
 
 impl ShardFilter {

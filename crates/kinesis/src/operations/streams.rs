@@ -1,32 +1,28 @@
-//! Making, deleting, listing and describing streams.
+//! Making and deleting streams.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::Description;
-use tidelog_protocol::{Autoscale, HashFunction, Retention, Stream, StreamSettings};
+use tidelog_protocol::{Autoscale, HashFunction, Retention, StreamSettings};
 
-use super::settings::{self, Tags};
-use super::shards::Shard;
-use super::{Context, Done, page, page_size};
-use crate::encoding::Time;
+use super::tags::{self, Tags};
+use super::{Context, Done, retention};
 use crate::error::{Kind, Result};
-use crate::names::{self, ShardId};
 
-pub(super) const MAX_SHARDS: u32 = 10_000;
+const MAX_SHARDS: u32 = 10_000;
 /// An on-demand stream starts as one does in Kinesis, and gives each shard the load that it may have there.
 const ON_DEMAND: Autoscale =
     Autoscale { min: 4, max: 4096, records_per_s: Some(1000.0), bytes_per_s: Some(1_000_000.0) };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
-enum Mode {
+pub(super) enum Mode {
     Provisioned,
     OnDemand,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct ModeDetails {
-    stream_mode: Mode,
+pub(super) struct ModeDetails {
+    pub stream_mode: Mode,
 }
 
 #[derive(Debug, Deserialize)]
@@ -51,9 +47,9 @@ impl CreateStream {
             }
         };
         check_shard_count(shards)?;
-        let retention = Retention { age: Some(settings::SHORTEST_RETENTION), bytes: None };
+        let retention = Retention { age: Some(retention::SHORTEST), bytes: None };
         let mut settings = StreamSettings { autoscale, retention, ..StreamSettings::default() };
-        settings::add_tags(&mut settings, self.tags.unwrap_or_default())?;
+        tags::add(&mut settings, self.tags.unwrap_or_default())?;
         // Nodes that are down count too, so an outage never makes for a stream with fewer copies.
         let nodes = admin.status().await?.nodes.len();
         settings.replicas = nodes.min(settings.replicas.into()) as u8;
@@ -74,148 +70,5 @@ impl DeleteStream {
     pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
         context.session.admin.delete_stream(context.stream()?).await?;
         Ok(Done {})
-    }
-}
-
-#[derive(Debug, Deserialize)]
-#[serde(rename_all = "PascalCase")]
-pub(crate) struct ListStreams {
-    limit: Option<u32>,
-    exclusive_start_stream_name: Option<String>,
-    next_token: Option<String>,
-}
-
-#[derive(Serialize)]
-#[serde(rename_all = "PascalCase")]
-pub(super) struct Streams {
-    stream_names: Vec<String>,
-    stream_summaries: Vec<Outline>,
-    has_more_streams: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    next_token: Option<String>,
-}
-
-impl ListStreams {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Streams> {
-        let size = page_size(self.limit, 100)?;
-        let after = match &self.next_token {
-            Some(token) => Some(names::state_in(token).ok_or_else(super::shards::bad_token)?),
-            None => self.exclusive_start_stream_name,
-        };
-        let all = context.session.admin.streams().await?;
-        let (streams, has_more_streams) = page(all.iter().filter(|it| Some(&it.name) > after.as_ref()), size);
-        Ok(Streams {
-            stream_names: streams.iter().map(|stream| stream.name.clone()).collect(),
-            stream_summaries: streams.iter().map(|stream| Outline::of(stream, context)).collect(),
-            has_more_streams,
-            next_token: streams.last().filter(|_| has_more_streams).map(|last| names::token(&last.name)),
-        })
-    }
-}
-
-/// What every account of a stream begins with.
-#[derive(Serialize)]
-#[serde(rename_all = "PascalCase")]
-struct Outline {
-    stream_name: String,
-    #[serde(rename = "StreamARN")]
-    stream_arn: String,
-    /// Each change is complete when its request is answered, and no request has to wait for another's.
-    stream_status: &'static str,
-    stream_mode_details: ModeDetails,
-    stream_creation_timestamp: Time,
-}
-
-impl Outline {
-    fn of(stream: &Stream, context: &Context<'_>) -> Self {
-        let stream_mode =
-            if stream.settings.autoscale.is_some() { Mode::OnDemand } else { Mode::Provisioned };
-        Self {
-            stream_name: stream.name.clone(),
-            stream_arn: context.arn(&stream.name),
-            stream_status: "ACTIVE",
-            stream_mode_details: ModeDetails { stream_mode },
-            stream_creation_timestamp: Time(stream.created_at),
-        }
-    }
-}
-
-#[derive(Serialize)]
-#[serde(rename_all = "PascalCase")]
-pub(super) struct Details<T> {
-    #[serde(flatten)]
-    outline: Outline,
-    retention_period_hours: u64,
-    enhanced_monitoring: [Monitoring; 1],
-    encryption_type: &'static str,
-    #[serde(flatten)]
-    rest: T,
-}
-
-#[derive(Default, Serialize)]
-#[serde(rename_all = "PascalCase")]
-struct Monitoring {
-    shard_level_metrics: Vec<String>,
-}
-
-impl<T> Details<T> {
-    fn of(stream: &Stream, context: &Context<'_>, rest: T) -> Self {
-        Self {
-            outline: Outline::of(stream, context),
-            retention_period_hours: settings::retention_hours(&stream.settings),
-            enhanced_monitoring: Default::default(),
-            encryption_type: "NONE",
-            rest,
-        }
-    }
-}
-
-#[derive(Serialize)]
-pub(super) enum Described {
-    StreamDescription(Details<Shards>),
-    StreamDescriptionSummary(Details<Counts>),
-}
-
-#[derive(Debug, Deserialize)]
-#[serde(rename_all = "PascalCase")]
-pub(crate) struct DescribeStream {
-    limit: Option<u32>,
-    exclusive_start_shard_id: Option<ShardId>,
-}
-
-#[derive(Serialize)]
-#[serde(rename_all = "PascalCase")]
-pub(super) struct Shards {
-    shards: Vec<Shard>,
-    has_more_shards: bool,
-}
-
-impl DescribeStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Described> {
-        let (size, after) = (page_size(self.limit, 100)?, self.exclusive_start_shard_id.map(|shard| shard.0));
-        let Description { stream, partitions, .. } =
-            context.session.admin.describe(context.stream()?, true).await?;
-        let later = partitions.iter().map(|status| &status.partition).filter(|it| Some(it.id) > after);
-        let (shards, has_more_shards) = page(later.map(Shard::from), size);
-        Ok(Described::StreamDescription(Details::of(&stream, context, Shards { shards, has_more_shards })))
-    }
-}
-
-#[derive(Debug, Deserialize)]
-pub(crate) struct DescribeStreamSummary {}
-
-#[derive(Serialize)]
-#[serde(rename_all = "PascalCase")]
-pub(super) struct Counts {
-    open_shard_count: usize,
-    consumer_count: usize,
-}
-
-impl DescribeStreamSummary {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Described> {
-        let Description { stream, partitions, .. } =
-            context.session.admin.describe(context.stream()?, false).await?;
-        let counts = Counts { open_shard_count: partitions.len(), consumer_count: 0 };
-        Ok(Described::StreamDescriptionSummary(Details::of(&stream, context, counts)))
     }
 }
