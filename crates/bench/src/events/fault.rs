@@ -56,7 +56,9 @@ impl Director {
         self.change_victims(|all| {
             all.retain(|victim| victim.action != event.action || !nodes.contains(&victim.node))
         });
-        undone.map(|()| happening)
+        undone?;
+        stage.say(format_args!("    * {} is over: {}", event.action, happening.nodes.join(", ")));
+        Ok(happening)
     }
 
     fn change_victims(&self, change: impl FnOnce(&mut Vec<Victim>)) {

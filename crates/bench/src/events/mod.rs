@@ -171,7 +171,8 @@ impl Director {
     }
 
     fn announce(&self, Happening { action, target, nodes, detail, .. }: &Happening) {
-        let whom = (action.is_fault() && *target != Target::Any).then(|| target.to_string());
+        let whom =
+            (action.is_fault() && !matches!(target, Target::Any | Target::Last)).then(|| target.to_string());
         let words: Vec<_> = whom.iter().chain(nodes).chain(detail).map(String::as_str).collect();
         self.stage.say(format_args!("    * {action}: {}", words.join(", ")));
     }

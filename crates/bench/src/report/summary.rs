@@ -25,7 +25,7 @@ impl fmt::Display for Report {
 
 impl Report {
     fn write_phases(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let header = "phase\tsaved/s\tdelivered/s\tack p99\tdelivery p50\tp99\tstall ms\tpartitions\tsplits\tmerges\tcores\tMB";
+        let header = "phase\tsaved/s\tdelivered/s\tack p99 ms\tdelivery p50\tp99 ms\tstall ms\tpartitions\tsplits\tmerges\tcores\tMB";
         let rows = self.phases.iter().map(|phase| {
             let rates = [phase.saved_per_s, phase.delivered_per_s].map(thousands);
             let waits = [

@@ -1,22 +1,22 @@
-//! The coordinator's workers: hiring them, their clocks, and orders to them.
+//! The coordinator's workers: hiring them, and orders to them.
 
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::sync::{Mutex, Semaphore};
 
+use super::interview::{Applicant, interview};
 use super::{Options, Stage, staffing};
-use crate::clock::{self, Clock};
+use crate::clock::Clock;
 use crate::fleet::Shard;
-use crate::link::{self, Inbox, News, Order, Outbox, Role, Share};
+use crate::link::{Inbox, News, Order, Outbox, Role, Share};
 use crate::workload::Workload;
 
-const CLOCK_PROBES: usize = 32;
-const INTERVIEWS_AT_ONCE: usize = 16;
 const LOCAL_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
@@ -42,36 +42,20 @@ impl Crew {
     /// Starts workers, or waits for them to join. Each one's inbox is for [`listen`].
     pub async fn hire(workload: &Workload, options: &Options, clock: Clock) -> Result<(Self, Vec<Inbox>)> {
         let places = staffing::places(workload, options)?;
-        let own = TcpListener::bind("127.0.0.1:0").await?;
-        let mut processes = Vec::new();
-        while options.listener.is_none() && processes.len() < places.len() {
-            let mut command = Command::new(&options.program);
-            command.args(["bench", "--join", &own.local_addr()?.to_string()]);
-            processes.push(command.stdin(Stdio::null()).process_group(0).kill_on_drop(true).spawn()?);
-        }
-        // Hundreds of workers, questioned one after another, would take most of a minute.
-        let (mut interviews, turns) = (Vec::new(), Arc::new(Semaphore::new(INTERVIEWS_AT_ONCE)));
-        for _ in &places {
-            let (stream, address) = match &options.listener {
-                Some(listener) => listener.accept().await?,
-                None => tokio::time::timeout(LOCAL_PATIENCE, own.accept())
-                    .await
-                    .context("a worker did not start")??,
-            };
-            let ((mut inbox, outbox), turn) = (link::open(stream)?, turns.clone().acquire_owned().await?);
-            let interview = tokio::spawn(async move {
-                let offset = compare_clocks(&mut inbox, &outbox).await;
-                drop(turn);
-                (inbox, outbox, offset)
-            });
-            interviews.push((address.ip(), interview));
-        }
+        let (processes, mut interviews) = match &options.listener {
+            Some(listener) => (Vec::new(), interview(listener, places.len(), Duration::MAX).await?),
+            None => {
+                let listener = TcpListener::bind("127.0.0.1:0").await?;
+                let start = |_| start_worker(&options.program, &listener);
+                let processes = places.iter().map(start).collect::<Result<_>>()?;
+                (processes, interview(&listener, places.len(), LOCAL_PATIENCE).await?)
+            }
+        };
         // The places alternate, so each machine gets its share of both kinds of work.
         interviews.sort_by_key(|(machine, _)| *machine);
         let (mut hands, mut inboxes, mut clock_error_ns) = (Vec::new(), Vec::new(), 0);
         for ((role, shard), (_, interview)) in places.into_iter().zip(interviews) {
-            let (inbox, outbox, offset) = interview.await?;
-            let (ahead_ns, error_ns) = offset?;
+            let Applicant { inbox, outbox, ahead_ns, error_ns } = interview.await??;
             clock_error_ns = clock_error_ns.max(2 * error_ns);
             hands.push(Hand {
                 role,
@@ -123,6 +107,12 @@ impl Crew {
     }
 }
 
+fn start_worker(program: &Path, listener: &TcpListener) -> Result<Child> {
+    let mut command = Command::new(program);
+    command.args(["bench", "--join", &listener.local_addr()?.to_string()]);
+    Ok(command.stdin(Stdio::null()).process_group(0).kill_on_drop(true).spawn()?)
+}
+
 /// Takes in one worker's news. It ends only if the worker dies.
 pub async fn listen(stage: Arc<Stage>, worker: usize, mut inbox: Inbox) -> Result<()> {
     loop {
@@ -133,24 +123,4 @@ pub async fn listen(stage: Arc<Stage>, worker: usize, mut inbox: Inbox) -> Resul
             evidence => tokio::task::block_in_place(|| stage.evidence().add(evidence)),
         }
     }
-}
-
-/// How far the worker's clock is ahead of ours, and the most by which that can be wrong.
-///
-/// Its answer was made between our question and its arrival, so each probe bounds the offset from both
-/// sides. If no offset at all fits every probe, this is our own machine.
-async fn compare_clocks(inbox: &mut Inbox, outbox: &Outbox) -> Result<(i64, u64)> {
-    let (mut least, mut most) = (i64::MIN, i64::MAX);
-    for _ in 0..CLOCK_PROBES {
-        let asked = clock::machine_ns();
-        outbox.send(&Order::TellTime).await?;
-        let News::Time(theirs, version) = inbox.receive().await? else { bail!("that is not a worker") };
-        ensure!(
-            version == crate::version(),
-            "a worker is version {version}, and this is {}",
-            crate::version()
-        );
-        (least, most) = (least.max(theirs - clock::machine_ns()), most.min(theirs - asked));
-    }
-    Ok(if (least..=most).contains(&0) { (0, 0) } else { (least.midpoint(most), least.abs_diff(most) / 2) })
 }

@@ -2,6 +2,7 @@
 
 mod crew;
 mod evidence;
+mod interview;
 mod staffing;
 mod tally;
 
