@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Command;
 use toml::Value;
 
-use crate::Usage;
+use crate::usage::Usage;
 
 /// Gives `parser` the defaults from the file that this process's own command line names, if any.
 pub fn apply(parser: Command) -> Result<Command> {

@@ -7,9 +7,11 @@ mod config_file;
 mod interrupt;
 mod logging;
 mod output;
+mod place;
 mod printer;
 mod session;
 mod units;
+mod usage;
 
 use std::process::ExitCode;
 
@@ -20,6 +22,7 @@ use commands::{
     bench, certs, cluster, completions, consume, credential, demo, group, init, node, partition, produce,
     status, stream,
 };
+use usage::Usage;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -78,11 +81,6 @@ impl Command {
         }
     }
 }
-
-/// The command line is wrong in a way that only the command could see.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Usage(String);
 
 fn main() -> ExitCode {
     let outcome = config_file::apply(Command::command()).and_then(|parser| {

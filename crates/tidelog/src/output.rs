@@ -16,9 +16,10 @@ pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 
-/// Rows whose cells are separated by tabs, printed in columns.
-pub fn table(rows: impl IntoIterator<Item = String>) -> Result<()> {
+/// A header and rows whose cells are separated by tabs, printed in columns.
+pub fn table(header: &str, rows: impl IntoIterator<Item = String>) -> Result<()> {
     let mut columns = TabWriter::new(io::stdout().lock());
+    writeln!(columns, "{header}")?;
     rows.into_iter().try_for_each(|row| writeln!(columns, "{row}"))?;
     Ok(columns.flush()?)
 }

@@ -8,7 +8,8 @@ use anyhow::Result;
 use serde_json::Value;
 use tidelog_client::{Admin, Client, ClientOptions, Credentials};
 
-use crate::{Usage, logging, output, units};
+use crate::usage::Usage;
+use crate::{logging, output, units};
 
 const PATIENCE: Duration = Duration::from_secs(15);
 

@@ -16,6 +16,12 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
         .ok_or("give a positive time, such as 2.5, 500ms, 12h or 30d")
 }
 
+/// How long something is kept. It must have a unit: whoever gives `30` may mean days, and would lose records.
+pub fn age(text: &str) -> Result<Duration, &'static str> {
+    let age = humantime::parse_duration(text).ok();
+    age.filter(|age| !age.is_zero()).ok_or("give a time with its unit, such as 90m, 12h or 30d")
+}
+
 /// A wait that is added to every record's, so it must have a unit, and may be zero.
 pub fn short_wait(text: &str) -> Result<Duration, &'static str> {
     let wait = humantime::parse_duration(text).ok();

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tidelog_bench::{Plan, Report, Workload};
 
-use crate::{Usage, output};
+use crate::output;
+use crate::usage::Usage;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

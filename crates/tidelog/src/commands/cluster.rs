@@ -109,7 +109,7 @@ fn print(cluster: &mut Cluster, json: bool) -> Result<()> {
     let rows = nodes.map(|(node, pid)| {
         format!("{}\t{}\t{}\t{}", node.listen, node.url(), output::list(pid), node.log_path().display())
     });
-    output::table(["NODE\tHTTP\tPID\tLOG".into()].into_iter().chain(rows))?;
+    output::table("NODE\tHTTP\tPID\tLOG", rows)?;
     output::line(format_args!(
         "\nThe cluster is ready. To use it:\n  export TIDELOG_CLUSTER={}",
         cluster.seeds()

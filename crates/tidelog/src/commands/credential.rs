@@ -104,5 +104,5 @@ fn print(credentials: &[Credential], json: bool) -> Result<()> {
     let rows = credentials.iter().map(|Credential { id, name, grants, revoked }| {
         format!("{id}\t{name}\t{}\t{}", if *revoked { "revoked" } else { "valid" }, output::list(grants))
     });
-    output::table(["ID\tNAME\tSTATE\tRIGHTS".into()].into_iter().chain(rows))
+    output::table("ID\tNAME\tSTATE\tRIGHTS", rows)
 }

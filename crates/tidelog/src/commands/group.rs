@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use tidelog_client::{GroupDescription, GroupSummary};
 use tidelog_protocol::HashRange;
 
-use super::consume::Place;
 use crate::output;
+use crate::place::Place;
 use crate::session::Session;
 
 #[derive(Debug, clap::Args)]
@@ -85,7 +85,7 @@ fn print_list(groups: &[GroupSummary], json: bool) -> Result<()> {
     }
     let rows =
         groups.iter().map(|GroupSummary { stream, name, members }| format!("{stream}\t{name}\t{members}"));
-    output::table(["STREAM\tGROUP\tMEMBERS".into()].into_iter().chain(rows))
+    output::table("STREAM\tGROUP\tMEMBERS", rows)
 }
 
 fn for_scripts(group: &GroupDescription) -> Value {
@@ -99,8 +99,11 @@ fn for_scripts(group: &GroupDescription) -> Value {
 fn print_for_people(group: &GroupDescription) -> Result<()> {
     let members = output::count(group.members.len() as u64, "member");
     output::line(format_args!("{members}, about {} behind.", output::count(group.lag, "record")))?;
+    if group.members.is_empty() {
+        return Ok(());
+    }
     let rows = group.members.iter().map(|(member, lag)| {
         format!("{}\t{}\t{lag}\t{}", member.id, member.label.escape_debug(), output::list(&member.owned))
     });
-    output::table(["\nMEMBER\tLABEL\tLAG\tHASHES".into()].into_iter().chain(rows))
+    output::table("\nMEMBER\tLABEL\tLAG\tHASHES", rows)
 }

@@ -7,7 +7,6 @@ pub mod completions;
 pub mod consume;
 pub mod credential;
 pub mod demo;
-mod force_seal;
 pub mod group;
 pub mod init;
 pub mod node;

@@ -47,8 +47,8 @@ fn print_for_people(status: &ClusterStatus) -> Result<()> {
     let verdict = if status.problems.is_empty() { "is healthy." } else { "is not healthy:" };
     output::line(format_args!("Cluster {} {verdict}", status.cluster))?;
     status.problems.iter().try_for_each(|problem| output::line(format_args!("  - {problem}")))?;
-    let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING".to_owned();
-    output::table([header].into_iter().chain(status.nodes.iter().map(|node| row(status, node))))
+    let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING";
+    output::table(header, status.nodes.iter().map(|node| row(status, node)))
 }
 
 fn row(status: &ClusterStatus, node: &NodeStatus) -> String {

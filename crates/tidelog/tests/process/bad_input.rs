@@ -130,6 +130,8 @@ fn wrong_usage_exits_with_2_and_a_missing_cluster_with_1() {
         ("frobnicate", "unrecognized"),
         ("stream create s --autoscale 9..2", "MIN..MAX"),
         ("stream create s --partitions 0", "--partitions"),
+        ("stream create s --retention 30", "unit"),
+        ("stream configure s", "--retention"),
         ("consume s --range 9..2", "FIRST..LAST"),
         ("partition split s 1 --at xyz", "hex"),
         ("node", "--dir"),

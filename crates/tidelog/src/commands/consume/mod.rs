@@ -7,12 +7,13 @@ mod lines;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::{Client, Error, Start};
+use tidelog_client::{Client, Error};
 use tidelog_protocol::HashRange;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::interrupt::Interrupt;
 use crate::output;
+use crate::place::Place;
 use crate::session::Session;
 use lines::Lines;
 
@@ -39,35 +40,6 @@ pub struct Args {
     eager: bool,
     #[command(flatten)]
     session: Session,
-}
-
-/// A place in a stream.
-#[derive(Debug, clap::Args)]
-pub struct Place {
-    /// Where to begin, if no checkpoint or group says
-    #[arg(long, value_enum, default_value = "start")]
-    from: Origin,
-    /// Go on after the records that this token covers
-    #[arg(long, value_name = "TOKEN", allow_hyphen_values = true)]
-    checkpoint: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Origin {
-    /// The oldest record that is kept
-    Start,
-    /// After every record that is saved so far
-    End,
-}
-
-impl Place {
-    pub fn start(&self) -> Result<Start> {
-        Ok(match (&self.checkpoint, self.from) {
-            (Some(token), _) => Start::Checkpoint(token.parse()?),
-            (None, Origin::Start) => Start::Earliest,
-            (None, Origin::End) => Start::Latest,
-        })
-    }
 }
 
 pub async fn run(args: Args) -> Result<()> {

@@ -13,7 +13,8 @@ use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
 use tidelog_server::{NodeConfig, Options, Routes, Security};
 
-use crate::{Usage, logging, session, units};
+use crate::usage::Usage;
+use crate::{logging, session, units};
 
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]

@@ -22,9 +22,9 @@ pub fn print(description: Description, json: bool) -> Result<()> {
         answer["partitions"] = partitions.iter().map(|status| for_scripts(status, &addresses)).collect();
         return output::line(answer);
     }
-    output::table([settings::HEADER.into(), settings::row(&stream)])?;
-    let header = "\nID\tSTATE\tHASHES\tOFFSETS\tRECORDS/S\tPARENTS\tLEADER\tREPLICAS".to_owned();
-    output::table([header].into_iter().chain(partitions.iter().map(|status| row(status, &addresses))))
+    output::table(settings::HEADER, [settings::row(&stream)])?;
+    let header = "\nID\tSTATE\tHASHES\tOFFSETS\tRECORDS/S\tPARENTS\tLEADER\tREPLICAS";
+    output::table(header, partitions.iter().map(|status| row(status, &addresses)))
 }
 
 fn for_scripts(status: &PartitionStatus, addresses: &Addresses) -> Value {

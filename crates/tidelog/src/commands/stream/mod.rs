@@ -52,6 +52,7 @@ enum Action {
         key: String,
     },
     /// Change some of a stream's settings, and keep the rest
+    #[command(mut_group("Settings", |settings| settings.required(true)))]
     Configure {
         /// The stream's name
         stream: String,
@@ -94,7 +95,7 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             if session.json {
                 return streams.iter().try_for_each(|stream| output::line(settings::for_scripts(stream)));
             }
-            output::table([settings::HEADER.into()].into_iter().chain(streams.iter().map(settings::row)))
+            output::table(settings::HEADER, streams.iter().map(settings::row))
         }
         Action::Describe { stream, lineage } => {
             describe::print(admin.describe(&stream, lineage).await?, session.json)

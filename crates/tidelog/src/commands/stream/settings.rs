@@ -6,7 +6,8 @@ use bytesize::ByteSize;
 use serde_json::{Value, json};
 use tidelog_protocol::{Autoscale, HashFunction, Stream, StreamSettings};
 
-use crate::{Usage, output, units};
+use crate::usage::Usage;
+use crate::{output, units};
 
 /// The target of a stream that autoscales and names none.
 const DEFAULT_RECORDS_PER_S: f64 = 10_000.0;
@@ -31,7 +32,7 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES_PER_S", value_parser = units::bytes)]
     partition_byte_rate: Option<u64>,
     /// Delete records older than this, such as 30d, or `off` [default: off]
-    #[arg(long, value_name = "TIME", value_parser = or_off(units::duration))]
+    #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     retention: Option<OrOff<Duration>>,
     /// Delete the oldest records beyond this size, such as 500GB, or `off` [default: off]
     #[arg(long, value_name = "SIZE", value_parser = or_off(units::bytes))]
@@ -41,7 +42,7 @@ pub struct Settings {
     roll_bytes: Option<u64>,
     /// Forget the key_seq of a key that has been silent this long by its leader's clock, or `off`. A later resend
     /// is then stored again [default: off]
-    #[arg(long, value_name = "TIME", value_parser = or_off(units::duration))]
+    #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     key_expiry: Option<OrOff<Duration>>,
 }
 

@@ -1,5 +1,7 @@
 //! `tidelog partition split | merge | roll | force-seal`
 
+mod force_seal;
+
 use anyhow::{Result, bail};
 use serde_json::json;
 use tidelog_client::Error;
@@ -67,7 +69,7 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
         }
         Action::Roll { stream, id } => reshard(&session, &stream, Reshard::Roll(PartitionId(id))).await,
         Action::ForceSeal { stream, id, accept_loss } => {
-            super::force_seal::run(&session, &stream, PartitionId(id), accept_loss).await
+            force_seal::run(&session, &stream, PartitionId(id), accept_loss).await
         }
     }
 }
