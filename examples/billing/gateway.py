@@ -40,5 +40,5 @@ def main(stream: str) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--stream", default="readings")
+    parser.add_argument("--stream", default="distances")
     main(parser.parse_args().stream)

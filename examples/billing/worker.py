@@ -55,7 +55,7 @@ def main(stream: str, path: str, until_end: bool) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--stream", default="readings")
+    parser.add_argument("--stream", default="distances")
     parser.add_argument("--database", default="billing.db")
     parser.add_argument("--until-end", action="store_true", help="stop once all saved so far is billed")
     args = parser.parse_args()

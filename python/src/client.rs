@@ -10,7 +10,7 @@ use tidelog_client::{ClientOptions, Credentials, Error, GroupOptions, PoolOption
 use crate::call::Call;
 use crate::errors::{self, raise};
 use crate::producer::Producer;
-use crate::reader::{Member, Reader, parse_checkpoint};
+use crate::reader::{Member, Reader};
 
 #[pyclass(frozen)]
 pub struct Client(tidelog_client::Client);
@@ -79,7 +79,9 @@ fn parse_start(start: &str) -> PyResult<Start> {
     match start {
         "earliest" => Ok(Start::Earliest),
         "latest" => Ok(Start::Latest),
-        token => parse_checkpoint(token).map(Start::Checkpoint),
+        token => token.parse().map(Start::Checkpoint).map_err(|_| {
+            errors::BadCheckpoint::new_err(r#"`start` is "earliest", "latest" or a whole checkpoint"#)
+        }),
     }
 }
 

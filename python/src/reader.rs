@@ -28,6 +28,10 @@ impl<T> Exclusive<T> {
         OwnedMutexGuard::try_map(self.slot()?, Option::as_mut)
             .map_err(|_| errors::Closed::new_err("the reader is closed"))
     }
+
+    fn close(&self) -> PyResult<()> {
+        self.slot().map(|mut slot| *slot = None)
+    }
 }
 
 #[pyclass(frozen)]
@@ -51,7 +55,7 @@ impl Reader {
     }
 
     fn close(&self) -> PyResult<()> {
-        self.0.slot().map(|mut slot| *slot = None)
+        self.0.close()
     }
 }
 
@@ -95,11 +99,11 @@ impl Member {
     }
 
     fn abandon(&self) -> PyResult<()> {
-        self.0.slot().map(|mut slot| *slot = None)
+        self.0.close()
     }
 }
 
-pub fn parse_checkpoint(token: &str) -> PyResult<Checkpoint> {
+fn parse_checkpoint(token: &str) -> PyResult<Checkpoint> {
     token.parse().map_err(|damaged: DamagedCheckpoint| errors::BadCheckpoint::new_err(damaged.to_string()))
 }
 

@@ -72,7 +72,10 @@ class MemberBase:
 def as_bytes(data: bytes | str) -> bytes:
     if isinstance(data, str):
         return data.encode()
-    return data if isinstance(data, bytes) else bytes(memoryview(data))
+    try:
+        return data if isinstance(data, bytes) else bytes(memoryview(data))
+    except TypeError:
+        raise TypeError(f"a key or value is bytes or str, not {type(data).__name__}") from None
 
 
 def as_records(rows: Iterable[Iterable[Any]]) -> list[Record]:

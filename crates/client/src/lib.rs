@@ -1,4 +1,11 @@
 //! Write to, read from and administer a tidelog cluster.
+//!
+//! Everything starts from a [`Client`]. It gives a [`Producer`] to write with, a [`Reader`] to read alone, a
+//! [`GroupMember`] to share a stream with other processes, and an [`Admin`] for the rest.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/tour.rs")]
+//! ```
 
 pub mod machine;
 
