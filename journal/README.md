@@ -1,7 +1,8 @@
 # The journal
 
 Why tidelog is the way it is. An entry gives a problem, the options that were tried with their numbers, and the guesses
-that were wrong. Each was written when its decision was made, so [the docs](../README.md#more) win where they differ.
+that were wrong. Each was written when its decision was made, unless it says otherwise, so
+[the docs](../README.md#more) win where they differ.
 Most timings here were taken on a busy machine: [performance](../docs/performance.md) has the careful ones.
 
 [The glossary](../docs/glossary.md) has the words that entries take for granted. *Earlier measurements* are those of small
@@ -19,6 +20,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Forcing a seal: in the map, not in the group](force-seal.md)
 - Bugs:
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
+  - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)
   - [A follower stayed loyal to a leader that had resigned](bugs/follower-loyal-to-a-leader-that-resigned.md)
   - [A full follower refused the only entries that could empty it](bugs/follower-full-of-uncommitted-entries.md)
@@ -51,14 +53,17 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 ## Reading
 
 - [Reading through lineage](reading-through-lineage.md)
+- [Offsets run on, so a checkpoint names no partition](offsets-run-on.md)
 - [Consumer groups](consumer-groups.md)
 - Bugs:
   - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
+  - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
 
 ## Disks
 
 - [How a node lays out its disk](storage-layout.md)
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
+- [Old disks: ask after every start, and have peers remember](old-disks.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
@@ -83,6 +88,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - Bugs:
   - [A node that was only partly cut off stopped writes](bugs/partly-cut-off-node.md)
   - [Two healthy nodes could not keep a link](bugs/old-connection-hid-the-new-one.md)
+  - [Moving a leader for balance cost more than a crash](bugs/balance-cost-more-than-a-crash.md)
   - [A storm of TLS handshakes fed itself](bugs/handshake-storm.md)
   - [One machine got two of three votes](bugs/one-machine-got-two-votes.md)
   - [One slow clock could have retention delete new records](bugs/one-slow-clock-deleted-history.md)
@@ -130,10 +136,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
   - [What the audit still finds](bugs/what-the-audit-still-finds.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
-  - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
-  - [Moving a leader for balance cost more than a crash](bugs/balance-cost-more-than-a-crash.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
-  - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)
