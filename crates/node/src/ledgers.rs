@@ -111,6 +111,7 @@ impl Node {
     /// Gives `request` to its shard's coordinator, or moves it one step closer.
     pub(crate) fn ask_coordinator(&mut self, hops: u8, call: Call, request: GroupRequest) {
         let number = request.shard(LEDGER_SHARDS);
+        self.refer_group_call(call, number);
         let (log, shard, base) =
             (LogId::Ledger(number), &mut self.ledgers.shards[number as usize], &mut self.base);
         if let Some((coordinator, _)) = shard.seat.office_mut() {

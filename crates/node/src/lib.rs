@@ -29,6 +29,7 @@ mod node;
 mod partitions;
 mod peers;
 mod redirects;
+mod referrals;
 mod reporting;
 mod routing;
 mod seat;

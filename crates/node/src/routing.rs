@@ -37,6 +37,7 @@ impl Node {
         if self.partitions.replica(id).is_some_and(|replica| replica.is_final()) {
             return self.redirect(errand);
         }
+        self.refer_errand(&errand);
         match self.map.map().standing(id) {
             Standing::Open(Partition { replicas, .. })
             | Standing::Reserved(_, tidelog_protocol::Child { replicas, .. }) => {

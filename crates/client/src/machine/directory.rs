@@ -30,6 +30,8 @@ pub(super) struct Directory {
     /// The last is the present home.
     lap: Vec<Try>,
     appointed: Option<Try>,
+    /// The node that the present home last referred a call to.
+    recommended: Option<Address>,
 }
 
 #[derive(Debug)]
@@ -49,7 +51,14 @@ impl Try {
 impl Directory {
     pub fn new(seeds: Arc<[Address]>) -> Self {
         assert!(!seeds.is_empty(), "a client needs at least one seed");
-        Self { seeds, contacts: Vec::new(), last_named: 0, lap: Vec::new(), appointed: None }
+        Self {
+            seeds,
+            contacts: Vec::new(),
+            last_named: 0,
+            lap: Vec::new(),
+            appointed: None,
+            recommended: None,
+        }
     }
 
     /// How many nodes there are to choose from.
@@ -89,14 +98,23 @@ impl Directory {
         self.appointed = Some(Try::new(contact.address, Some(contact.zone)));
     }
 
+    /// Has the next try go to `address`, unless that has been tried in this lap.
+    pub fn recommend(&mut self, address: Address) {
+        if self.lap.len() < CONTACTS_A_LAP && self.lap.iter().all(|tried| tried.address != address) {
+            self.recommended = Some(address);
+        }
+    }
+
     /// The node to try now.
     pub fn next(&mut self, random: &mut Random) -> Address {
-        let next = self.appointed.take().or_else(|| self.untried(random)).unwrap_or_else(|| {
-            if self.lap.len() >= CONTACTS_A_LAP {
-                self.begin_lap();
-            }
-            self.untried(random).unwrap_or_else(|| Try { is_cut_off: false, ..self.lap.remove(0) })
-        });
+        let recommended = self.recommended.take().map(|address| Try::new(address, None));
+        let next =
+            self.appointed.take().or(recommended).or_else(|| self.untried(random)).unwrap_or_else(|| {
+                if self.lap.len() >= CONTACTS_A_LAP {
+                    self.begin_lap();
+                }
+                self.untried(random).unwrap_or_else(|| Try { is_cut_off: false, ..self.lap.remove(0) })
+            });
         let address = next.address.clone();
         self.lap.push(next);
         address

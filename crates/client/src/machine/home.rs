@@ -151,6 +151,11 @@ impl Home {
         self.conn().filter(|_| self.has_spoken)
     }
 
+    /// Whether it may talk to other nodes than the one that it was given.
+    pub fn may_roam(&self) -> bool {
+        self.discovery != Discovery::Off
+    }
+
     /// The last thing that went wrong, in words for a person.
     pub fn trouble(&self) -> &str {
         self.trouble.as_deref().unwrap_or("the node has not answered yet")
@@ -189,6 +194,8 @@ impl Home {
             }
             NodeFrame::Pong => self.backoff.reset(),
             NodeFrame::Pending(id) => self.calls.on_pending(now, id),
+            NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),
+            NodeFrame::Referral(_) => {}
             NodeFrame::Slow => self.escape(now, net),
             NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
                 if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }) = frame {
@@ -280,7 +287,7 @@ impl Home {
     }
 
     fn ask_for_members(&mut self, net: &mut dyn Network) {
-        if let Some(conn) = self.conn().filter(|_| self.discovery != Discovery::Off) {
+        if let Some(conn) = self.conn().filter(|_| self.may_roam()) {
             let id = *self.members_call.insert(self.calls.fresh_id());
             net.send(conn, &ClientFrame::Call(id, Request::Members));
         }

@@ -154,8 +154,7 @@ impl Links {
     /// says is silent counts too, until it answers here. The map may be old, so it is still tried as a last
     /// resort.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        let is_presumed_dead = self.silent.contains(&node) && node != self.me.id && !self.is_connected(node);
-        is_presumed_dead || self.shunned.contains(&node) || self.has_stalled(node)
+        self.is_presumed_dead(node) || self.shunned.contains(&node) || self.has_stalled(node)
     }
 
     /// The peers that are connected and answering.

@@ -1,8 +1,8 @@
 //! Looking over all the links, as time passes and as the map changes.
 
 use tidelog_control::Map;
-use tidelog_protocol::marks;
 use tidelog_protocol::net::Network;
+use tidelog_protocol::{NodeId, marks};
 
 use super::{Interest, LinkEvent, Links};
 
@@ -57,17 +57,34 @@ impl Links {
     /// A peer has fallen silent, and it may be this node that is cut off. Calm links would hide that for long,
     /// and clients would be kept waiting here. So the voters are checked now, and all if no other is being heard.
     fn check_for_isolation(&mut self) {
-        let mut doubted: Vec<_> = self.voters.iter().copied().filter(|voter| *voter != self.me.id).collect();
+        let mut doubted = self.voters.clone();
         if !self.links.values().any(|link| link.pulse.is_confirmed(self.now)) {
             doubted.extend(self.connected());
         }
-        doubted.into_iter().for_each(|node| _ = self.link(node, Interest::Message));
+        doubted.into_iter().for_each(|node| self.check(node));
     }
 
     /// Whether it is in touch with the heart of the cluster, as far as it knows.
     pub fn reaches_most_voters(&self) -> bool {
         self.voters.iter().filter(|voter| !self.is_reachable(**voter)).count()
             <= self.voters.len().saturating_sub(1) / 2
+    }
+
+    /// Whether `node` is more likely out of reach than not.
+    pub fn seems_lost(&self, node: NodeId) -> bool {
+        !self.is_reachable(node) || self.is_overdue(node) || self.is_presumed_dead(node)
+    }
+
+    /// Whether the map says that `node` is silent, and it has not answered here.
+    pub(super) fn is_presumed_dead(&self, node: NodeId) -> bool {
+        self.silent.contains(&node) && node != self.me.id && !self.is_connected(node)
+    }
+
+    /// Finds out at once whether `node` answers.
+    pub fn check(&mut self, node: NodeId) {
+        if node != self.me.id {
+            self.link(node, Interest::Message);
+        }
     }
 
     /// A shunned node has no work to be judged by. So it keeps a few peers timing it, and stays shunned for

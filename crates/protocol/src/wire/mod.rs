@@ -13,6 +13,8 @@ mod read;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Address;
+
 pub use admin::*;
 pub use call::*;
 pub use greeting::*;
@@ -59,4 +61,6 @@ pub enum NodeFrame {
     Slow,
     /// The call has reached the one who will answer it, which may take a while.
     Pending(CallId),
+    /// A call has met a node that is cut off from those who could answer it. The one at this address may not be.
+    Referral(Address),
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{HashRange, NodeId, Offset, PartitionId, ProducerId, StreamId};
+use crate::{Address, HashRange, NodeId, Offset, PartitionId, ProducerId, StreamId};
 
 /// One producer's dealings with one partition, in which its records are numbered from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +103,9 @@ pub enum Verdict {
     Denied(String),
     /// The probe has reached the leader, and will be answered after the entries that are ahead of it.
     Pending,
+    /// The probe has met a node that reaches no majority of the partition's replicas. The one at this address
+    /// may. It is only advice, and says nothing of any attempt.
+    Referral(Address),
 }
 
 impl Verdict {

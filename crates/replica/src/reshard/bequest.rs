@@ -10,6 +10,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use tidelog_consensus::Round;
 use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
 use super::{Signal, Turn};
@@ -30,6 +31,8 @@ pub(super) struct Bequest {
     base_bytes: usize,
     earlier_changes: usize,
     heirs: Vec<Heir>,
+    /// Asked for as it began, and answered while the children elect their leaders.
+    round: Round,
 }
 
 struct Heir {
@@ -60,7 +63,7 @@ impl Heir {
 }
 
 impl Bequest {
-    pub fn begin(intent: &Intent, turn: &Turn<'_>) -> Self {
+    pub fn begin(intent: &Intent, turn: &mut Turn<'_>) -> Self {
         let heir = |child: &tidelog_protocol::Child| Heir {
             id: child.id,
             range: child.range,
@@ -75,6 +78,7 @@ impl Bequest {
             base_bytes: turn.state.keys.encoded().len(),
             earlier_changes: turn.state.keys.changes().len(),
             heirs: intent.children.iter().map(heir).collect(),
+            round: turn.group.confirm_leadership(),
         }
     }
 
@@ -118,9 +122,14 @@ impl Bequest {
         }
     }
 
-    /// Whether stopping writes now would leave only a small last piece for every child.
+    /// Whether writes may be stopped now. That must leave only a small last piece for every child.
+    ///
+    /// The followers must also have answered since the reshard began. Behind a one-way cut they would commit the
+    /// stop under another leader, who cannot reach the other partitions.
     pub fn is_nearly_done(&self, turn: &Turn<'_>) -> bool {
-        self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
+        let is_followed = turn.group.is_confirmed(self.round)
+            || !marks::rule("a parent hears from its followers before it stops writes");
+        is_followed && self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
     }
 
     /// All that `child` still lacks, if that is little. Only for a parent that has stopped taking writes.

@@ -26,7 +26,7 @@ pub(crate) struct Worker {
     /// The least offset that it may be given for each hash.
     next: RangeMap<Offset>,
     /// What it has asked to have committed.
-    committing: Option<Vec<Checkpoint>>,
+    pub committing: Option<Vec<Checkpoint>>,
     is_leaving: bool,
     has_stopped: bool,
 }

@@ -33,6 +33,11 @@ impl World {
         self.wake(Host::Worker(index));
     }
 
+    /// Whether a worker is still waiting for the commit that it last asked for.
+    pub fn is_committing(&self, index: usize) -> bool {
+        self.workers[index].committing.is_some()
+    }
+
     /// Has a worker commit and leave its group.
     pub fn dismiss_worker(&mut self, index: usize) {
         tracing::info!("worker{index} leaves");

@@ -155,20 +155,36 @@ fn an_operators_home_is_a_voter_that_cannot_reach_the_controller() {
     });
 }
 
+/// Leaves the voters and the replicas together, and every other node with only one to talk to.
+fn cut_off_in_pairs(s: &mut Stage) {
+    let needed: [[_; 3]; 2] = [s.members(METADATA), s.members(P1)];
+    let (core, rest): (Vec<_>, Vec<_>) = s.nodes().partition(|node| needed.as_flattened().contains(node));
+    for pair in rest.chunks(2) {
+        let others = core.iter().chain(&rest).filter(|node| !pair.contains(node));
+        let [pair, others] = [pair.to_vec(), others.copied().collect()]
+            .map(|nodes| nodes.into_iter().map(Host::Node).collect::<Vec<_>>());
+        s.cut(&pair, &others);
+    }
+}
+
 #[test]
 fn most_homes_are_cut_off_from_the_few_nodes_that_matter() {
-    Scenario::of(12, 1).needs("a node tells its clients that it is cut off").play(|s| {
+    Scenario::of(12, 1).play(|s| {
         let mut fleet = Fleet::start(s, 48, 0);
-        let needed: [[_; 3]; 2] = [s.members(METADATA), s.members(P1)];
-        let (core, rest): (Vec<_>, Vec<_>) = s.nodes().partition(|node| needed.as_flattened().contains(node));
-        for pair in rest.chunks(2) {
-            let others = core.iter().chain(&rest).filter(|node| !pair.contains(node));
-            let [pair, others] = [pair.to_vec(), others.copied().collect()]
-                .map(|nodes| nodes.into_iter().map(Host::Node).collect::<Vec<_>>());
-            s.cut(&pair, &others);
-        }
+        cut_off_in_pairs(s);
         let wait = fleet.round(s);
         s.expect(Promise::Majority, wait <= secs(5), format_args!("some gateway waits for {wait:?}"));
+    });
+}
+
+#[test]
+fn most_homes_are_cut_off_from_the_controller() {
+    Scenario::of(12, 1).needs("a node tells its clients that it is cut off").play(|s| {
+        cut_off_in_pairs(s);
+        for stream in 0..16 {
+            s.seat_operator(None);
+            s.create(&format!("stream-{stream}"));
+        }
     });
 }
 

@@ -43,9 +43,10 @@ fn a_new_leader_goes_from_a_void_freeze_to_a_live_one_in_one_turn() {
         let decider = s.leader(P1);
         s.assume(heir != decider);
         let [late_freeze, _] = abort_unheard(s);
-        let (freeze, seal) = (s.hold(signals!(Freeze)), s.hold(acks(P1)));
+        let freeze = s.hold(signals!(Freeze));
         let merge = s.merge(P1, P2);
         s.catch(freeze);
+        let seal = s.hold(acks(P1));
         s.deliver(late_freeze);
         s.wait(ms(1));
         s.release(freeze);

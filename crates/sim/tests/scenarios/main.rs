@@ -23,6 +23,7 @@ mod readers;
 mod script;
 mod sealing;
 mod seats;
+mod sides;
 mod slowness;
 mod starving;
 mod votes_and_zones;

@@ -7,6 +7,7 @@
 //! Producers share nothing that they know. Each has its own sessions and its own routes, and after the
 //! first look-up of its stream it learns only from its own receipts.
 
+mod bypasses;
 mod direct;
 mod holdups;
 mod lane;
@@ -28,6 +29,7 @@ use tidelog_protocol::{Instant, Now, codec};
 
 use super::{Answer, Home};
 use crate::{Outcome, Reason, Write};
+use bypasses::Bypasses;
 use direct::Direct;
 use lanes::Lanes;
 use pending::Buffer;
@@ -93,6 +95,7 @@ pub struct Pool<T = u64> {
     /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the home.
     send_at: Instant,
     direct: Direct,
+    bypasses: Bypasses,
     producers: Producers<T>,
     lanes: Lanes<T>,
     buffer: Buffer<T>,
@@ -114,6 +117,7 @@ impl<T> Pool<T> {
             linger: options.linger,
             send_at: Instant(0),
             direct: Direct::new(options.routing),
+            bypasses: Bypasses::default(),
             producers: Producers::new(),
             lanes: Lanes::new(),
             buffer: Buffer::new(options.buffer_bytes),
@@ -249,14 +253,17 @@ impl<T> Endpoint for Pool<T> {
         if let NodeFrame::Denied(why) = &frame {
             self.on_denied(why);
         }
+        if self.bypasses.heard(conn) {
+            self.lanes.probe_all();
+        }
         if let Some(NodeFrame::Receipt(receipt)) = self.home.receive(now.instant, conn, frame, net) {
-            self.on_receipt(now.instant, receipt, net);
+            self.on_receipt(now.instant, conn, receipt, net);
         }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.home.on_closed(now, conn, net);
-        if self.direct.shun(now.instant, conn, net) {
+        if self.direct.shun(now.instant, conn, net) || self.bypasses.on_closed(conn) {
             self.lanes.probe_all();
         }
     }
@@ -278,7 +285,12 @@ impl<T> Endpoint for Pool<T> {
         self.time_out_lanes(now, net);
         // While records only linger, the home owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && self.lanes.flowing_lanes() == 0;
-        let mut wake = self.home.tend(now, !self.lanes.is_empty() && !only_lingers, net);
+        let is_waiting = !self.lanes.is_empty() && !only_lingers;
+        let (bypasses_due, has_lost_one) = self.bypasses.tend(now, is_waiting, net);
+        if has_lost_one {
+            self.lanes.probe_all();
+        }
+        let mut wake = self.home.tend(now, is_waiting, net).min(bypasses_due);
         if let Some(conn) = self.home.proven_conn() {
             if self.sent_on.replace(conn) != Some(conn) {
                 self.lanes.probe_all();

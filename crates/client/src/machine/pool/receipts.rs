@@ -1,6 +1,6 @@
 //! What a producer does about each verdict.
 
-use tidelog_protocol::net::Network;
+use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Receipt, Refusal, Routes, Verdict};
 use tidelog_protocol::{Instant, marks};
 
@@ -13,11 +13,19 @@ impl<T> Pool<T> {
     pub(super) fn on_receipt(
         &mut self,
         now: Instant,
+        conn: ConnId,
         Receipt { session, verdict }: Receipt,
         net: &mut dyn Network,
     ) {
         // A gap shows only that there is a leader. One with no room gives that answer too.
-        if !matches!(verdict, Verdict::Pending | Verdict::Gap { .. } | Verdict::Busy | Verdict::Unavailable) {
+        if !matches!(
+            verdict,
+            Verdict::Pending
+                | Verdict::Referral(_)
+                | Verdict::Gap { .. }
+                | Verdict::Busy
+                | Verdict::Unavailable
+        ) {
             self.lanes.release(session.partition);
         }
         let in_flight = self.lanes.flowing_lanes();
@@ -39,8 +47,19 @@ impl<T> Pool<T> {
                 }
             }
             Verdict::Pending => lane.on_pending(now),
+            Verdict::Referral(address) if self.home.may_roam() => {
+                let before = self.bypasses.conn(session.partition);
+                self.bypasses.on_referral(now, (session.partition, conn), &address, net);
+                // Back at the home it waits as usual, or a partition that nobody reaches would go round for ever.
+                if self.bypasses.conn(session.partition).is_some_and(|way| Some(way) != before) {
+                    lane.probe();
+                    self.send_at = now;
+                }
+            }
+            Verdict::Referral(_) => {}
             Verdict::Gap { expected_seq } => {
                 lane.rewind(expected_seq);
+                self.bypasses.on_leader_found(now, session.partition, conn);
                 self.send_at = now;
             }
             Verdict::Sealed { next_seq, routes } => {

@@ -63,7 +63,8 @@ impl<T> Pool<T> {
         let mut has_room = net.backlog(home) < MAX_BACKLOG_BYTES;
         while has_room && let Some(tag) = self.lanes.next_ready(self.window_bytes, self.throttle.lanes()) {
             let batch = self.next_batch(now, tag, &mut scratch);
-            let conn = self.direct.conn(batch.session.partition).unwrap_or(home);
+            let partition = batch.session.partition;
+            let conn = self.direct.conn(partition).or_else(|| self.bypasses.conn(partition)).unwrap_or(home);
             let frame = frames.entry(conn).or_default();
             frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
             frame.batches.push(batch);
@@ -109,6 +110,7 @@ impl<T> Pool<T> {
                 }
             }
             self.send_at = now;
+            self.bypasses.complain(now, lane.partition, lane.stalled_since());
             self.home.complain(now, lane.stalled_since(), net);
             self.lanes.hold_up(tag);
             self.lanes.schedule(tag);

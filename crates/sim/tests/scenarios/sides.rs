@@ -1,0 +1,130 @@
+//! A cut that leaves some majorities on one side and some on the other, while clients reach both. See
+//! `journal/bugs/leaders-on-both-sides-of-a-cut.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_protocol::wire::{AdminChange, Reshard};
+use tidelog_protocol::{Instant, PartitionId};
+use tidelog_sim::{Producer, Progress, WriteId};
+
+use crate::script::*;
+
+const CUT_LASTS: Duration = secs(15);
+const TICK: Duration = ms(200);
+
+/// Every second node, and the rest. Each side has some of every zone.
+fn sides(s: &Stage) -> [Vec<Host>; 2] {
+    [0, 1].map(|side| s.nodes().filter(|node| node % 2 == side).map(Host::Node).collect())
+}
+
+/// Gateways that write all over the stream, a consumer, and a group's member that commits all the time.
+struct Load {
+    producers: Vec<Producer>,
+    consumer: usize,
+    worker: usize,
+    next_van: u32,
+    /// The writes that the consumer has yet to be given, or their producer to answer, and when each was sent.
+    open: VecDeque<(Instant, WriteId)>,
+    committing_since: Instant,
+}
+
+impl Load {
+    fn start(s: &mut Stage) -> Self {
+        let producers = (0..6).flat_map(|_| s.add_gateway(&[STREAM], Default::default(), None)).collect();
+        let (consumer, worker) = (s.read(ReaderOptions::default()), s.add_worker(STREAM, Default::default()));
+        Self { producers, consumer, worker, next_van: 0, open: VecDeque::new(), committing_since: s.now() }
+    }
+
+    /// Goes on for `duration`, and demands that nothing waits for longer than `limit`.
+    fn run(&mut self, s: &mut Stage, duration: Duration, limit: Duration) {
+        let end = s.now() + duration;
+        while s.now() < end {
+            self.act(s);
+            s.wait(TICK);
+            self.open.retain(|(_, it)| s.answer(*it).is_none() || !s.output(self.consumer).contains(it));
+            if let Some((sent_at, write)) = self.open.front() {
+                s.expect(Promise::Majority, s.now() - *sent_at <= limit, format_args!("{write} is held up"));
+            }
+            s.expect(Promise::Majority, s.now() - self.committing_since <= limit, "a commit is held up");
+        }
+    }
+
+    fn act(&mut self, s: &mut Stage) {
+        for producer in &self.producers {
+            let write = s.write(*producer, Van(self.next_van), None).expect("this fills no buffer");
+            self.open.push_back((s.now(), write));
+            self.next_van += 1;
+        }
+        if !s.is_committing(self.worker) {
+            s.commit_worker(self.worker);
+            self.committing_since = s.now();
+        }
+    }
+}
+
+fn load_through_a_cut(scenario: Scenario, is_one_way: bool, limit: Duration) {
+    scenario
+        .in_zones(3)
+        .reaches("producer dialled across a cut")
+        .needs("a node refers clients across a cut")
+        .play(|s| {
+            let mut load = Load::start(s);
+            load.run(s, secs(2), limit);
+            let [one, other] = sides(s);
+            if is_one_way {
+                s.cut_one_way(&one, &other)
+            } else {
+                s.cut(&one, &other)
+            }
+            for parent in (1..=5).map(PartitionId) {
+                load.run(s, CUT_LASTS / 5, limit);
+                let split = Reshard::Split(parent, None);
+                s.change(AdminChange::Reshard(STREAM.into(), split));
+            }
+        });
+}
+
+#[test]
+fn both_sides_of_a_cut_lead_partitions() {
+    for (nodes, is_one_way) in [(6, false), (6, true), (24, false), (24, true)] {
+        let name = format!("{nodes} nodes, one way: {is_one_way}");
+        load_through_a_cut(Scenario::of(nodes, 16).variant(name), is_one_way, secs(3));
+    }
+}
+
+#[test]
+fn both_sides_of_a_cut_have_brokers() {
+    let scenario = Scenario::of(72, 16).with_nodes(|config| config.brokers_beyond_nodes = 0);
+    load_through_a_cut(scenario.variant("brokers".into()), false, secs(5));
+}
+
+/// It must ask every leader where its partition ends, and no one home reaches them all.
+#[test]
+fn a_reader_opens_during_such_a_cut() {
+    Scenario::of(24, 16).in_zones(3).needs("a node refers clients across a cut").play(|s| {
+        let [one, other] = sides(s);
+        s.save_everywhere();
+        s.cut(&one, &other);
+        s.wait(secs(2));
+        let consumer = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+        let progress = s.stopped(consumer);
+        s.expect(Promise::Majority, progress == Progress::Finished, format_args!("it is {progress:?}"));
+    });
+}
+
+/// They would get the seal, and commit it under a new leader that cannot tell the child.
+#[test]
+fn nothing_gets_out_of_a_parents_followers_as_it_begins_to_roll() {
+    Scenario::of(9, 1).needs("a parent hears from its followers before it stops writes").play(|s| {
+        let [_, one, other] = s.members(P1);
+        let roll = s.roll(P1);
+        let child = s.nodes_of(&roll.0.children[0].replicas);
+        let controller = s.leader(METADATA);
+        s.assume([one, other].iter().all(|node| *node != controller && !child.contains(node)));
+        let rest: Vec<_> = s.nodes().filter(|node| ![one, other].contains(node)).map(Host::Node).collect();
+        s.cut_one_way(&[one, other].map(Host::Node), &rest);
+        s.wait(ms(100));
+        s.save_everywhere();
+    });
+}
