@@ -43,9 +43,10 @@ impl From<SystemTime> for Timestamp {
 }
 
 impl Timestamp {
-    /// How long it is to the next later multiple of `period`, which is not zero.
+    /// How long it is to the next later multiple of `period`, which counts as a microsecond at least.
     pub fn until_multiple_of(self, period: Duration) -> Duration {
-        period - Duration::from_micros((u128::from(self.0) * 1000 % period.as_micros()) as u64)
+        let period_us = period.as_micros().max(1);
+        Duration::from_micros((period_us - u128::from(self.0) * 1000 % period_us) as u64)
     }
 }
 
