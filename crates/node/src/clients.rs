@@ -1,11 +1,12 @@
 //! Clients' connections: what comes in on them, and what goes back.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Call, Caller, ClientFrame, Greeting, NodeFrame, Receipt, Role, Verdict};
-use tidelog_protocol::{FastSet, Instant, codec};
+use tidelog_protocol::wire::{
+    Call, Caller, ClientFrame, GREETING_TIME, Greeting, NodeFrame, Receipt, Role, Verdict,
+};
+use tidelog_protocol::{FastSet, Instant, Now, codec};
 use tidelog_replica::{Errand, Task};
 
 use crate::Node;
@@ -13,8 +14,6 @@ use crate::bulletin::Bulletin;
 use crate::gathering::Gatherings;
 use crate::message::PeerMessage;
 
-/// How long a new connection has to say what it is.
-const GREETING_TIME: Duration = Duration::from_secs(10);
 /// A client that lets this much pile up is not reading, and is cut off.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
@@ -39,7 +38,7 @@ impl Clients {
 
 impl Node {
     /// A connection has been accepted.
-    pub fn on_accepted(&mut self, now: tidelog_protocol::Now, conn: ConnId) {
+    pub fn on_accepted(&mut self, now: Now, conn: ConnId) {
         self.clients.newcomers.push_back((now.instant + GREETING_TIME, conn));
     }
 

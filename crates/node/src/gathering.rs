@@ -92,12 +92,11 @@ mod tests {
 
     /// Has gathered two receipts of three.
     fn nearly_done() -> (Gatherings, Answers, NodeFrame) {
-        let (first_seq, next_seq, first_offset, skipped) = Default::default();
         let saved = receipt(Verdict::Committed {
-            first_seq,
-            next_seq,
-            first_offset,
-            skipped,
+            first_seq: 0,
+            next_seq: 0,
+            first_offset: 0,
+            skipped: Vec::new(),
             leader: NodeId(1),
             is_strained: false,
         });

@@ -22,6 +22,7 @@ mod lateness;
 mod ledgers;
 mod links;
 mod listings;
+mod lookup;
 mod map_copy;
 mod message;
 mod metadata;

@@ -8,14 +8,12 @@ use std::collections::VecDeque;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, CallId, Request};
-use tidelog_protocol::{FastSet, HashRange, Instant, marks};
+use tidelog_protocol::{FastSet, Instant, marks};
 
 use crate::Node;
 
 const MAX_WAITING: usize = 4096;
 const PAGES_A_TURN: usize = 2;
-const SHORTEST_PAGE: usize = 64;
-pub(crate) const LONGEST_PAGE: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Listings {
@@ -52,9 +50,4 @@ impl Node {
         }
         if self.listings.waiting.is_empty() { Instant::NEVER } else { self.base.now.instant }
     }
-}
-
-/// How many partitions to list for a reader of `range`. A narrow reader's are far apart, and slow to find.
-pub(crate) fn page_length(range: HashRange) -> usize {
-    SHORTEST_PAGE + ((LONGEST_PAGE - SHORTEST_PAGE) as u128 * range.width() / HashRange::ALL.width()) as usize
 }

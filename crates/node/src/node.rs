@@ -332,8 +332,8 @@ impl Endpoint for Node {
         self.follow_map();
         self.turn_cadence();
         // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
-        let place = (self.base.me, self.metadata.is_in_office());
-        wake_at = wake_at.min(self.map.turn(now.instant, place, &mut self.base.links));
+        let is_root = self.metadata.is_in_office();
+        wake_at = wake_at.min(self.map.turn(now.instant, self.base.me, is_root, &mut self.base.links));
         self.turn_partitions();
         wake_at = wake_at.min(self.turn_ledgers());
         wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());

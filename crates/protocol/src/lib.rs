@@ -3,6 +3,7 @@
 
 pub mod codec;
 pub mod frame;
+pub mod inbox;
 pub mod marks;
 pub mod net;
 pub mod parcel;

@@ -51,8 +51,14 @@ pub struct StreamSettings {
 
 impl Default for StreamSettings {
     fn default() -> Self {
-        let (retention, tags) = Default::default();
-        Self { replicas: 3, autoscale: None, retention, roll_bytes: 1 << 30, key_expiry: None, tags }
+        Self {
+            replicas: 3,
+            autoscale: None,
+            retention: Retention::default(),
+            roll_bytes: 1 << 30,
+            key_expiry: None,
+            tags: BTreeMap::new(),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::SeedableRng;
 use tidelog_node::Node;
+use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Address, Instant, Random};
 use tidelog_storage::{OpenError, RealDisk};
 
@@ -25,7 +26,6 @@ const PREDECESSOR_TIME: Duration = Duration::from_secs(1);
 const RESERVED_DESCRIPTORS: usize = 600 + http::MAX_CONNECTIONS;
 /// What clients must leave for other nodes.
 const NODE_CONNECTIONS: usize = 512;
-const GREETING_TIME: Duration = Duration::from_secs(10);
 
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread aborts it.
@@ -62,7 +62,8 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
         sockets: Sockets::new(
             poll,
             listener,
-            (Resolver::new(side, &mailbox), Couriers::new(&mailbox)),
+            Resolver::new(side, &mailbox),
+            Couriers::new(&mailbox),
             limits,
             keys,
             beat,

@@ -7,9 +7,10 @@ use std::ops::Bound;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use tidelog_protocol::inbox::{Frames, Inbox};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::NodeFrame;
-use tidelog_protocol::{Address, codec, frame};
+use tidelog_protocol::{Address, Now, codec};
 use tidelog_security::Credentials;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Semaphore;
@@ -38,8 +39,7 @@ pub(super) struct Sockets {
 
 struct Socket {
     stream: Stream,
-    /// The start of a frame whose end has not arrived.
-    partial: Vec<u8>,
+    inbox: Inbox,
     outbox: Vec<u8>,
     written: usize,
 }
@@ -106,7 +106,7 @@ impl Sockets {
         self.next_id += 1;
         let conn = ConnId(self.next_id);
         let stream = Stream::Dialling(Box::pin(dial(address.clone(), self.credentials.clone(), queue)));
-        self.open.insert(conn, Socket { stream, partial: Vec::new(), outbox: Vec::new(), written: 0 });
+        self.open.insert(conn, Socket { stream, inbox: Inbox::default(), outbox: Vec::new(), written: 0 });
         conn
     }
 
@@ -120,30 +120,34 @@ impl Sockets {
         for _ in 0..READS_PER_TURN {
             let Some(socket) = self.open.get_mut(&conn) else { return Ok(()) };
             let Poll::Ready(length) = socket.read(scratch, cx)? else { return Ok(()) };
-            let (arrived, mut partial) = (&scratch[..length], std::mem::take(&mut socket.partial));
-            if partial.is_empty() {
-                partial = arrived[self.deliver(conn, arrived, shared)?..].to_vec();
-            } else {
-                partial.extend_from_slice(arrived);
-                partial.drain(..self.deliver(conn, &partial, shared)?);
-            }
-            if let Some(socket) = self.open.get_mut(&conn).filter(|_| !partial.is_empty()) {
-                socket.partial = partial;
+            let mut inbox = std::mem::take(&mut socket.inbox);
+            let machine = &mut shared.lock().machine;
+            let mut delivery = Delivery { now: now(), conn, machine, sockets: self };
+            inbox.feed(&scratch[..length], &mut delivery).map_err(io::Error::other)?;
+            if let Some(socket) = self.open.get_mut(&conn) {
+                socket.inbox = inbox;
             }
         }
         cx.waker().wake_by_ref();
         Ok(())
     }
+}
 
-    /// Hands over the whole frames at the front of `bytes`, and says how many bytes they were.
-    fn deliver<E: Endpoint>(&mut self, conn: ConnId, bytes: &[u8], shared: &Shared<E>) -> io::Result<usize> {
-        let (machine, now, mut rest) = (&mut shared.lock().machine, now(), bytes);
-        while self.open.contains_key(&conn)
-            && let Some(body) = frame::take(&mut rest, machine.frame_limit(conn)).map_err(io::Error::other)?
-        {
-            machine.on_frame(now, conn, body, self);
-        }
-        Ok(bytes.len() - rest.len())
+/// Takes one connection's frames to the machine, until the machine closes it.
+struct Delivery<'a, E> {
+    now: Now,
+    conn: ConnId,
+    machine: &'a mut E,
+    sockets: &'a mut Sockets,
+}
+
+impl<E: Endpoint> Frames for Delivery<'_, E> {
+    fn limit(&self) -> Option<usize> {
+        self.sockets.open.contains_key(&self.conn).then(|| self.machine.frame_limit(self.conn))
+    }
+
+    fn take(&mut self, body: &[u8]) {
+        self.machine.on_frame(self.now, self.conn, body, self.sockets);
     }
 }
 

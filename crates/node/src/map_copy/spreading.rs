@@ -64,11 +64,11 @@ impl MapCopy {
     }
 
     /// Passes new changes down the tree, asks for missing ones, and says when it next has work.
-    pub fn turn(&mut self, now: Instant, place: (NodeId, bool), links: &mut Links) -> Instant {
-        self.relay(now, place, links).min(self.ask(now, links))
+    pub fn turn(&mut self, now: Instant, me: NodeId, is_root: bool, links: &mut Links) -> Instant {
+        self.relay(now, me, is_root, links).min(self.ask(now, links))
     }
 
-    fn relay(&mut self, now: Instant, (me, is_root): (NodeId, bool), links: &mut Links) -> Instant {
+    fn relay(&mut self, now: Instant, me: NodeId, is_root: bool, links: &mut Links) -> Instant {
         let Spreading { relayed, relay_at, .. } = self.spreading;
         if relayed >= self.map.index() {
             return Instant::NEVER;

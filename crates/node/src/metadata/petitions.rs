@@ -8,7 +8,7 @@ use tidelog_protocol::{Instant, LogId, marks};
 
 use super::MetadataHost;
 use crate::Node;
-use crate::calls::{Lookup, look_up};
+use crate::lookup::{Lookup, look_up};
 use crate::message::{MAX_HOPS, PeerMessage, Petition};
 
 /// How long a petition waits for an election.

@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{Intent, NodeId, PartitionId};
+use tidelog_protocol::{Instant, Intent, NodeId, PartitionId};
 use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
@@ -35,7 +35,7 @@ impl Node {
         };
         hosted.is_ready = false;
         let replica = &mut hosted.replica;
-        if hosted.dissolve_at != tidelog_protocol::Instant::NEVER
+        if hosted.dissolve_at != Instant::NEVER
             && let Standing::Sealed(partition) = map.standing(id)
         {
             partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));

@@ -1,5 +1,7 @@
 //! The first frame on every connection.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -7,6 +9,8 @@ use crate::codec;
 const MAGIC: [u8; 4] = *b"TIDE";
 /// The version of the wire protocol that this build speaks.
 pub const VERSION: u16 = 1;
+/// How long a node waits for a new connection to say what it is.
+pub const GREETING_TIME: Duration = Duration::from_secs(10);
 
 /// Who has dialled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,12 +40,13 @@ pub enum BadGreeting {
     Version(u16),
 }
 
-impl Greeting {
-    /// What `role` says first.
-    pub fn from(role: Role) -> Self {
+impl From<Role> for Greeting {
+    fn from(role: Role) -> Self {
         Self { magic: MAGIC, version: VERSION, role }
     }
+}
 
+impl Greeting {
     /// Checks a connection's first frame, and says who sent it.
     pub fn accept(mut body: &[u8]) -> Result<Role, BadGreeting> {
         match codec::take(&mut body) {

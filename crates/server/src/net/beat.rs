@@ -46,17 +46,16 @@ pub(crate) enum Stroke {
 
 impl Beat {
     pub fn new(longest: Duration) -> Self {
-        let (period, next_stroke_at, lull_at, last_beat, census_ends_at, active_clients) = Default::default();
         Self {
             longest,
-            period,
-            next_stroke_at,
-            lull_at,
+            period: Duration::ZERO,
+            next_stroke_at: Instant(0),
+            lull_at: Instant(0),
             owes_offbeat: false,
-            last_beat,
+            last_beat: 0,
             census: 1,
-            census_ends_at,
-            active_clients,
+            census_ends_at: Instant(0),
+            active_clients: 0,
         }
     }
 

@@ -2,11 +2,11 @@
 
 use std::io;
 
+use tidelog_protocol::inbox::Inbox;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{CredentialId, Instant};
 
 use super::couriers::Loan;
-use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::transport::{ReadBuffers, Transport};
 

@@ -1,12 +1,12 @@
 //! Takes one connection's frames to the service, once it is known who sends them.
 
+use tidelog_protocol::inbox::Frames;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
 use tidelog_protocol::{Now, codec, frame};
 use tidelog_security::Proof;
 
 use super::connection::{Party, Trust};
-use super::inbox::Frames;
 use super::table::Table;
 use super::{Limits, Service};
 

@@ -13,7 +13,6 @@ mod couriers;
 mod crowd;
 mod delivery;
 mod door;
-mod inbox;
 mod listener;
 mod nonblocking;
 mod outbox;
@@ -99,7 +98,8 @@ impl Sockets {
     pub fn new(
         poll: Poll,
         listener: TcpListener,
-        (resolver, couriers): (Resolver, Couriers),
+        resolver: Resolver,
+        couriers: Couriers,
         limits: Limits,
         keys: Option<Keys>,
         longest_beat: Duration,

@@ -65,9 +65,11 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<Conn
         let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { closed });
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (mailbox, _) = Mailbox::<()>::new(poll.registry()).unwrap();
-        let helpers = (Resolver::new(runtime.handle().clone(), &mailbox), Couriers::new(&mailbox));
+        let (resolver, couriers) =
+            (Resolver::new(runtime.handle().clone(), &mailbox), Couriers::new(&mailbox));
         let mut sockets =
-            Sockets::new(poll, listener, helpers, limits, None, Duration::from_millis(12)).unwrap();
+            Sockets::new(poll, listener, resolver, couriers, limits, None, Duration::from_millis(12))
+                .unwrap();
         loop {
             sockets.wait(&clock, Instant::NEVER).unwrap();
             sockets.receive(clock.now(), &mut echo);

@@ -113,7 +113,8 @@ impl Membership {
         &mut self,
         now: Instant,
         key: &GroupKey,
-        (in_use, processed): (impl Iterator<Item = HashRange>, &RangeMap<Offset>),
+        in_use: impl Iterator<Item = HashRange>,
+        processed: &RangeMap<Offset>,
         leaving: bool,
         home: &mut Home,
     ) {

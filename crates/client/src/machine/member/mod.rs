@@ -151,13 +151,8 @@ impl Member {
 
 impl Endpoint for Member {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        dispatch(
-            now,
-            conn,
-            body,
-            (&mut self.home, self.session.as_mut().map(|session| &mut session.walk)),
-            net,
-        );
+        let walk = self.session.as_mut().map(|session| &mut session.walk);
+        dispatch(now, conn, body, &mut self.home, walk, net);
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {

@@ -156,8 +156,8 @@ impl Session {
         }
         if self.heartbeat_due(now) <= now {
             let lost = if let Some(Told::Lost(range)) = self.told { Some(range) } else { None };
-            let holding = (self.reading.ranges().chain(lost), &self.processed);
-            self.membership.send_heartbeat(now, &self.key, holding, self.stay == Stay::Leaving, home);
+            let (in_use, is_leaving) = (self.reading.ranges().chain(lost), self.stay == Stay::Leaving);
+            self.membership.send_heartbeat(now, &self.key, in_use, &self.processed, is_leaving, home);
         }
         if let Some(finish) = &mut self.finish
             && self.membership.assignment().is_some()

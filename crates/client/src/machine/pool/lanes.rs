@@ -42,8 +42,16 @@ struct Slot<T> {
 
 impl<T> Lanes<T> {
     pub fn new() -> Self {
-        let (slots, free, ready, probing, holdups, alarms) = Default::default();
-        Self { slots, free, ready, probing, holdups, alarms, flowing_bytes: 0, flowing_lanes: 0 }
+        Self {
+            slots: Vec::new(),
+            free: Vec::new(),
+            ready: VecDeque::new(),
+            probing: BTreeSet::new(),
+            holdups: Holdups::default(),
+            alarms: BinaryHeap::new(),
+            flowing_bytes: 0,
+            flowing_lanes: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -111,7 +111,7 @@ impl Reader {
 
 impl Endpoint for Reader {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        dispatch(now, conn, body, (&mut self.home, self.open.as_mut().map(|(_, walk)| walk)), net);
+        dispatch(now, conn, body, &mut self.home, self.open.as_mut().map(|(_, walk)| walk), net);
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {

@@ -49,8 +49,17 @@ enum Question {
 impl Opening {
     pub fn new(name: &str, range: HashRange, start: Option<Start>, needs_end: bool) -> Self {
         let needs_end = needs_end || start == Some(Start::Latest);
-        let (bounds, resolve_at, open, to_ask, asked) = Default::default();
-        Self { name: name.into(), range, start, needs_end, bounds, resolve_at, open, to_ask, asked }
+        Self {
+            name: name.into(),
+            range,
+            start,
+            needs_end,
+            bounds: None,
+            resolve_at: Instant(0),
+            open: Vec::new(),
+            to_ask: BTreeMap::new(),
+            asked: BTreeSet::new(),
+        }
     }
 
     /// When it needs a turn even if no answer comes.

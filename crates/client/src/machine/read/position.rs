@@ -70,8 +70,15 @@ pub(super) struct Position {
 impl Position {
     /// A position that reads no hash yet.
     pub fn new(stream: StreamId, eager: bool) -> Self {
-        let (next, reading, known) = Default::default();
-        Self { stream, next, at: RangeMap::filled(NOT_READ), reading, known, eager, follows_floor: false }
+        Self {
+            stream,
+            next: RangeMap::default(),
+            at: RangeMap::filled(NOT_READ),
+            reading: RangeMap::default(),
+            known: BTreeMap::new(),
+            eager,
+            follows_floor: false,
+        }
     }
 
     /// Starts reading `range` from `next`.

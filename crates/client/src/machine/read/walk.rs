@@ -325,7 +325,8 @@ pub(crate) fn dispatch(
     now: Now,
     conn: ConnId,
     body: &[u8],
-    (home, walk): (&mut Home, Option<&mut Walk>),
+    home: &mut Home,
+    walk: Option<&mut Walk>,
     net: &mut dyn Network,
 ) {
     let frame = codec::decode(body).unwrap_or_else(|_| NodeFrame::Goodbye("bytes that make no sense".into()));

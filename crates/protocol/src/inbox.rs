@@ -4,21 +4,23 @@
 //! read is copied, so a connection between frames holds no memory. The copy grows with what arrives,
 //! never with what the header announces.
 
-use tidelog_protocol::frame::{self, BadFrame, HEADER_BYTES};
+use crate::frame::{self, BadFrame, HEADER_BYTES};
 
 /// Whoever takes the frames.
-pub(super) trait Frames {
+pub trait Frames {
     /// The longest body to accept next, or `None` if no more are wanted.
     fn limit(&self) -> Option<usize>;
 
+    /// The body of the next frame, which has matched its checksum.
     fn take(&mut self, body: &[u8]);
 }
 
 /// The beginning of a frame whose end has not arrived.
 #[derive(Debug, Default)]
-pub(super) struct Inbox(Vec<u8>);
+pub struct Inbox(Vec<u8>);
 
 impl Inbox {
+    /// How much of it there is.
     pub fn held_bytes(&self) -> usize {
         self.0.len()
     }

@@ -1,0 +1,64 @@
+//! The questions that a copy of the map can answer, be it a node's own or the controller's.
+
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::wire::{Refusal, Request, Response};
+use tidelog_protocol::{HashRange, PartitionId};
+
+const SHORTEST_PAGE: usize = 64;
+const LONGEST_PAGE: usize = 512;
+
+/// What one copy of the map makes of a question.
+pub(crate) enum Lookup {
+    Found(Response),
+    /// It lacks what was asked about, which proves nothing unless it is the latest map.
+    Missing(Refusal),
+}
+
+pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
+    let or_missing = |found: Option<Response>, refusal| found.map_or(Lookup::Missing(refusal), Lookup::Found);
+    match request {
+        Request::Locate(node) => or_missing(
+            map.member(*node).cloned().map(Response::Locate),
+            Refusal::NotFound(format!("there is no node {node}")),
+        ),
+        Request::Resolve(name) | Request::ResolveAfresh(name) => {
+            let stream = map.stream_named(name);
+            let resolved =
+                stream.and_then(|stream| Some(Response::Resolve(stream.clone(), map.routes(stream.id, 0)?)));
+            or_missing(resolved, Refusal::UnknownStream(name.clone()))
+        }
+        Request::LastKeySeq { stream, .. } => Lookup::Missing(match map.stream_named(stream) {
+            Some(_) => Refusal::Unavailable(format!("this node has yet to hear of stream `{stream}`")),
+            None => Refusal::UnknownStream(stream.clone()),
+        }),
+        Request::Lineage { from, after } => {
+            let page = map.lineage(from, *after, page_length(from.range)).map(Response::Lineage);
+            or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
+        }
+        Request::Partition(stream, id) => look_up_partition(map, stream, *id),
+        Request::History { stream, after } => {
+            let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LONGEST_PAGE));
+            or_missing(page.map(Response::History), Refusal::UnknownStream(stream.clone()))
+        }
+        _ => Lookup::Missing(Refusal::Invalid("the map has no answer to that".into())),
+    }
+}
+
+fn look_up_partition(map: &Map, name: &str, id: PartitionId) -> Lookup {
+    let Some(stream) = map.stream_named(name) else {
+        return Lookup::Missing(Refusal::UnknownStream(name.into()));
+    };
+    match map.standing(id) {
+        Standing::Open(partition) | Standing::Sealed(partition) if partition.stream == stream.id => {
+            Lookup::Found(Response::Partition(map.locate(partition)))
+        }
+        // Its parent may have named it to a reader already.
+        Standing::Reserved(..) => Lookup::Missing(Refusal::Unavailable(format!("partition {id} is opening"))),
+        _ => Lookup::Missing(Refusal::NotFound(format!("stream `{name}` has no partition {id}"))),
+    }
+}
+
+/// How many partitions to list for a reader of `range`. A narrow reader's are far apart, and slow to find.
+fn page_length(range: HashRange) -> usize {
+    SHORTEST_PAGE + ((LONGEST_PAGE - SHORTEST_PAGE) as u128 * range.width() / HashRange::ALL.width()) as usize
+}
