@@ -8,23 +8,28 @@ use std::collections::VecDeque;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, CallId, Request};
-use tidelog_protocol::{FastSet, Instant, marks};
+use tidelog_protocol::{FastSet, Instant, codec, marks};
 
 use crate::Node;
 
 const MAX_WAITING: usize = 4096;
+/// A call carries a checkpoint, which a client can make as large as a frame.
+const MAX_WAITING_BYTES: usize = 16 << 20;
 const PAGES_A_TURN: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Listings {
     waiting: VecDeque<(Call, Request)>,
+    waiting_bytes: usize,
     calls: FastSet<(ConnId, CallId)>,
 }
 
 impl Listings {
     /// A call that finds no room is asked again by its client.
     pub fn enqueue(&mut self, call: Call, request: Request) {
-        if self.waiting.len() < MAX_WAITING && self.calls.insert((call.caller.conn, call.id)) {
+        let has_room = self.waiting.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES;
+        if has_room && self.calls.insert((call.caller.conn, call.id)) {
+            self.waiting_bytes += codec::encoded_bytes(&request);
             self.waiting.push_back((call, request));
         } else {
             marks::reached("a call for lineage was dropped");
@@ -32,7 +37,10 @@ impl Listings {
     }
 
     fn next(&mut self) -> Option<(Call, Request)> {
-        self.waiting.pop_front().inspect(|(call, _)| _ = self.calls.remove(&(call.caller.conn, call.id)))
+        let (call, request) = self.waiting.pop_front()?;
+        self.calls.remove(&(call.caller.conn, call.id));
+        self.waiting_bytes -= codec::encoded_bytes(&request);
+        Some((call, request))
     }
 }
 
@@ -49,5 +57,26 @@ impl Node {
             }
         }
         if self.listings.waiting.is_empty() { Instant::NEVER } else { self.base.now.instant }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::Caller;
+    use tidelog_protocol::{BootId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_few_large_calls_fill_the_queue_until_they_are_answered() {
+        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), broker: None };
+        let mut listings = Listings::default();
+        for _ in 0..2 {
+            for id in (0..100).map(CallId) {
+                let stream = "s".repeat(MAX_WAITING_BYTES / 4);
+                listings.enqueue(Call { caller, id }, Request::History { stream, after: None });
+            }
+            assert_eq!(std::iter::from_fn(|| listings.next()).count(), 4);
+        }
     }
 }
