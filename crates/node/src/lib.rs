@@ -10,18 +10,14 @@
 mod base;
 mod brokers;
 mod budget;
-mod bulletin;
 mod cadence;
-mod calls;
 mod clients;
 mod commit_waits;
 mod config;
 mod founding;
-mod gathering;
 mod lateness;
 mod ledgers;
 mod links;
-mod listings;
 mod lookup;
 mod map_copy;
 mod message;
@@ -36,6 +32,7 @@ mod routing;
 mod seat;
 mod suspicion;
 mod vitals;
+mod ways;
 mod wiretap;
 
 pub use config::Config;

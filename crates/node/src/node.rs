@@ -20,7 +20,6 @@ use crate::commit_waits::CommitWaits;
 use crate::lateness::Lateness;
 use crate::ledgers::Ledgers;
 use crate::links::Links;
-use crate::listings::Listings;
 use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
@@ -52,7 +51,6 @@ pub struct Node {
     pub(crate) router: Router,
     pub(crate) redirects: Redirects,
     pub(crate) clients: Clients,
-    pub(crate) listings: Listings,
     pub(crate) metadata: MetadataHost,
     pub(crate) ledgers: Ledgers,
     pub(crate) reporter: Reporter,
@@ -109,7 +107,6 @@ impl Node {
             router: Router::default(),
             redirects: Redirects::default(),
             clients: Clients::default(),
-            listings: Listings::default(),
             metadata: MetadataHost::new(snapshot_after_bytes),
             ledgers: Ledgers::new(snapshot_after_bytes),
             reporter: Reporter::new(now.instant),

@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_millis(150);
 type Answers = Vec<(ConnId, NodeFrame)>;
 
 #[derive(Default)]
-pub(crate) struct Gatherings {
+pub(super) struct Gatherings {
     open: FastMap<ConnId, Gathering>,
     /// One for each that is open, and some for those that have ended.
     deadlines: VecDeque<(Instant, ConnId)>,

@@ -22,7 +22,7 @@ const NAMED_IN_REACH: usize = 12;
 const NAMED_OUT_OF_REACH: usize = 4;
 
 #[derive(Default)]
-pub(crate) struct Bulletin {
+pub(super) struct Bulletin {
     pub askers: BTreeMap<ConnId, Call>,
     /// The nodes that were there to stay, at the last bulletin.
     members: Vec<Member>,
@@ -31,7 +31,7 @@ pub(crate) struct Bulletin {
 }
 
 impl Node {
-    pub(crate) fn on_members_call(&mut self, call: Call) {
+    pub(super) fn on_members_call(&mut self, call: Call) {
         self.clients.bulletin.askers.insert(call.caller.conn, call);
         self.name_members(call);
     }

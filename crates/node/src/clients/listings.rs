@@ -18,7 +18,7 @@ const MAX_WAITING_BYTES: usize = 16 << 20;
 const PAGES_A_TURN: usize = 2;
 
 #[derive(Default)]
-pub(crate) struct Listings {
+pub(super) struct Listings {
     waiting: VecDeque<(Call, Request)>,
     waiting_bytes: usize,
     calls: FastSet<(ConnId, CallId)>,
@@ -49,14 +49,14 @@ impl Node {
     pub(crate) fn turn_listings(&mut self) -> Instant {
         let mut answered = 0;
         while answered < PAGES_A_TURN
-            && let Some((call, request)) = self.listings.next()
+            && let Some((call, request)) = self.clients.listings.next()
         {
             if self.clients.greeted.contains(&call.caller.conn) {
                 self.answer_from_own_map(call, request);
                 answered += 1;
             }
         }
-        if self.listings.waiting.is_empty() { Instant::NEVER } else { self.base.now.instant }
+        if self.clients.listings.waiting.is_empty() { Instant::NEVER } else { self.base.now.instant }
     }
 }
 

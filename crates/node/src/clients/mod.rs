@@ -1,5 +1,10 @@
 //! Clients' connections: what comes in on them, and what goes back.
 
+mod bulletin;
+mod calls;
+mod gathering;
+mod listings;
+
 use std::collections::VecDeque;
 
 use tidelog_protocol::net::{ConnId, Network};
@@ -9,9 +14,10 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{FastSet, Instant, Now, codec};
 use tidelog_replica::{Errand, Task};
 
+use self::bulletin::Bulletin;
+use self::gathering::Gatherings;
+use self::listings::Listings;
 use crate::Node;
-use crate::bulletin::Bulletin;
-use crate::gathering::Gatherings;
 use crate::message::PeerMessage;
 
 /// A client that lets this much pile up is not reading, and is cut off.
@@ -22,7 +28,8 @@ pub(crate) struct Clients {
     pub greeted: FastSet<ConnId>,
     /// Recent connections, and by when each must have introduced itself.
     newcomers: VecDeque<(Instant, ConnId)>,
-    pub bulletin: Bulletin,
+    bulletin: Bulletin,
+    listings: Listings,
     answers: Vec<(ConnId, NodeFrame)>,
     gatherings: Gatherings,
     /// It is time to tell them, or tell them again, if this node is slow.

@@ -15,7 +15,7 @@ use crate::suspicion::registered_at;
 const CATCHING_UP_TIME: Duration = Duration::from_secs(1);
 
 impl Node {
-    pub(crate) fn on_call(&mut self, call: Call, request: Request) {
+    pub(super) fn on_call(&mut self, call: Call, request: Request) {
         let reply = match request {
             Request::Identify => Ok(Response::Identify(Identity {
                 member: self.member(),
@@ -44,12 +44,14 @@ impl Node {
             Request::Locate(_) | Request::Resolve(_) | Request::Partition(..) => {
                 return self.answer_from_own_map(call, request);
             }
-            Request::Lineage { .. } | Request::History { .. } => return self.listings.enqueue(call, request),
+            Request::Lineage { .. } | Request::History { .. } => {
+                return self.clients.listings.enqueue(call, request);
+            }
         };
         self.answer(call.caller, NodeFrame::Reply(call.id, reply));
     }
 
-    pub(crate) fn answer_from_own_map(&mut self, call: Call, request: Request) {
+    pub(super) fn answer_from_own_map(&mut self, call: Call, request: Request) {
         match look_up(self.map.map(), &request) {
             Lookup::Found(response) => self.answer(call.caller, NodeFrame::Reply(call.id, Ok(response))),
             Lookup::Missing(_) => self.petition(0, Petition::Call(call, request)),
