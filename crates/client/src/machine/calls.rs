@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{CallId, ClientFrame, Refusal, Request, Response};
-use tidelog_protocol::{Instant, Random};
+use tidelog_protocol::{Instant, Random, marks};
 
 use super::Backoff;
 
@@ -29,12 +29,20 @@ struct OpenCall {
     backoff: Backoff,
     /// When the present node was first asked.
     asked_at: Option<Instant>,
+    /// It has been asked, and not refused since.
+    is_awaited: bool,
 }
 
 impl Calls {
     pub fn open(&mut self, request: Request) -> CallId {
         let id = self.fresh_id();
-        let call = OpenCall { request, due: Instant(0), backoff: Backoff::default(), asked_at: None };
+        let call = OpenCall {
+            request,
+            due: Instant(0),
+            backoff: Backoff::default(),
+            asked_at: None,
+            is_awaited: false,
+        };
         self.open.insert(id, call);
         id
     }
@@ -59,7 +67,8 @@ impl Calls {
 
     /// The node cannot answer just now, so there is no point in waiting for it to.
     pub fn retry_soon(&mut self, now: Instant, id: CallId, random: &mut Random) {
-        if let Some(OpenCall { due, backoff, .. }) = self.open.get_mut(&id) {
+        if let Some(OpenCall { due, backoff, is_awaited, .. }) = self.open.get_mut(&id) {
+            *is_awaited = false;
             *due = (*due).min(now + backoff.clone().next(random));
         }
     }
@@ -69,10 +78,20 @@ impl Calls {
         self.open.entry(id).and_modify(|call| call.asked_at = Some(now));
     }
 
+    /// The answers to later calls may be queued behind this one. Asking again, here or of another
+    /// node, would only lengthen the queue.
+    pub fn on_answer(&mut self, now: Instant, id: CallId) {
+        if marks::rule("a call is not repeated while earlier ones are being answered") {
+            for (_, call) in self.open.range_mut(id..).filter(|(_, call)| call.is_awaited) {
+                (call.due, call.asked_at) = (call.due.max(now + ANSWER_WITHIN), Some(now));
+            }
+        }
+    }
+
     /// There is a new connection, which has been asked nothing.
     pub fn start_over(&mut self) {
         for call in self.open.values_mut() {
-            (call.due, call.asked_at) = (Instant(0), None);
+            (call.due, call.asked_at, call.is_awaited) = (Instant(0), None, false);
         }
     }
 
@@ -86,6 +105,7 @@ impl Calls {
         for (id, call) in self.open.iter_mut().filter(|(_, call)| call.due <= now) {
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
+            call.is_awaited = true;
             call.due = now + ANSWER_WITHIN + call.backoff.next(random);
         }
         self.open.values().map(|call| call.due).min().unwrap_or(Instant::NEVER)

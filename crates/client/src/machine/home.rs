@@ -258,6 +258,9 @@ impl Home {
     }
 
     fn on_reply(&mut self, now: Instant, id: CallId, answer: Answer, net: &mut dyn Network) {
+        if answer.is_ok() {
+            self.calls.on_answer(now, id);
+        }
         match answer {
             Ok(Response::Members(members)) if self.members_call == Some(id) => self.learn(members, net),
             Err(Refusal::Unavailable(reason)) => {

@@ -46,7 +46,7 @@ fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
         s.kill(other);
         s.set_weather(Weather { bytes_per_ms: 500, window_bytes: 64 << 10, ..Weather::FAIR });
         s.seat_operator(Some(home));
-        for _ in 0..150 {
+        for _ in 0..400 {
             s.call(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));
         }
         s.wait(secs(3));

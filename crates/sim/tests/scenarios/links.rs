@@ -1,6 +1,6 @@
 //! Connections that mislead. The random search found each of these; see `journal/bugs/`.
 
-use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Request};
 use tidelog_sim::{Damage, Progress, Weather};
 use tidelog_storage::FileName;
 
@@ -79,6 +79,18 @@ fn a_reader_catches_up_over_a_slow_link() {
         let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
         let progress = s.stopped(reader);
         s.expect(Promise::Recovery, progress == Progress::Finished, format_args!("{progress:?}"));
+    });
+}
+
+#[test]
+fn an_operator_asks_for_more_than_a_slow_link_can_carry_at_once() {
+    Scenario::of(3, 64).needs("a call is not repeated while earlier ones are being answered").play(|s| {
+        s.set_weather(Weather { bytes_per_ms: 500, ..Weather::FAIR });
+        let describe = Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true });
+        let calls: Vec<_> = (0..400).map(|_| s.call(describe.clone())).collect();
+        let all = s.comes_true(secs(20), |world| calls.iter().all(|call| world.reply(*call).is_some()));
+        s.expect(Promise::Recovery, all, "the answers do not come");
+        s.demand(Request::Admin(AdminRequest::Status));
     });
 }
 
