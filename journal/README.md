@@ -138,5 +138,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
+  - [What the fifth search found](bugs/what-the-fifth-search-found.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

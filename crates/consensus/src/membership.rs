@@ -34,6 +34,11 @@ impl Membership {
         self.voters.iter().filter(|voter| test(**voter)).count() > self.voters.len() / 2
     }
 
+    /// Whether `next` has a voter less and yet needs as many for a majority.
+    pub(crate) fn loses_a_spare_in(&self, next: &Self) -> bool {
+        next.voters.len() < self.voters.len() && next.voters.len() / 2 == self.voters.len() / 2
+    }
+
     /// The next membership on the way to `wanted`, if there is a safe step to take now.
     ///
     /// A newcomer first catches up as a learner. A voter whose disk `is_gone` leaves before the newcomer is

@@ -25,6 +25,8 @@ pub(super) struct Tenure {
     pub rounds: Rounds,
     /// The index of the last change of members that it proposed.
     pub last_change_of_members: u64,
+    /// The index of an entry that the voters must take before one of them may leave.
+    pub roll_call: Option<u64>,
     no_check_before: Instant,
 }
 

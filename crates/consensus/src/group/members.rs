@@ -33,17 +33,37 @@ impl Group {
             return;
         }
         let is_current = |node| node == self.me || self.keeps_up(node, around.peers);
-        let next = match self.members.step_towards(wanted, self.me, is_current, is_gone) {
+        match self.members.step_towards(wanted, self.me, is_current, is_gone) {
+            Some(next) if self.members.loses_a_spare_in(&next) && !self.call_the_roll(&next) => {}
             Some(next) => {
                 marks::reached("membership changed");
                 tracing::info!(log = ?self.id, members = ?next, "changing a group's members");
-                next
+                self.propose_members(next);
             }
-            None if self.members_are_vouched_for => return,
-            None => self.members.clone(),
-        };
+            None if self.members_are_vouched_for => self.tenure().roll_call = None,
+            None => self.propose_members(self.members.clone()),
+        }
+    }
+
+    fn propose_members(&mut self, next: Membership) {
         let index = self.append(&Command::Members { next, committed: self.applied.index }, Bytes::new());
-        self.tenure().last_change_of_members = index;
+        let tenure = self.tenure();
+        (tenure.last_change_of_members, tenure.roll_call) = (index, None);
+    }
+
+    /// Whether a majority of `next` has taken an entry that was made in order to ask. A voter that has just died
+    /// seems current for a while, and the one that leaves might be all that keeps the group alive.
+    fn call_the_roll(&mut self, next: &Membership) -> bool {
+        if !marks::rule("a spare voter leaves only once the others have answered") {
+            return true;
+        }
+        let Some(index) = self.tenure().roll_call else {
+            self.propose_members(self.members.clone());
+            let tenure = self.tenure();
+            tenure.roll_call = Some(tenure.last_change_of_members);
+            return false;
+        };
+        next.has_majority(|voter| self.raw.raft.prs().get(voter.0).is_some_and(|it| it.matched >= index))
     }
 
     pub(super) fn change_members(&mut self, next: Membership) {

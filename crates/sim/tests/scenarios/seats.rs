@@ -290,6 +290,19 @@ fn one_voter_is_wiped_while_another_drains() {
 }
 
 #[test]
+fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
+    let scenario = Scenario::of(5, 1).founded_by(5);
+    scenario.needs("a spare voter leaves only once the others have answered").play(|s| {
+        let [leader, leaver, _, one, other] = s.members(METADATA);
+        s.seat_operator(Some(leader));
+        [one, other].into_iter().for_each(|lost| s.isolate(lost));
+        drain(s, leaver);
+        s.wait(secs(1));
+        s.create("another");
+    });
+}
+
+#[test]
 fn every_node_that_a_producer_has_heard_of_is_replaced() {
     Scenario::of(3, 1).needs("clients are told of new nodes").play(|s| {
         s.save_everywhere();
