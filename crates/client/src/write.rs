@@ -97,6 +97,11 @@ pub enum Reason {
         /// The key's next `key_seq`.
         expected: u64,
     },
+    /// Its key has no `key_seq` saved yet, and a node has no memory to remember another. Known keys go on.
+    #[error(
+        "a node has no memory for another key with a key_seq: raise --memory, add nodes, or let keys expire"
+    )]
+    NoRoomForKey,
     /// The key is over the limit.
     #[error("the key is longer than {MAX_KEY_BYTES} bytes")]
     KeyTooLong,

@@ -34,6 +34,15 @@ pub(crate) struct Image {
 }
 
 impl Image {
+    /// The bytes of the image of `state`. That may be much of a node's memory, so it is copied only once.
+    pub fn encode(members: &Membership, state: &impl Serialize) -> Bytes {
+        let state_bytes = codec::encoded_bytes(state);
+        let mut image = codec::encode(&(members, state_bytes));
+        image.reserve_exact(state_bytes);
+        codec::encode_into(state, &mut image);
+        image.into()
+    }
+
     pub fn to_library(&self, position: LogPosition) -> eraftpb::Snapshot {
         let mut snapshot = eraftpb::Snapshot { data: codec::encode(self).into(), ..Default::default() };
         let metadata = snapshot.mut_metadata();

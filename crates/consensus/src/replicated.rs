@@ -88,7 +88,7 @@ impl<M: StateMachine> Replicated<M> {
         });
         self.group.supply_snapshot(|| codec::encode(&self.state));
         if self.group.is_due_a_snapshot(self.snapshot_after_bytes) {
-            self.group.save_snapshot(codec::encode(&self.state));
+            self.group.save_snapshot(&self.state);
         }
     }
 }

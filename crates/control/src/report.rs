@@ -91,4 +91,6 @@ pub struct PartitionReport {
     pub sample: Vec<KeyHash>,
     /// How many sessions its producer table holds.
     pub producers: usize,
+    /// Whether one of its replicas' nodes needs the memory that the table holds.
+    pub crowds_a_node: bool,
 }

@@ -1,58 +1,90 @@
-//! How a node shares out its memory among the queues that records wait in.
+//! How a node shares out its memory among the tables that it must keep, and the queues that records wait in.
 //!
-//! The shares overlap, and come to about half. The rest is for caches, clients' buffers and the allocator's
-//! own slack, which under a flood is a good third of what is in use.
+//! The tables come first, and the queues have shares of what they leave. Those overlap, and come to about half.
+//! The rest is for caches, clients' buffers and the allocator's own slack, which under a flood is a good third of
+//! what is in use.
 
 use tidelog_storage::Options;
 
 /// What does not shrink with the queues: the program, its threads and their buffers.
 const FIXED_BYTES: usize = 80 << 20;
 const LEAST_WAL_BYTES: u64 = 8 << 20;
+const LEAST_TABLE_BYTES: usize = 64 << 10;
+/// A few of the largest batches.
+const LEAST_TRICKLE_BYTES: usize = 8 << 20;
+/// Beyond [`Budget::to_trickle`] it may take only this. A producer that is told to slow down soon sends less.
+pub(crate) const SMALL_BATCH_BYTES: usize = 16 << 10;
 
 /// The limits that follow from [`Config::memory_bytes`](crate::Config::memory_bytes).
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Budget(usize);
+pub(crate) struct Budget {
+    /// All that is not fixed.
+    whole: usize,
+    /// What the tables leave of that.
+    queues: usize,
+}
 
 impl Budget {
     pub fn new(memory_bytes: usize) -> Self {
-        Self(memory_bytes - FIXED_BYTES.min(memory_bytes * 5 / 8))
+        let whole = memory_bytes - FIXED_BYTES.min(memory_bytes * 5 / 8);
+        Self { whole, queues: whole }
+    }
+
+    /// The limits while tables hold this much. Records must flow however large they are.
+    pub fn beside_tables(self, table_bytes: usize) -> Self {
+        Self { queues: self.whole.saturating_sub(table_bytes).max(self.whole / 4), ..self }
+    }
+
+    /// With this much in the open partitions' key tables, new keys are refused. A reshard needs as much again.
+    pub fn for_keys(self) -> usize {
+        LEAST_TABLE_BYTES.max(self.whole / 2)
+    }
+
+    /// Beyond this much in their producer tables, partitions roll. They may use what keys do not.
+    pub fn for_producers(self, key_bytes: usize) -> usize {
+        self.for_keys() / 4 + self.for_keys().saturating_sub(key_bytes)
     }
 
     /// With this much in all queues, leaders refuse records.
     pub fn to_lead(self) -> usize {
-        self.0 / 4
+        self.queues / 4
+    }
+
+    /// Up to this much, a partition with nothing under way may still take one batch of any size.
+    pub fn to_trickle(self) -> usize {
+        self.to_lead() + LEAST_TRICKLE_BYTES.max(self.queues / 8)
     }
 
     /// With this much in the store, followers drop records too. By then what was under way has had room.
     pub fn to_follow(self) -> usize {
-        self.0 * 3 / 8
+        self.queues * 3 / 8
     }
 
     /// Half-filled chunks leave only once they are filled, so however many there are, they count for no more
     /// than this. Otherwise they could stop the node taking records for good.
     pub fn for_half_filled_chunks(self) -> usize {
-        self.0 / 8
+        self.queues / 8
     }
 
     /// Beyond this much waiting for one peer, clients' writes for it are refused.
     pub fn relayed_to_one_peer(self) -> usize {
-        self.0 / 16
+        self.queues / 16
     }
 
     /// Beyond this, records are not replicated to it either. Raft sends them again when it has caught up.
     pub fn records_for_one_peer(self) -> usize {
-        self.0 * 3 / 32
+        self.queues * 3 / 32
     }
 
     /// Beyond this much waiting for all peers together, nothing is relayed.
     pub fn for_all_peers(self) -> usize {
-        self.0 * 3 / 16
+        self.queues * 3 / 16
     }
 
     /// Shrinks storage's caches to fit, and its write-ahead log, all of which a restart may hold in memory.
     pub fn fit(self, storage: Options) -> Options {
-        let cache_bytes = storage.cache_bytes.min(self.0 / 12);
-        let wal_bytes = storage.wal_bytes.min(LEAST_WAL_BYTES.max(self.0 as u64 / 3));
+        let cache_bytes = storage.cache_bytes.min(self.queues / 12);
+        let wal_bytes = storage.wal_bytes.min(LEAST_WAL_BYTES.max(self.queues as u64 / 3));
         Options { cache_bytes, wal_bytes, ..storage }
     }
 }

@@ -31,6 +31,7 @@ mod reporting;
 mod routing;
 mod seat;
 mod suspicion;
+mod tables;
 mod vitals;
 mod ways;
 mod wiretap;

@@ -14,6 +14,8 @@ use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, Partit
 use tidelog_replica::{Errand, Signal, Task};
 use tidelog_storage::Mark;
 
+use crate::tables::Shortage;
+
 /// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
 
@@ -82,6 +84,8 @@ pub(crate) enum PeerMessage {
     Map(MapUpdate),
     /// About copying or mending a partition's file.
     Archive(tidelog_archive::Message),
+    /// "My tables have outgrown my memory."
+    Shortage(Shortage),
 }
 
 impl PeerMessage {

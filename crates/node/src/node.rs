@@ -13,7 +13,7 @@ use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
 use crate::base::Base;
 use crate::brokers::Brokers;
-use crate::budget::Budget;
+use crate::budget::{Budget, SMALL_BATCH_BYTES};
 use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
@@ -27,6 +27,7 @@ use crate::redirects::Redirects;
 use crate::reporting::Reporter;
 use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
+use crate::tables::Tables;
 use crate::{Config, Counters, founding};
 
 /// How often links are looked over, unless all are calm. Then only the chores wake the node.
@@ -45,6 +46,7 @@ pub struct Node {
     pub(crate) base: Base,
     pub(crate) map: MapCopy,
     pub(crate) partitions: Partitions,
+    pub(crate) tables: Tables,
     pub(crate) archive: Archive,
     pub(crate) feeds: Feeds,
     pub(crate) cadence: Cadence,
@@ -59,7 +61,7 @@ pub struct Node {
     pub(crate) lateness: Lateness,
     /// What storage and the links held at the end of the last turn.
     pub(crate) buffered_bytes: usize,
-    budget: Budget,
+    pub(crate) budget: Budget,
     pub(crate) started_at: Instant,
     strained_until: Instant,
     synced: u64,
@@ -102,6 +104,7 @@ impl Node {
             },
             map,
             partitions: Partitions::default(),
+            tables: Tables::default(),
             feeds: Feeds::default(),
             cadence: Cadence::default(),
             router: Router::default(),
@@ -175,13 +178,17 @@ impl Node {
     /// Leaders stop taking records well before followers must, so that what is under way can finish.
     ///
     /// With nothing to write, what fills the memory may be stuck for good, behind a cut link. A partition that
-    /// `is_idle` then gets one batch at a time.
-    pub(crate) fn has_room_to_lead(&self, is_idle: bool) -> bool {
-        let store = &self.base.store;
-        let may_trickle =
-            || is_idle && !store.is_writing() && marks::rule("an idle partition may always take one batch");
-        !store.is_full()
-            && (self.buffered_bytes + self.partitions.waiting_bytes < self.budget.to_lead() || may_trickle())
+    /// `is_idle` then gets one batch at a time. There may be thousands of those, so in the end it must be a small one.
+    pub(crate) fn has_room_to_lead(&self, batch_bytes: usize, is_idle: bool) -> bool {
+        let (store, held_bytes) = (&self.base.store, self.buffered_bytes + self.partitions.waiting_bytes);
+        let fits = held_bytes < self.budget.to_trickle() || batch_bytes <= SMALL_BATCH_BYTES;
+        let may_trickle = || {
+            is_idle
+                && fits
+                && !store.is_writing()
+                && marks::rule("an idle partition may always take one batch")
+        };
+        !store.is_full() && (held_bytes < self.budget.to_lead() || may_trickle())
     }
 
     /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones
@@ -292,6 +299,7 @@ impl Node {
         }
         suspicion::save_marks(&self.base.links.witnessed, &mut self.base.store);
         self.base.store.tick();
+        self.weigh_tables();
         self.drop_mute_newcomers(net);
         self.announce_members();
     }

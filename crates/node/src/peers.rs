@@ -83,6 +83,7 @@ impl Node {
                 self.base.links.post(from, PeerMessage::Map(self.map.update_after(after)))
             }
             PeerMessage::Archive(message) => self.archive.on_message(from, message, &mut self.base.store),
+            PeerMessage::Shortage(shortage) => self.tables.on_shortage(self.base.now.instant, from, shortage),
             PeerMessage::Map(update) => {
                 self.map.on_update(update);
                 self.follow_map();

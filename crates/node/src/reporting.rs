@@ -105,6 +105,7 @@ impl Node {
                 interval,
                 sample: load.sample,
                 producers: replica.producers(),
+                crowds_a_node: self.tables.wants_a_roll(replica),
             })
         });
         let (led, (slow_peers, quick_peers)) = (led.collect(), self.base.links.take_verdicts());

@@ -100,8 +100,8 @@ impl Node {
             let receipt = Receipt { session: batch.session, verdict: Verdict::Pending };
             self.answer(errand.caller, NodeFrame::Receipt(receipt));
         }
-        let adds_records = matches!(&errand.task, Task::Write(batch) if !batch.records.is_empty());
-        let refused = if adds_records && !self.has_room_to_lead(is_idle) {
+        let batch_bytes = if let Task::Write(batch) = &errand.task { batch.records.len() } else { 0 };
+        let refused = if batch_bytes > 0 && !self.has_room_to_lead(batch_bytes, is_idle) {
             Some(errand)
         } else {
             self.partitions.submit(self.base.now.instant, errand)

@@ -82,6 +82,14 @@ pub struct Vitals {
     pub subscriptions: usize,
     /// The memory held by records on their way in, to peers or to disk.
     pub buffered_bytes: usize,
+    /// The memory held by its open partitions' tables of keys.
+    pub key_table_bytes: usize,
+    /// How large those may grow before their leaders refuse new keys.
+    pub key_table_limit_bytes: usize,
+    /// The memory held by their tables of producers.
+    pub producer_table_bytes: usize,
+    /// Whether it is having new keys refused.
+    pub refuses_new_keys: bool,
 }
 
 /// One replica of one Raft group.
@@ -134,6 +142,10 @@ impl Node {
             peers: self.base.links.connected().count(),
             subscriptions: self.feeds.subscriptions(),
             buffered_bytes: self.buffered_bytes + self.partitions.waiting_bytes,
+            key_table_bytes: self.tables.key_bytes,
+            key_table_limit_bytes: self.budget.for_keys(),
+            producer_table_bytes: self.tables.producer_bytes,
+            refuses_new_keys: self.tables.refuses_new_keys(&[self.base.me]),
         }
     }
 

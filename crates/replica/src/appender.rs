@@ -40,17 +40,19 @@ pub(crate) struct Draft {
     block: BlockWriter,
     sessions: Vec<(ProducerId, u64)>,
     has_key_seqs: bool,
+    refuses_new_keys: bool,
     receipts: Vec<(Caller, Receipt)>,
 }
 
 impl Appender {
     /// Begins an entry with room for `bytes` of records.
-    pub fn draft(&mut self, state: &State, bytes: usize) -> Draft {
+    pub fn draft(&mut self, state: &State, bytes: usize, refuses_new_keys: bool) -> Draft {
         self.next_offset = self.next_offset.max(state.next_offset);
         Draft {
             block: BlockWriter::new(self.next_offset, bytes),
             sessions: Vec::new(),
             has_key_seqs: false,
+            refuses_new_keys,
             receipts: Vec::new(),
         }
     }
@@ -112,6 +114,10 @@ impl Appender {
     /// Judges a `key_seq` that would be the draft's next record.
     fn admit(&mut self, key: Bytes, key_seq: u64, draft: &mut Draft, state: &State) -> Result<(), Skip> {
         let known = self.keys_ahead.get(&key).map(|(span, _)| *span).or_else(|| state.keys.get(&key));
+        if known.is_none() && draft.refuses_new_keys {
+            marks::reached("new key refused for want of memory");
+            return Err(Skip::NoRoomForKey);
+        }
         self.keys_ahead.insert(key, (Span::admit(known, key_seq)?, draft.block.next_offset()));
         draft.has_key_seqs = true;
         Ok(())
@@ -120,7 +126,7 @@ impl Appender {
     /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its receipts
     /// wait for the originals.
     pub fn propose(&mut self, draft: Draft, since: Instant, group: &mut Group, around: &Surroundings<'_>) {
-        let Draft { block, sessions, has_key_seqs, receipts } = draft;
+        let Draft { block, sessions, has_key_seqs, receipts, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
         let index = if has_records || !sessions.is_empty() {

@@ -158,6 +158,14 @@ impl KeyTable {
     pub fn encoded(&self) -> &[u8] {
         &self.rows
     }
+
+    pub fn into_encoded(self) -> Bytes {
+        self.rows.into()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.capacity() + self.index.allocation_size()
+    }
 }
 
 fn row_at(rows: &[u8], place: u32) -> Row<'_> {
@@ -261,7 +269,7 @@ mod tests {
         for count in 1..=500_000 {
             save(&mut table, 0, &format!("van-{count:012}"), 0);
             if count > 1000 {
-                worst = worst.max((table.rows.capacity() + table.index.allocation_size()).div_ceil(count));
+                worst = worst.max(table.memory_bytes().div_ceil(count));
             }
         }
         println!("at worst {worst} bytes for a key of 16");

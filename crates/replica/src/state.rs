@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Committed;
 use tidelog_protocol::{
@@ -91,11 +90,12 @@ impl State {
         }
     }
 
-    /// Starts turning the log into the partition's sealed file, if this is what was published.
-    pub fn dissolve(&self, partition: &Partition, store: &mut Store) -> bool {
+    /// Starts turning the log into the partition's sealed file, if this is what was published. The key table
+    /// goes with it, since it may be too large to copy.
+    pub fn dissolve(&mut self, partition: &Partition, store: &mut Store) -> bool {
         let producers = || self.producers.iter().map(|(id, count)| (*id, *count)).collect();
         partition.ending.is_some_and(|ending| ending.digest == self.digest)
-            && store.seal(partition, producers(), Bytes::copy_from_slice(self.keys.encoded()))
+            && store.seal(partition, producers(), std::mem::take(&mut self.keys).into_encoded())
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {

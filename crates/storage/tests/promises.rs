@@ -313,3 +313,18 @@ fn a_count_is_exact_or_unknown() {
     disk.tamper(FileName::Sealed(ID), |file| file[5000] ^= 1);
     assert_eq!(wrong_and_unknown(&mut open(&disk, Options::TINY, &mut seeded(2))), (false, true));
 }
+
+#[test]
+fn tables_that_take_several_writes_are_sealed_whole() {
+    let (disk, mut store) = fresh(Options::TINY);
+    let entries = entries(1, 0, 0, &mut seeded(1));
+    write(&mut store, &entries, 1);
+    let producers = (0..300_000).map(|n| (ProducerId(n), n as u64)).collect();
+    assert!(store.seal(&ended(ID, &entries), producers, vec![7; 3 << 20].into()));
+    settle(&mut store);
+
+    let mut store = open(&disk, Options::TINY, &mut seeded(2));
+    (0..300_000).step_by(9999).for_each(|n| store.count_saved(n, ID, ProducerId(n.into())));
+    let is_right = |it: &Event| matches!(it, Event::Counted { ticket, result } if *result == Ok(*ticket));
+    assert_eq!(events(&mut store).into_iter().filter(is_right).count(), 31);
+}

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use raft::eraftpb;
+use serde::Serialize;
 use tidelog_protocol::{LogId, LogPosition, NodeId, codec, marks};
 use tidelog_storage::{Snapshot, Store};
 
@@ -28,11 +29,11 @@ impl Group {
     }
 
     /// Saves the owner's `state`, which must be as of [`applied`](Self::applied).
-    pub fn save_snapshot(&mut self, state: Vec<u8>) {
-        (self.bytes_since_snapshot, self.snapshot_bytes) = (0, state.len() as u64);
-        let image = Image { members: self.members.clone(), state: state.into() };
+    pub fn save_snapshot(&mut self, state: &impl Serialize) {
+        let image = Image::encode(&self.members, state);
+        (self.bytes_since_snapshot, self.snapshot_bytes) = (0, image.len() as u64);
         self.log.commit_to(self.applied.index);
-        self.log.save_snapshot(Snapshot { position: self.applied, state: codec::encode(&image).into() });
+        self.log.save_snapshot(Snapshot { position: self.applied, state: image });
     }
 
     /// If a follower needs a snapshot, makes one from `state` for Raft's next attempt.

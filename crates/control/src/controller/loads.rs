@@ -31,6 +31,7 @@ pub(super) struct Load {
     pub next_offset: Offset,
     pub total_bytes: u64,
     pub producers: usize,
+    pub crowds_a_node: bool,
     pub records_per_s: f64,
     pub bytes_per_s: f64,
     /// The hashes of recent records, oldest first.
@@ -59,8 +60,8 @@ impl Loads {
             return;
         }
         (load.leader, load.term, load.heard_at) = (Some(leader), report.term, now);
-        (load.next_offset, load.total_bytes, load.producers) =
-            (report.next_offset, report.total_bytes, report.producers);
+        (load.next_offset, load.total_bytes) = (report.next_offset, report.total_bytes);
+        (load.producers, load.crowds_a_node) = (report.producers, report.crowds_a_node);
 
         // Until a reshard is published, its load may be counted at the parents, the children or neither.
         if !report.interval.is_zero() && map.intent_of(report.partition).is_none() {

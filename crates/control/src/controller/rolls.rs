@@ -14,6 +14,8 @@ use crate::map::Entry;
 const RETENTION_STEPS: u32 = 4;
 /// Retention by size does not cut files smaller than this.
 const SMALLEST_CUT_BYTES: u64 = 16 << 10;
+/// A roll sheds only the producers that have gone. If all are alive it gains nothing, so it must not come often.
+const RESTS_BETWEEN_SHEDDINGS: u32 = 10;
 
 /// What placement could offer a child.
 struct Supply {
@@ -106,6 +108,8 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
         Some(format!("it holds {} bytes", load.total_bytes))
     } else if load.producers >= survey.policy.max_producers {
         Some(format!("its producer table holds {} sessions", load.producers))
+    } else if load.crowds_a_node && age >= survey.policy.rest * RESTS_BETWEEN_SHEDDINGS {
+        Some(format!("its producer table holds {} sessions, and a node is short of memory", load.producers))
     } else if settings.retention.age.is_some_and(is_too_old) {
         Some(format!("it is {} s old, and retention deletes only what is sealed", age.as_secs()))
     } else if settings.retention.bytes.is_some_and(is_too_big) {

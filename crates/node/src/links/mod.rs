@@ -65,7 +65,7 @@ pub(crate) struct Links {
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
     waiting_bytes: usize,
-    budget: Budget,
+    pub budget: Budget,
     /// The nodes that the map says are slow.
     shunned: BTreeSet<NodeId>,
     /// Those that it says have stopped reporting.

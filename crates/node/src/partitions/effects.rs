@@ -7,6 +7,7 @@ use tidelog_replica::{Effect, Outlook, Replica, Signal};
 use super::Visible;
 use crate::Node;
 use crate::message::{PeerMessage, Petition};
+use crate::tables::Tables;
 
 /// After a start every replica has megabytes to replay, and a node that did all that at once would be silent.
 const REPLAY_BYTES_PER_TURN: u64 = 2 << 20;
@@ -26,6 +27,9 @@ impl Node {
                 }
             }
         }
+        if self.tables.have_changed {
+            self.weigh_tables();
+        }
     }
 
     fn advance_replica(&mut self, id: PartitionId) {
@@ -41,7 +45,13 @@ impl Node {
             partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));
         }
         partitions.waiting_bytes -= replica.waiting_bytes();
-        replica.advance(outlook(map, replica), &mut self.base.around(), &mut partitions.effects);
+        let table_bytes = replica.table_bytes();
+        replica.advance(
+            outlook(map, &self.tables, replica),
+            &mut self.base.around(),
+            &mut partitions.effects,
+        );
+        self.tables.have_changed |= replica.table_bytes() != table_bytes;
         partitions.waiting_bytes += replica.waiting_bytes();
 
         let seen = Visible::of(replica);
@@ -69,7 +79,12 @@ impl Node {
         }
         let mut effects = std::mem::take(&mut self.partitions.effects);
         if let Some(replica) = self.partitions.touch(id) {
-            replica.on_signal(self.base.now.instant, signal, outlook(self.map.map(), replica), &mut effects);
+            replica.on_signal(
+                self.base.now.instant,
+                signal,
+                outlook(self.map.map(), &self.tables, replica),
+                &mut effects,
+            );
         }
         self.partitions.effects = effects;
         self.carry_out_effects(id);
@@ -116,13 +131,14 @@ impl Node {
     }
 }
 
-fn outlook<'a>(map: &'a Map, replica: &Replica) -> Outlook<'a> {
+fn outlook<'a>(map: &'a Map, tables: &Tables, replica: &Replica) -> Outlook<'a> {
     let id = replica.spec().id;
     let is_open = || matches!(map.standing(id), Standing::Open(_));
     Outlook {
         intent: map.intent_of(id),
         void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
         key_expiry: map.stream(replica.spec().stream).and_then(|stream| stream.settings.key_expiry),
+        refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
         is_published: replica.is_final() && !is_open(),
     }
 }

@@ -127,6 +127,8 @@ pub enum Skip {
         /// The key's next `key_seq`.
         expected: u64,
     },
+    /// It has a `key_seq` and its key is new, and a replica has no memory for more keys.
+    NoRoomForKey,
 }
 
 /// Partitions that have been opened, or are certain to be. A child's id is above its parents', so for

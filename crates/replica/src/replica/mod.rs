@@ -10,7 +10,7 @@ use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::{
     Digest, Ending, HashFunction, HashRange, Instant, Intent, IntentId, LogId, NodeId, Offset, PartitionId,
-    StreamId, codec,
+    ProducerId, StreamId, codec,
 };
 
 use crate::appender::Appender;
@@ -51,7 +51,7 @@ impl Default for Tuning {
     }
 }
 
-/// What the node's map says about a partition just now.
+/// What the node knows about a partition just now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outlook<'a> {
     /// The pending intent that it is a parent in.
@@ -63,6 +63,8 @@ pub struct Outlook<'a> {
     pub is_published: bool,
     /// How long its stream remembers the `key_seq` of a key that has no new records.
     pub key_expiry: Option<Duration>,
+    /// One of its replicas has no memory for more keys.
+    pub refuses_new_keys: bool,
 }
 
 /// What a leader keeps for one term.
@@ -146,12 +148,12 @@ impl Replica {
             );
         }
         self.state.keys.note_changes(self.lead.as_ref().is_some_and(|lead| lead.resharding.is_bequeathing()));
-        self.serve_waiting(around, effects);
+        self.serve_waiting(outlook, around, effects);
         if self.lead.is_some() {
             self.commit(around, effects);
         }
         if self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes) {
-            self.group.save_snapshot(codec::encode(&self.state));
+            self.group.save_snapshot(&self.state);
         }
     }
 
@@ -232,6 +234,22 @@ impl Replica {
     /// How many sessions it remembers.
     pub fn producers(&self) -> usize {
         self.state.producers.len()
+    }
+
+    /// The memory that its table of sessions holds.
+    pub fn producer_table_bytes(&self) -> usize {
+        // A hash table has a byte beside each slot, and keeps an eighth of them free.
+        self.state.producers.capacity() * (size_of::<(ProducerId, u64)>() + 1) * 8 / 7
+    }
+
+    /// The memory that its table of keys holds.
+    pub fn key_table_bytes(&self) -> usize {
+        self.state.keys.memory_bytes()
+    }
+
+    /// The memory that both hold.
+    pub fn table_bytes(&self) -> usize {
+        self.producer_table_bytes() + self.key_table_bytes()
     }
 
     /// The memory that waiting errands hold.

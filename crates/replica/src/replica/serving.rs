@@ -7,7 +7,7 @@ use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
 use tidelog_storage::Store;
 
-use super::{Lead, Replica};
+use super::{Lead, Outlook, Replica};
 use crate::{Effect, Errand, Phase, Question, Task};
 
 /// How long an errand waits for an election or a reshard before it is turned away.
@@ -91,7 +91,12 @@ impl Replica {
         self.lead.is_some() && !is_held && self.state.phase == Phase::Open && self.group.can_propose()
     }
 
-    pub(super) fn serve_waiting(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+    pub(super) fn serve_waiting(
+        &mut self,
+        outlook: Outlook<'_>,
+        around: &mut Surroundings<'_>,
+        effects: &mut Vec<Effect>,
+    ) {
         let (me, now) = (around.store.node(), around.now.instant);
         if self.is_final() {
             effects.extend(self.take_waiting().map(Effect::Redirect));
@@ -100,7 +105,7 @@ impl Replica {
         } else {
             self.begin_confirming();
             while self.takes_writes() && self.has_room_for_an_entry(around.store) {
-                self.propose_entry(around, effects);
+                self.propose_entry(outlook, around, effects);
                 // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
                 self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
             }
@@ -139,7 +144,12 @@ impl Replica {
     }
 
     /// Turns the errands at the front of the queue into one entry.
-    fn propose_entry(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
+    fn propose_entry(
+        &mut self,
+        outlook: Outlook<'_>,
+        around: &mut Surroundings<'_>,
+        effects: &mut Vec<Effect>,
+    ) {
         let (Some(lead), Some(&(since, _))) = (&mut self.lead, self.waiting.front()) else { return };
         let (mut count, mut bytes) = (0, 0);
         for (_, errand) in &self.waiting {
@@ -149,7 +159,8 @@ impl Replica {
             (count, bytes) = (count + 1, bytes + errand.bytes());
         }
         self.waiting_bytes -= bytes;
-        let mut draft = lead.appender.draft(&self.state, bytes - count * size_of::<Errand>());
+        let record_bytes = bytes - count * size_of::<Errand>();
+        let mut draft = lead.appender.draft(&self.state, record_bytes, outlook.refuses_new_keys);
         for (_, errand) in self.waiting.drain(..count) {
             let Task::Write(batch) = &errand.task else {
                 lead.confirming.push_back((self.group.confirm_leadership(), errand));

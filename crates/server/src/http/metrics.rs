@@ -113,6 +113,10 @@ impl Figures {
             ("peers", "The nodes that it is connected to", vitals.peers),
             ("subscriptions", "Its readers' subscriptions", vitals.subscriptions),
             ("buffered_bytes", "Memory held by records on their way to peers or disk", vitals.buffered_bytes),
+            ("key_table_bytes", "Memory held by the keys that have a key_seq", vitals.key_table_bytes),
+            ("key_table_limit_bytes", "How far that may grow", vitals.key_table_limit_bytes),
+            ("refusing_new_keys", "Whether it has got there", vitals.refuses_new_keys.into()),
+            ("producer_table_bytes", "Memory held by producers' sessions", vitals.producer_table_bytes),
         ]
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelog_client::machine::{Home, Pool, PoolOptions, ProducerHandle};
 use tidelog_client::{Outcome, Reason, Write};
+use tidelog_protocol::FastSet;
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::Refusal;
@@ -82,6 +83,9 @@ impl Client for Gateway {
     }
 }
 
+/// In the least memory that a node can be given.
+const KEYS_THAT_ALWAYS_FIT: usize = 1000;
+
 /// A producer that gave up at will would break no other promise, so each failure must have its cause.
 fn check_has_cause(id: WriteId, reason: Reason, checker: &Checker) -> Checked<Reason> {
     let write = &checker.history[id];
@@ -91,6 +95,12 @@ fn check_has_cause(id: WriteId, reason: Reason, checker: &Checker) -> Checked<Re
         Reason::OutOfSequence { expected } => {
             checker.check_last_key_seq(&write.reading.van.key(), write.sent_at, expected.checked_sub(1))?;
             write.reading.key_seq.is_some_and(|own| own != *expected)
+        }
+        Reason::NoRoomForKey => {
+            checker.check_last_key_seq(&write.reading.van.key(), write.sent_at, None)?;
+            let numbered = checker.history.iter().filter(|(_, other)| other.reading.key_seq.is_some());
+            let vans: FastSet<_> = numbered.map(|(_, other)| other.reading.van).collect();
+            write.reading.key_seq.is_some() && vans.len() > KEYS_THAT_ALWAYS_FIT
         }
         Reason::Expired => checker.lineage.has_forgotten(write.reading.van.hash()),
         Reason::StreamDeleted => checker.lineage.has_deleted_any(),

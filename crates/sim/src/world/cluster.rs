@@ -62,6 +62,11 @@ impl World {
         Ok(node)
     }
 
+    /// Changes what one node is next started with.
+    pub fn reconfigure(&mut self, node: usize, change: impl FnOnce(&mut Config)) {
+        change(&mut self.servers[node].config);
+    }
+
     /// Has the operator ask for a change, without waiting.
     pub fn change(&mut self, change: AdminChange) -> CallId {
         self.checker.lineage.is_force_allowed |= matches!(change, AdminChange::ForceSeal(..));

@@ -18,6 +18,7 @@ mod floods;
 mod large;
 mod late_signals;
 mod links;
+mod memory;
 mod producers;
 mod readers;
 mod script;

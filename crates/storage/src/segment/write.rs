@@ -9,6 +9,8 @@ use crate::{Entry, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;
 const KEY_BYTES_A_PIECE: usize = 64 << 10;
+/// The tables may be much of a node's memory, so they are not copied whole.
+const TABLE_BYTES_A_WRITE: usize = 1 << 20;
 /// Readers and followers that are only this far behind are served from the page cache. Everything older is
 /// dropped from it, because writes that grow the page cache are many times slower.
 const CACHED_TAIL_BYTES: u64 = 1 << 20;
@@ -76,20 +78,25 @@ pub fn seal(appending: &Appending, mut chunks: Vec<Chunk>, closing: Closing) -> 
         mut producers,
         keys,
     } = closing;
-    let at = chunks.last().map_or(0, |chunk| chunk.region.end());
+    let mut at = chunks.last().map_or(0, |chunk| chunk.region.end());
     let mut bytes = Vec::new();
-    let mut add_piece = |body: &[u8]| {
+    let mut add_piece = |body: &[u8]| -> Result<Region, WriteError> {
+        if bytes.len() >= TABLE_BYTES_A_WRITE {
+            file.disk.write(file.name, at, &bytes)?;
+            at += bytes.len() as u64;
+            bytes.clear();
+        }
         let start = bytes.len();
         bytes.extend_from_slice(body);
         piece::close(&mut bytes, start, file.seed(at + start as u64));
-        Region::of(at + start as u64, &bytes[start..])
+        Ok(Region::of(at + start as u64, &bytes[start..]))
     };
     producers.sort_unstable();
     let producers = producers
         .chunks(PRODUCERS_A_PIECE)
-        .map(|counts| (counts[0].0, add_piece(&codec::encode(counts))))
-        .collect();
-    let keys = keys.chunks(KEY_BYTES_A_PIECE).map(add_piece).collect();
+        .map(|counts| Ok((counts[0].0, add_piece(&codec::encode(counts))?)))
+        .collect::<Result<_, WriteError>>()?;
+    let keys = keys.chunks(KEY_BYTES_A_PIECE).map(add_piece).collect::<Result<_, _>>()?;
     let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
     footer.encode_into(file, &mut bytes);
 

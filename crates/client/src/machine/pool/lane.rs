@@ -296,6 +296,7 @@ impl<T> Lane<T> {
             Some(Err(Skip::OutOfSequence { expected })) => {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }
+            Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
             Some(Err(Skip::Filler)) => return self.ask_again(record),
             None if record.has_key_seq && marks::rule("a count does not say that a key_seq was saved") => {
                 return self.ask_again(record);

@@ -166,6 +166,7 @@ impl Cluster {
             interval,
             sample,
             producers: 0,
+            crowds_a_node: false,
         })
     }
 }

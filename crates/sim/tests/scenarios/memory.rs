@@ -1,0 +1,96 @@
+//! Tables and batches that outgrow a node's memory. The random search has too few keys and producers for that.
+
+use tidelog_client::Reason;
+use tidelog_client::machine::PoolOptions;
+use tidelog_protocol::PartitionId;
+
+use crate::script::*;
+
+const LITTLE_MEMORY_BYTES: usize = 256 << 10;
+
+fn numbered(van: u32, key_seq: u64) -> Reading {
+    Reading { key_seq: Some(key_seq), ..Van(van).into() }
+}
+
+/// Its leader has plenty, and so knows of the shortage only if it is told.
+fn stint_a_follower(s: &mut Stage) -> usize {
+    let [_, follower, _] = s.members(P1);
+    s.kill(follower);
+    s.reconfigure(follower, |node| node.memory_bytes = LITTLE_MEMORY_BYTES);
+    s.start(follower);
+    s.until_healthy();
+    follower
+}
+
+/// Writes new keys until one is refused, and says which.
+fn fill_with_keys(s: &mut Stage) -> u32 {
+    let refused = (100..3000).step_by(100).find(|last| {
+        let writes: Vec<_> = (last - 99..=*last).map(|van| s.send(numbered(van, 0))).collect();
+        s.answer_to(writes[99]) == Answer::Refused(Reason::NoRoomForKey)
+    });
+    s.expect(Promise::Overload, refused.is_some(), "the key table grows without end");
+    refused.unwrap_or_default()
+}
+
+#[test]
+fn a_follower_has_no_memory_for_more_keys() {
+    Scenario::of(3, 1).reaches("new key refused for want of memory").play(|s| {
+        stint_a_follower(s);
+        fill_with_keys(s);
+        for reading in [numbered(1, 0), numbered(1, 1), Van(5000).into()] {
+            s.save(reading);
+        }
+        let split = s.split(P1);
+        s.succeeds(&split);
+        for reading in [numbered(1, 1), numbered(1, 2), numbered(2, 1)] {
+            s.save(reading);
+        }
+    });
+}
+
+#[test]
+fn keys_that_expire_make_room_for_new_ones() {
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(10))).play(|s| {
+        stint_a_follower(s);
+        let newcomer = fill_with_keys(s);
+        s.wait(secs(20));
+        s.save(numbered(newcomer, 0));
+    });
+}
+
+#[test]
+fn a_follower_has_no_memory_for_more_producers() {
+    Scenario::of(3, 1).play(|s| {
+        let follower = stint_a_follower(s);
+        let producers = s.add_gateway(&[STREAM; 2000], PoolOptions::default(), None);
+        let writes: Vec<_> = (0..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)).collect();
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+        s.wait(secs(35));
+        let held_bytes = s.node(follower).expect("it is running").vitals().producer_table_bytes;
+        s.expect(Promise::Overload, held_bytes == 0, "producers that have gone are still remembered");
+    });
+}
+
+#[test]
+fn many_idle_partitions_are_each_sent_a_batch_that_gets_stuck() {
+    Scenario::of(3, 32).with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES).play(|s| {
+        s.save_everywhere();
+        let mut traps = Vec::new();
+        for partition in (2..=32).map(PartitionId) {
+            traps.push(s.hold(acks(partition)));
+            s.write_through(0);
+            let van = s.van_in(partition);
+            s.send(Reading { padding_bytes: 500_000, ..van.into() });
+            s.wait(ms(50));
+        }
+        let most_bytes = s.nodes().filter_map(|node| Some(s.node(node)?.vitals().buffered_bytes)).max();
+        s.expect(
+            Promise::Overload,
+            most_bytes < Some(10 << 20),
+            format_args!("a node holds {most_bytes:?} bytes"),
+        );
+        let van = s.van_in(P1);
+        s.save(van);
+        traps.into_iter().for_each(|trap| s.lift(trap));
+    });
+}
