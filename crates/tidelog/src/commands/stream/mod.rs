@@ -53,6 +53,7 @@ enum Action {
     },
     /// Change some of a stream's settings, and keep the rest
     #[command(mut_group("Settings", |settings| settings.required(true)))]
+    #[command(override_usage = "tidelog stream configure <STREAM> <OPTIONS>")]
     Configure {
         /// The stream's name
         stream: String,
