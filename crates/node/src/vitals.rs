@@ -74,6 +74,8 @@ pub struct Vitals {
     pub sealed_files: usize,
     /// The files that it has yet to fetch or mend.
     pub lacking_files: usize,
+    /// The files that it has yet to check since its start.
+    pub unchecked_files: usize,
     /// Its clients' connections.
     pub clients: usize,
     /// The nodes that it is connected to.
@@ -138,6 +140,7 @@ impl Node {
             recovering: count(Group::is_recovering),
             sealed_files: self.base.store.sealed().count(),
             lacking_files: self.lacking().count(),
+            unchecked_files: self.archive.unchecked(),
             clients: self.clients.greeted.len(),
             peers: self.base.links.connected().count(),
             subscriptions: self.feeds.subscriptions(),

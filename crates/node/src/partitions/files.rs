@@ -36,7 +36,8 @@ impl Node {
         }
         let (now, limit) = (self.base.now.instant, self.started_at + RECOVERY_FIRST_FOR);
         let is_recovering = now < limit && self.groups().any(Group::is_recovering);
-        self.archive.put_off_checking(if is_recovering { limit } else { now });
+        let gives_way = is_recovering && marks::rule("the check after a start gives way to recovery");
+        self.archive.put_off_checking(if gives_way { limit } else { now });
         self.archive.on_sync_time(self.base.links.syncs.sync_time(now, false));
         let mut messages = Vec::new();
         let wake_at = self.archive.turn(now, &mut self.base.store, &mut messages);

@@ -120,6 +120,64 @@ fn healthy_waits_for_a_restarted_node_to_read_its_files() {
         });
 }
 
+fn unchecked_files(world: &World, node: usize) -> usize {
+    world.node(node).unwrap().vitals().unchecked_files
+}
+
+/// Found on real processes, like the next: `journal/bugs/checking-files-held-up-a-restart.md`.
+#[test]
+fn a_node_recovers_before_it_checks_its_files_unless_that_takes_long() {
+    Scenario::of(3, 1).needs("the check after a start gives way to recovery").play(|s| {
+        fill(s);
+        s.nodes().for_each(|node| s.kill(node));
+        // Alone, it cannot finish recovering.
+        s.start(0);
+        let files = unchecked_files(s, 0);
+        let has_begun = s.comes_true(secs(7), |world| unchecked_files(world, 0) < files);
+        s.expect(Promise::Recovery, !has_begun, "it checks files while it is recovering");
+        let is_done = s.comes_true(secs(2), |world| unchecked_files(world, 0) == 0);
+        s.expect(Promise::Recovery, is_done, "it waits for a recovery that may never end");
+
+        s.kill(0);
+        s.nodes().for_each(|node| s.start(node));
+        let is_done = s.comes_true(secs(4), |world| unchecked_files(world, 0) == 0);
+        s.expect(Promise::Recovery, is_done, "it still waits, though it has recovered");
+    });
+}
+
+#[test]
+fn a_node_checks_its_files_slowly_while_its_syncs_are_slow() {
+    for (sync_ms, is_slowed) in [(30, false), (70, true)] {
+        let mut scenario = Scenario::of(3, 1).with_nodes(|node| {
+            node.storage = Default::default();
+            node.archive.scrub_bytes_per_s = 1 << 10;
+        });
+        if is_slowed {
+            scenario = scenario.needs("the check after a start gives way to slow syncs");
+        }
+        scenario.variant(format!("{sync_ms} ms")).play(|s| {
+            // At eight times the usual rate, these files take 12 s.
+            let mut open = P1;
+            for _ in 0..6 {
+                s.save(Reading { padding_bytes: 16 << 10, ..Van(1).into() });
+                open = s.rolled(open);
+            }
+            s.wait(secs(3));
+            s.slow_all_disks(ms(sync_ms));
+            s.kill(0);
+            s.start(0);
+            let began = s.now();
+            while unchecked_files(s, 0) > 0 && s.now() - began < secs(30) {
+                s.save(Van(1));
+            }
+            let took = s.now() - began;
+            let expected = if is_slowed { secs(6)..secs(30) } else { secs(0)..secs(4) };
+            s.expect(Promise::Recovery, expected.contains(&took), format_args!("it takes {took:?}"));
+            s.slow_all_disks(ms(1));
+        });
+    }
+}
+
 #[test]
 fn a_file_is_damaged_along_with_the_map_that_names_it() {
     Scenario::of(3, 1).needs("damage is kept in mind until the map knows the file").play(|s| {
