@@ -38,6 +38,10 @@ impl Worker {
         Self { host, stream, options, member, stream_id, fences, next, committing, is_leaving, has_stopped }
     }
 
+    pub fn has_lease(&self, moment: Moment) -> bool {
+        self.member.has_lease(moment.local.instant)
+    }
+
     pub fn commit(&mut self) {
         if !self.is_leaving {
             self.committing = Some(self.member.checkpoints());

@@ -26,6 +26,13 @@ impl World {
         self.begin_process(host);
     }
 
+    /// Whether a worker is sure that it has not been replaced.
+    pub fn has_lease(&mut self, index: usize) -> bool {
+        let now = self.now;
+        let moment = self.cpu(Host::Worker(index)).moment(now);
+        self.workers[index].has_lease(moment)
+    }
+
     /// Has a worker commit all that it has been given.
     pub fn commit_worker(&mut self, index: usize) {
         tracing::debug!("worker{index} commits");

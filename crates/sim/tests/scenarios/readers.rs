@@ -217,3 +217,26 @@ fn the_stream_is_listed_in_mid_reshard() {
         s.succeeds(&merge);
     });
 }
+
+/// When its time is up, the benchmark takes only members with no lease for dead, so no other may have been
+/// replaced: `journal/bugs/duplicates-in-a-stalled-cluster.md`.
+#[test]
+fn a_member_is_replaced_and_never_hears_of_it() {
+    Scenario::of(3, 1).needs("a member delivers only within its lease").play(|s| {
+        let deliver_one = |s: &mut Stage| {
+            s.save(Van(1));
+            s.until("the group has it", |world| world.consumer_lag().is_none());
+        };
+        let first = s.add_worker(STREAM, Default::default());
+        deliver_one(s);
+        let had_lease = s.has_lease(first);
+        s.expect(Promise::Recovery, had_lease, "it has no lease, though all is well");
+
+        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+        s.cut(&[Host::Worker(first)], &nodes);
+        s.add_worker(STREAM, Default::default());
+        deliver_one(s);
+        let has_lease = s.has_lease(first);
+        s.expect(Promise::Checkpoints, !has_lease, "it has a lease, and so has its successor");
+    });
+}

@@ -1,6 +1,8 @@
 //! One worker's readers: which there are, and the counting of what they are given.
 
 mod member;
+#[cfg(test)]
+mod tests;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
