@@ -89,6 +89,8 @@ pub struct Replica {
     waiting_bytes: usize,
     /// How long they may.
     hold_time: Duration,
+    /// When they go into the log, if that does not wait for a commit.
+    propose_at: Instant,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
 }
@@ -111,6 +113,7 @@ impl Replica {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             hold_time: serving::HOLD_TIME,
+            propose_at: Instant::NEVER,
             published: None,
         }
     }
@@ -198,7 +201,7 @@ impl Replica {
     pub fn wake_at(&self) -> Instant {
         let errands = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
-        self.group.wake_at().min(errands).min(resharding)
+        self.group.wake_at().min(errands).min(self.propose_at).min(resharding)
     }
 
     /// What never changes about it.

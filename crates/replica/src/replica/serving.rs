@@ -5,7 +5,6 @@ use std::time::Duration;
 use tidelog_consensus::{Group, Round, Surroundings};
 use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
-use tidelog_storage::Store;
 
 use super::{Lead, Outlook, Replica};
 use crate::{Effect, Errand, Phase, Question, Task};
@@ -23,6 +22,9 @@ const FULL_ENTRY_BYTES: usize = 256 << 10;
 const SMALL_ENTRIES_IN_FLIGHT: u64 = 2;
 /// Full entries gain nothing by waiting, so more of them may be in flight.
 const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
+/// When syncs take this long, missing one costs more than a small entry does. Batches then gather for half a
+/// sync, and count as a full entry.
+const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// While the node has this much uncommitted or unwritten, a partition has one entry in flight. More would
 /// only lengthen the queues to the disk and to the followers.
 const CROWDED_BYTES: usize = 32 << 20;
@@ -104,7 +106,7 @@ impl Replica {
             effects.extend(self.take_waiting().map(|errand| Effect::Forward(leader, errand)));
         } else {
             self.begin_confirming();
-            while self.takes_writes() && self.has_room_for_an_entry(around.store) {
+            while self.takes_writes() && self.has_room_for_an_entry(around) {
                 self.propose_entry(outlook, around, effects);
                 // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
                 self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
@@ -120,6 +122,7 @@ impl Replica {
             let answer = if self.takes_writes() { errand.busy() } else { errand.unavailable() };
             effects.push(Effect::Answer(errand.caller, answer));
         }
+        self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }
 
     fn begin_confirming(&mut self) {
@@ -132,10 +135,21 @@ impl Replica {
         }
     }
 
-    fn has_room_for_an_entry(&self, store: &Store) -> bool {
+    /// When the waiting batches stop gathering, even if no entry has committed by then.
+    fn gathering_ends(&self, around: &Surroundings<'_>) -> Option<Instant> {
+        let (since, _) = self.waiting.front()?;
+        let sync_time = around.peers.sync_time(around.store.node());
+        (sync_time >= SLOW_SYNC && marks::rule("records do not gather for a whole slow commit"))
+            .then(|| *since + sync_time / 2)
+    }
+
+    fn has_room_for_an_entry(&self, around: &Surroundings<'_>) -> bool {
         let limit = match self.waiting_bytes {
-            _ if store.backlog_bytes() >= CROWDED_BYTES => 1,
+            _ if around.store.backlog_bytes() >= CROWDED_BYTES => 1,
             FULL_ENTRY_BYTES.. => FULL_ENTRIES_IN_FLIGHT,
+            _ if self.gathering_ends(around).is_some_and(|at| at <= around.now.instant) => {
+                FULL_ENTRIES_IN_FLIGHT
+            }
             _ => SMALL_ENTRIES_IN_FLIGHT,
         };
         self.lead.as_ref().is_some_and(Lead::has_room_for_answers)

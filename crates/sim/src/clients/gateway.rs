@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_client::machine::{Home, Pool, PoolOptions, ProducerHandle};
+use tidelog_client::machine::{Home, Pool, PoolOptions, PoolStats, ProducerHandle};
 use tidelog_client::{Outcome, Reason, Write};
 use tidelog_protocol::FastSet;
 use tidelog_protocol::Instant;
@@ -42,6 +42,10 @@ impl Gateway {
     pub fn restart(&mut self, home: Home, history: &mut History) {
         let streams = self.producers.drain(..).map(|producer| producer.stream).collect();
         *self = Self::start(home, self.options, streams, history);
+    }
+
+    pub fn stats(&self) -> PoolStats {
+        self.pool.stats()
     }
 
     /// `None` if the pool pushes back.

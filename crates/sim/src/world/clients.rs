@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::ReaderOptions;
-use tidelog_client::machine::{Answer as CallAnswer, Home, PoolOptions};
+use tidelog_client::machine::{Answer as CallAnswer, Home, PoolOptions, PoolStats};
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::World;
@@ -89,6 +89,12 @@ impl World {
         self.checker.history[write].answer.as_ref()
     }
 
+    /// How long its answer took, if it has come.
+    pub fn wait_of(&self, write: WriteId) -> Option<Duration> {
+        let write = &self.checker.history[write];
+        write.answer.as_ref().map(|_| write.answered_at - write.sent_at)
+    }
+
     /// Where a write is known to be stored.
     pub fn place(&self, write: WriteId) -> Option<Place> {
         self.checker.history[write].place
@@ -97,6 +103,11 @@ impl World {
     /// The writes that a running producer has yet to answer.
     pub fn unanswered(&self) -> impl Iterator<Item = WriteId> {
         self.gateways.iter().flat_map(|gateway| gateway.unanswered.iter().copied())
+    }
+
+    /// What has happened to each gateway's batches.
+    pub fn pool_stats(&self) -> impl Iterator<Item = PoolStats> {
+        self.gateways.iter().map(Gateway::stats)
     }
 
     /// Starts a consumer, whose program takes `slowness` over each batch. It may be `pinned` to one node.

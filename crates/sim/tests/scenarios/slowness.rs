@@ -1,6 +1,11 @@
 //! One node that answers, but far too slowly.
 
+use std::time::Duration;
+
+use tidelog_control::Standing;
 use tidelog_node::Purpose;
+use tidelog_protocol::wire::{AdminChange, Reshard};
+use tidelog_storage::Options;
 
 use crate::script::*;
 
@@ -263,12 +268,6 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
         if always_places {
             scenario = scenario.with_nodes(|config| config.storage.placing_after_bytes = 0);
         }
-        if sync_ms == 700 {
-            scenario = scenario.needs("a queue is given time for its syncs");
-        }
-        if sync_ms == 700 && always_places {
-            scenario = scenario.needs("a leader says that a probe is pending");
-        }
         scenario.variant(format!("{sync_ms} ms, always placing: {always_places}")).play(|s| {
             s.save(Van(1));
             s.slow_all_disks(ms(sync_ms));
@@ -287,6 +286,28 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
             s.slow_all_disks(ms(1));
         });
     }
+}
+
+/// The burst is more than may be in flight, so the rest stands in the queue for a whole commit.
+#[test]
+fn a_producer_sends_a_burst_while_every_disk_is_slow() {
+    Scenario::of(3, 1)
+        .with_nodes(|config| config.storage = Options { placing_after_bytes: 0, ..Default::default() })
+        .needs("a queue is given time for its syncs")
+        .needs("a leader says that a probe is pending")
+        .play(|s| {
+            s.save(Van(1));
+            s.slow_all_disks(ms(700));
+            s.save(Van(1));
+            let gateway = s.gateway();
+            let home = s.cast_one(s.connected_to(gateway));
+            (0..200).for_each(|van| _ = s.send(Reading { padding_bytes: 16_000, ..Van(van).into() }));
+            let is_at_home = |world: &World| world.connected_to(gateway).eq([home]);
+            s.until("all are answered", |world| world.unanswered().next().is_none() || !is_at_home(world));
+            s.expect(Promise::Recovery, is_at_home(s), "it leaves a home that works");
+            s.expect(Promise::Recovery, s.pool_stats().all(|it| it.busy == 0), "it is told to slow down");
+            s.slow_all_disks(ms(1));
+        });
 }
 
 #[test]
@@ -314,4 +335,35 @@ fn a_new_streams_partitions_are_led_by_those_that_the_map_prefers() {
         let led_by = |node| leaders.iter().filter(|leader| **leader == node).count();
         s.expect(Promise::Sanity, (0..3).all(|node| led_by(node) > 0), format_args!("led by {leaders:?}"));
     });
+}
+
+/// Found by the audit: `journal/bugs/gathering-cost-more-than-the-merge.md`.
+#[test]
+fn a_reshard_on_slow_disks_costs_a_write_few_syncs() {
+    const SYNC: Duration = ms(300);
+    // With two partitions, a producer gets no receipt at all while they merge.
+    for (is_merge, partitions, syncs) in [(true, 2, 11), (true, 4, 11), (false, 4, 9)] {
+        let mut scenario =
+            Scenario::of(5, partitions).with_nodes(|config| config.storage = Default::default());
+        if is_merge {
+            scenario = scenario.needs("records do not gather for a whole slow commit");
+        }
+        scenario.variant(format!("merge: {is_merge}, of {partitions}")).on_seeds(3).play(|s| {
+            let mut fleet = Fleet::start(s, 4, 0);
+            s.slow_all_disks(SYNC);
+            let mut writes = fleet.send_for(s, secs(2));
+            let reshard = if is_merge { Reshard::Merge(P1, P2) } else { Reshard::Split(P1, None) };
+            s.change(AdminChange::Reshard(STREAM.into(), reshard));
+            writes.extend(fleet.send_for(s, secs(8)));
+            s.expect(
+                Promise::Scenario,
+                matches!(s.map().standing(P1), Standing::Sealed(_)),
+                "nothing was sealed",
+            );
+            s.until("all are answered", |world| world.unanswered().next().is_none());
+            let wait = writes.iter().filter_map(|write| s.wait_of(*write)).max().unwrap();
+            s.expect(Promise::Majority, wait < SYNC * syncs, format_args!("a write waits for {wait:?}"));
+            s.slow_all_disks(ms(1));
+        });
+    }
 }

@@ -190,6 +190,11 @@ impl<T> Lane<T> {
         self.due = now + RECEIPT_WITHIN;
     }
 
+    /// Lets one more small batch go without waiting for a receipt.
+    pub fn stop_gathering(&mut self) {
+        self.small_batch_ends[0] = 0;
+    }
+
     /// What it has in flight, unless it is in trouble. Then it must not take up the other lanes' room.
     pub fn flowing_bytes(&self) -> usize {
         if self.pace != Pace::Paused && self.backoff.failures() < FAILURES_OF_TROUBLE {

@@ -46,7 +46,12 @@ impl<T> Pool<T> {
                     self.producers.mark_for_reroute(owner);
                 }
             }
-            Verdict::Pending => lane.on_pending(now),
+            Verdict::Pending => {
+                lane.on_pending(now);
+                if self.throttle.has_time_to_spare(now) {
+                    lane.stop_gathering();
+                }
+            }
             Verdict::Referral(address) if self.home.may_roam() => {
                 let before = self.bypasses.conn(session.partition);
                 self.bypasses.on_referral(now, (session.partition, conn), &address, net);

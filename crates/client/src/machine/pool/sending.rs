@@ -100,6 +100,9 @@ impl<T> Pool<T> {
             let lane = &mut self.lanes[tag];
             if lane.waited(now).is_some_and(|waited| self.throttle.excuses(now, waited)) {
                 lane.wait_on(now);
+                if self.throttle.has_time_to_spare(now) {
+                    lane.stop_gathering();
+                }
                 self.lanes.schedule(tag);
                 continue;
             }

@@ -20,17 +20,21 @@ const AVERAGED_OVER: u32 = 16;
 const LONGEST_USUAL_WAIT: Duration = Duration::from_secs(1);
 /// With no receipt for this long, the cluster is not slow but stuck.
 const EVIDENCE_LASTS: Duration = Duration::from_secs(1);
+/// A strained node's receipts may be this far apart.
+const STRAIN_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Throttle {
     lanes: usize,
     usual_wait: Duration,
     heard_at: Instant,
+    /// When a receipt last spoke of strain.
+    strained_at: Option<Instant>,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        Self { lanes: usize::MAX, usual_wait: Duration::ZERO, heard_at: Instant(0) }
+        Self { lanes: usize::MAX, usual_wait: Duration::ZERO, heard_at: Instant(0), strained_at: None }
     }
 
     pub fn lanes(&self) -> usize {
@@ -50,6 +54,13 @@ impl Throttle {
             self.usual_wait = self.usual_wait.min(LONGEST_USUAL_WAIT);
         }
         self.heard_at = now;
+        self.strained_at = is_strained.then_some(now).or(self.strained_at);
+    }
+
+    /// Whether receipts are late only for slow disks or long ways, so that one more batch would hold nobody up.
+    pub fn has_time_to_spare(&self, now: Instant) -> bool {
+        self.strained_at.is_none_or(|at| now - at >= STRAIN_LASTS)
+            && marks::rule("records do not gather for a whole slow commit")
     }
 
     /// Whether a receipt that is this late is most likely still in a queue that moves.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tidelog_sim::{Producer, Promise, Van, World, WriteId, secs};
+use tidelog_sim::{Producer, Promise, Van, World, WriteId, ms, secs};
 
 use super::{ReaderOptions, STREAM, Stage};
 
 /// Longer than any limit that a script sets.
 const GIVE_UP_AFTER: Duration = secs(30);
+const STEADY_PACE: Duration = ms(10);
 
 /// Gateways that write in rounds, and consumers that follow them.
 pub struct Fleet {
@@ -45,6 +46,17 @@ impl Fleet {
     pub fn round_within(&mut self, s: &mut Stage, limit: Duration) {
         let wait = self.round(s);
         s.expect(Promise::Majority, wait <= limit, format_args!("some gateway waits for {wait:?}"));
+    }
+
+    /// Has each gateway write at a steady pace, whether it is answered or not.
+    #[track_caller]
+    pub fn send_for(&mut self, s: &mut Stage, duration: Duration) -> Vec<WriteId> {
+        let (end, mut writes) = (s.now() + duration, Vec::new());
+        while s.now() < end {
+            writes.extend(self.send(s));
+            s.wait(STEADY_PACE);
+        }
+        writes
     }
 
     /// Has each gateway write once, and lets no time pass.
