@@ -116,6 +116,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
   - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)
+  - [On slow disks, gathering records cost more than the merge](bugs/gathering-cost-more-than-the-merge.md)
   - [The storm of stale producers stalled on slow disks](bugs/stale-maps-on-slow-disks.md)
 
 ## Other ways in

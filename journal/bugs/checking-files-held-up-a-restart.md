@@ -11,4 +11,6 @@ A machine with several nodes and a modest disk would do the same after a power c
 
 **Fix.** The check does not begin while a group is still recovering, for up to 8 s. And while the node's syncs take over 50 ms, it goes at 16 MiB a second.
 
-The simulator's disks have no bandwidth to share, so there is no scenario. [Performance](../../docs/performance.md#faults-at-the-peak) has the runs since.
+The simulator's disks have no bandwidth to share, so its scenarios show that the check gives way, and not what writes gain by it:
+`a_node_recovers_before_it_checks_its_files_unless_that_takes_long` and `a_node_checks_its_files_slowly_while_its_syncs_are_slow`.
+[Performance](../../docs/performance.md#faults-at-the-peak) has the runs since.

@@ -34,6 +34,7 @@ In every sound run the repeats come to one or two for each expelled member, what
 cluster that stalls to the end, it never hears. Now, when time is up, a member whose lease has run out is taken for dead. No
 other can have been replaced. This excuses nothing that was confirmed, and nothing in a run that ends in time. It would miss a
 repeat of the unconfirmed records of a member that had lost its lease and had not been replaced.
+A unit test covers the write-off. The scenario `a_member_is_replaced_and_never_hears_of_it` covers what it rests on.
 
 **Verdict.** The checker miscounts in just these conditions, by about this much, and we found no fault in the system. The run's
 own records are gone, so that is an inference. That commit also had [a rare way for a ledger to lose

@@ -58,6 +58,7 @@ How far behind the producer is after 12 s at 0.8 MB/s, in simulated seconds, ove
 | **all** | **2.7 to 3.6** | **2.8 to 4.9** |
 
 That is why each cure had failed by itself. What is left is two commits: a batch waits for the one before it.
+[That was cured later](gathering-cost-more-than-the-merge.md).
 
 On real processes, on a busy machine, with three runs each, the longest wait for an acknowledgement in the second 12 s was:
 

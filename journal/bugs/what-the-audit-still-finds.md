@@ -17,4 +17,4 @@ time to spare. It is a guess. The simulator has no TLS, so [the loops that it di
 **Elections under overload.** In an earlier case, seed 732, the metadata group and three ledgers left a leader that was alive, 23 s into the flood. No move was
 logged.
 
-**A merge on 300 ms syncs** is a chain of commits in three groups, and leaves little of the 5 s.
+**A merge on 300 ms syncs** left little of the 5 s. Half of that wait was not the merge, and [is fixed](gathering-cost-more-than-the-merge.md).
