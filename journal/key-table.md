@@ -42,6 +42,7 @@ piece goes into the decider's `Seal` entry.
 Off by default. When it is on, a leader proposes `ExpireKeys(time)`, so that every replica forgets the same keys
 at the same point. It is never proposed during a reshard, because it moves every row. Rows are stamped with a
 second that never goes back, so a key that expired and began again outranks any old copy of its row.
+The time is [the cluster's, and not the leader's](bugs/one-slow-clock-deleted-history.md).
 
 ## Measured
 

@@ -23,5 +23,10 @@ such a partition goes with the next one.
 
 We did not date a seal by its last record's time. That is a single clock too, and may be the controller's own.
 
-**What is left.** While only two nodes are up and their clocks differ, history is kept longer by the difference.
-`--key-expiry` goes by each partition's leader's clock alone, so a wrong one can have keys forgotten early.
+**The same in the key table.** With `--key-expiry`, a leader dated keys and judged their age by its own clock alone. A fast
+one forgot every key, and a slow one had its successor forget them. Two more scenarios showed a resent reading stored twice.
+No simulated run had ever set the option. The controller now answers each report with the early end of its range. Keys expire
+by that, and no record is dated before it. A node that hears no controller forgets no key.
+
+**What is left.** While only two nodes are up and their clocks differ, history is kept longer by the difference. A leader with a
+slow clock still dates keys too early if it has yet to hear the time, or is one of only two nodes, and its table has no later date.

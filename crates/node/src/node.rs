@@ -99,6 +99,7 @@ impl Node {
                 random,
                 suspicion,
                 leader_hints,
+                earliest_time: Default::default(),
                 last_ticket: 0,
                 stopping: false,
             },

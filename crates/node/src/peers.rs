@@ -79,6 +79,7 @@ impl Node {
             PeerMessage::HandOver(log, to) => {
                 self.with_group(log, |group, around| _ = group.hand_over(Some(to), around))
             }
+            PeerMessage::Time(earliest) => self.base.earliest_time = earliest,
             PeerMessage::WantMap(after) => {
                 self.base.links.post(from, PeerMessage::Map(self.map.update_after(after)))
             }

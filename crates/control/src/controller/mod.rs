@@ -38,7 +38,7 @@ mod status;
 mod survey;
 
 use tidelog_protocol::wire::{Call, Refusal, Response};
-use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random};
+use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, Timestamp};
 
 use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
 use agenda::Agenda;
@@ -188,6 +188,11 @@ impl Controller {
             }
         }
         self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
+    }
+
+    /// The earliest that it can be, unless half of the nodes' clocks are wrong. A new controller does not know.
+    pub fn earliest_time(&self, now: Now) -> Option<Timestamp> {
+        self.census.clock.is_set().then(|| self.census.clock.read(now).earliest)
     }
 
     /// How many things keep the cluster from being healthy, by the reports that it has.

@@ -61,6 +61,9 @@ impl Node {
         match petition {
             Petition::Report(report) => {
                 self.base.links.post(report.member.id, PeerMessage::Leads(LogId::Metadata));
+                if let Some(earliest) = office.controller.earliest_time(now) {
+                    self.base.links.post(report.member.id, PeerMessage::Time(earliest));
+                }
                 office.controller.on_report(now, map, report, orders);
             }
             Petition::Outcome(intent, decision) => {

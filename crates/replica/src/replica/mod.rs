@@ -10,7 +10,7 @@ use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::{
     Digest, Ending, HashFunction, HashRange, Instant, Intent, IntentId, LogId, NodeId, Offset, PartitionId,
-    ProducerId, StreamId, codec,
+    ProducerId, StreamId, Timestamp, codec,
 };
 
 use crate::appender::Appender;
@@ -63,6 +63,8 @@ pub struct Outlook<'a> {
     pub is_published: bool,
     /// How long its stream remembers the `key_seq` of a key that has no new records.
     pub key_expiry: Option<Duration>,
+    /// It is at least this late, whatever this node's own clock says.
+    pub earliest_time: Timestamp,
     /// One of its replicas has no memory for more keys.
     pub refuses_new_keys: bool,
 }

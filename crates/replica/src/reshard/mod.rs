@@ -9,6 +9,7 @@
 mod bequest;
 mod child;
 mod decider;
+mod expiry;
 mod partner;
 mod roll_call;
 
@@ -24,6 +25,7 @@ use tidelog_protocol::{
 use self::bequest::Bequest;
 use self::child::AsChild;
 use self::decider::AsDecider;
+use self::expiry::Expiry;
 use self::partner::AsPartner;
 use crate::piece::{Piece, Source};
 use crate::state::{Command, State};
@@ -102,8 +104,7 @@ pub(crate) struct Resharding {
     partner: AsPartner,
     child: AsChild,
     bequest: Option<Bequest>,
-    /// When to look for expired keys again.
-    sweep_at: Timestamp,
+    expiry: Expiry,
     /// The index of the last command proposed. One is in flight at a time.
     proposed: u64,
 }
@@ -145,7 +146,7 @@ impl Resharding {
             self.child.advance(turn),
             self.partner.advance(bequest, turn),
             self.decider.advance(bequest, turn),
-            self.expiry(wall, turn),
+            self.expiry.advance(wall, turn),
         ];
         if let Some(command) = wanted.into_iter().flatten().next()
             && turn.group.can_propose()
@@ -175,16 +176,6 @@ impl Resharding {
 
     pub fn is_bequeathing(&self) -> bool {
         self.bequest.is_some()
-    }
-
-    /// Keys expire here, and not in the write path, because that must never happen during a bequest.
-    fn expiry(&mut self, wall: Timestamp, turn: &Turn<'_>) -> Option<Command> {
-        let is_undisturbed = turn.outlook.intent.is_none() && turn.state.phase == Phase::Open;
-        let age_ms =
-            turn.outlook.key_expiry.filter(|_| is_undisturbed && wall >= self.sweep_at)?.as_millis() as u64;
-        self.sweep_at = Timestamp(wall.0.saturating_add((age_ms / 8).max(1000)));
-        let time = Timestamp(wall.0.saturating_sub(age_ms));
-        turn.state.keys.has_rows_older_than(time).then_some(Command::ExpireKeys(time))
     }
 
     /// Whether a command is in flight. It may be a seal, so nothing may be appended behind it.

@@ -74,3 +74,60 @@ fn one_of_only_two_clocks_is_fast_at_a_seal() {
             s.expect(Promise::Recovery, is_deleted, "retention has stopped for a year");
         });
 }
+
+fn remember_keys_for_a_day(stream: &mut StreamSettings) {
+    stream.key_expiry = Some(secs(86_400));
+}
+
+fn numbered() -> Reading {
+    Reading { key_seq: Some(7), ..Van(1).into() }
+}
+
+/// A leader looks for silent keys only when it has something else to do.
+fn resend_after_a_sweep(s: &mut Stage) {
+    s.wait(secs(2));
+    s.save(Van(2));
+    s.write_through(0);
+    s.save(numbered());
+}
+
+#[test]
+fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
+    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).needs("keys expire by the cluster's clock").play(
+        |s| {
+            s.save(numbered());
+            let leader = s.leader(P1);
+            s.skew_clock(Host::Node(leader), YEAR_MS);
+            resend_after_a_sweep(s);
+        },
+    );
+}
+
+#[test]
+fn a_leader_whose_clock_is_slow_saves_a_numbered_reading() {
+    Scenario::of(3, 1)
+        .with_stream(remember_keys_for_a_day)
+        .needs("no record is dated before the cluster's clock")
+        .play(|s| {
+            let leader = s.leader(P1);
+            s.skew_clock(Host::Node(leader), -YEAR_MS);
+            s.wait(secs(1));
+            s.save(numbered());
+            s.kill(leader);
+            s.successor(P1, leader);
+            s.start(leader);
+            resend_after_a_sweep(s);
+        });
+}
+
+#[test]
+fn a_key_that_has_really_been_silent_for_too_long_is_forgotten() {
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3))).play_and_break(
+        Promise::Resent,
+        |s| {
+            s.save(numbered());
+            s.wait(secs(4));
+            resend_after_a_sweep(s);
+        },
+    );
+}

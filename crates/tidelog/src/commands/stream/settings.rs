@@ -40,7 +40,7 @@ pub struct Settings {
     /// Roll a partition once it holds this much [default: 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     roll_bytes: Option<u64>,
-    /// Forget the key_seq of a key that has been silent this long by its leader's clock, or `off`. A later resend
+    /// Forget the key_seq of a key that has been silent this long, or `off`. A later resend
     /// is then stored again [default: off]
     #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     key_expiry: Option<OrOff<Duration>>,
