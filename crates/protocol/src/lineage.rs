@@ -71,6 +71,13 @@ pub struct Ending {
     pub last_saved_at: Timestamp,
 }
 
+impl Ending {
+    /// Where the children of parents with these endings start, so that every key's offsets go on rising.
+    pub fn start_after(endings: &[Self]) -> Offset {
+        endings.iter().map(|ending| ending.offset).max().unwrap_or(0)
+    }
+}
+
 /// A plan to seal one or two partitions and open others over the same hashes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {

@@ -47,11 +47,6 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
     }
 }
 
-/// How many nodes could take a replica, now or when they are back.
-pub(super) fn hosts(map: &Map) -> usize {
-    map.nodes().filter(|node| !node.superseded && !node.draining).count()
-}
-
 fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Refusal> {
     let node =
         map.nodes().find(|node| node.member.address == *address && !node.superseded).ok_or_else(|| {
@@ -60,7 +55,7 @@ fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Re
     if draining && !node.draining {
         let replicas = map.streams().map(|stream| usize::from(stream.settings.replicas)).max().unwrap_or(0);
         let needed = replicas.max(map.voters().len().min(3));
-        require(hosts(map) > needed, || {
+        require(map.staying().count() > needed, || {
             format!("the cluster needs {needed} nodes for its replicas: add a node before draining {address}")
         })?;
     }
@@ -84,7 +79,7 @@ fn check_replicas(map: &Map, replicas: u8) -> Result<(), Refusal> {
     require((1..=MAX_REPLICAS).contains(&replicas), || {
         format!("a stream has 1 to {MAX_REPLICAS} replicas, not {replicas}")
     })?;
-    let nodes = hosts(map);
+    let nodes = map.staying().count();
     require(usize::from(replicas) <= nodes, || {
         format!(
             "{replicas} replicas need {replicas} nodes, and the cluster has {nodes}: \

@@ -22,7 +22,7 @@ pub(super) struct Exposure<'s, 'a> {
 
 impl<'s, 'a> Exposure<'s, 'a> {
     pub fn new(survey: &'s Survey<'a>) -> Self {
-        let zones = survey.staying().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
+        let zones = survey.map.staying().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
         let by_zone = (zones >= FEWEST_PLACES).then_some::<Place>(Survey::zone);
         let by_machine = survey.has_machines_for(FEWEST_PLACES).then_some::<Place>(Survey::machine);
         Self { survey, places: by_zone.into_iter().chain(by_machine).collect(), zones }

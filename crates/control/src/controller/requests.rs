@@ -132,7 +132,7 @@ fn is_ready_for(&Survey { now, map, census, .. }: &Survey, change: &AdminChange)
         // Just after `init`, nodes are still joining.
         AdminChange::CreateStream { settings, .. } => {
             let has_listened = census.age(now) >= map.report_interval() * 3 / 2;
-            let has_enough = edits::hosts(map) >= settings.replicas.into();
+            let has_enough = map.staying().count() >= settings.replicas.into();
             has_listened && has_enough && census.is_complete(now, map)
                 || census.age(now) >= census.patience(map)
         }

@@ -84,9 +84,8 @@ impl Seating<'_, '_> {
     fn is_awaited(&self, voter: NodeId) -> bool {
         let Survey { map, census, now, policy, .. } = *self.survey;
         // A zone of one is as likely to die as any node, and two voters of three have nothing to spare.
-        let has_company =
-            self.survey.staying().filter(|node| node.zone == self.survey.zone(voter)).count() > 1;
-        self.survey.staying().any(|node| node.member.id == voter)
+        let has_company = map.staying().filter(|node| node.zone == self.survey.zone(voter)).count() > 1;
+        map.staying().any(|node| node.member.id == voter)
             && census.downtime(now, map, voter) < policy.forget_after.min(ZONE_PATIENCE)
             && (has_company || self.wanted.len() > FEWEST_VOTERS)
     }
@@ -118,7 +117,7 @@ impl Seating<'_, '_> {
             return is_sure.then_some((voters, "voters share a zone or a machine"));
         }
         // A group never grows back, so it shrinks only when no better newcomer can turn up.
-        let mut staying = survey.staying();
+        let mut staying = survey.map.staying();
         (is_exposed && wanted.len() > FEWEST_VOTERS && staying.all(|node| survey.is_steady(node.member.id)))
             .then_some((stayers, "only fewer voters can be spread"))
     }

@@ -10,7 +10,7 @@ use super::agenda::Agenda;
 use super::census::{Census, Fitness};
 use super::clock::TimeOfDay;
 use super::loads::{Load, Loads};
-use crate::{Map, NodeInfo, Policy};
+use crate::{Map, Policy};
 
 /// The cluster at one moment.
 pub(super) struct Survey<'a> {
@@ -60,11 +60,6 @@ impl<'a> Survey<'a> {
         self.fitness(node) == Fitness::Fit && self.census.uptime(self.now, node) >= self.policy.rest
     }
 
-    /// The nodes that are meant to stay, whether or not they are up.
-    pub fn staying(&self) -> impl Iterator<Item = &'a NodeInfo> + use<'a> {
-        self.map.nodes().filter(|node| !node.superseded && !node.draining)
-    }
-
     /// The zone of a node in the map.
     pub fn zone(&self, node: NodeId) -> &'a str {
         self.map.node(node).map_or("", |node| &node.zone)
@@ -88,7 +83,8 @@ impl<'a> Survey<'a> {
     /// Whether `wanted` replicas can each have a machine. If so they must, even while a machine is down: two
     /// on one would be a majority that a single disk can take away.
     pub fn has_machines_for(&self, wanted: usize) -> bool {
-        let count = || self.staying().map(|node| node.member.address.host()).collect::<BTreeSet<_>>().len();
+        let count =
+            || self.map.staying().map(|node| node.member.address.host()).collect::<BTreeSet<_>>().len();
         *self.machines.get_or_init(count) >= wanted
     }
 

@@ -133,42 +133,6 @@ impl Map {
         Ok(())
     }
 
-    fn expire(&mut self, stream: StreamId, through: PartitionId, applied: &mut Applied) {
-        let Some(lineage) = self.streams.get(&stream) else { return };
-        let Some(last) = lineage.sealed().position(|id| id == through) else { return };
-        for id in lineage.sealed().take(last + 1).collect::<Vec<_>>() {
-            if let (Some(partition), Some(lineage)) =
-                (self.remove(id, applied), self.streams.get_mut(&stream))
-            {
-                lineage.expire(&partition);
-            }
-        }
-    }
-
-    fn add_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
-        let Some(entry) = self.partitions.get_mut(&id) else { return };
-        let Partition { replicas, ending, .. } = &mut entry.partition;
-        if ending.is_some() && !replicas.contains(&node) && self.roster.get(node).is_some() {
-            replicas.push(node);
-            entry.holders_since = self.index;
-            if replicas.len() > entry.copies.into() {
-                self.moving.insert(id);
-            }
-            self.roster.place(id, &[node]);
-            applied.touched.push(id);
-        }
-    }
-
-    fn drop_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
-        let Some(entry) = self.partitions.get_mut(&id).filter(|_| self.moving.contains(&id)) else { return };
-        entry.partition.replicas.retain(|holder| *holder != node);
-        if entry.partition.replicas.len() == entry.copies.into() {
-            self.moving.remove(&id);
-        }
-        self.roster.unplace(id, &[node]);
-        applied.touched.push(id);
-    }
-
     /// Names a new partition, and places it.
     pub(super) fn allocate(&mut self, replicas: &[NodeId], applied: &mut Applied) -> PartitionId {
         self.last_partition.0 += 1;
@@ -186,7 +150,7 @@ impl Map {
         self.partitions.insert(entry.partition.id, Box::new(entry));
     }
 
-    fn remove(&mut self, id: PartitionId, applied: &mut Applied) -> Option<Partition> {
+    pub(super) fn remove(&mut self, id: PartitionId, applied: &mut Applied) -> Option<Partition> {
         let partition = self.partitions.remove(&id)?.partition;
         self.roster.unplace(id, &partition.replicas);
         self.moving.remove(&id);

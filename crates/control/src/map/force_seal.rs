@@ -89,7 +89,7 @@ impl Map {
         };
         let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();
         let gap = if marks::rule("a forced seal leaves a gap in the offsets") { OFFSET_GAP } else { 0 };
-        let start = endings.iter().map(|ending| ending.offset).max().unwrap_or(0).saturating_add(gap);
+        let start = Ending::start_after(&endings).saturating_add(gap);
         let succeed = |((id, ending), replicas): ((_, _), &Vec<_>)| {
             self.succeed(id, ending, (start, replicas), *at, applied)
         };

@@ -8,6 +8,7 @@
 
 mod answers;
 mod apply;
+mod files;
 mod for_clients;
 mod force_seal;
 mod keyring;
@@ -117,6 +118,11 @@ impl Map {
     /// Every node in id order, with superseded ones that something still names.
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = &NodeInfo> {
         self.roster.iter()
+    }
+
+    /// The nodes that could take a replica, now or when they are back.
+    pub(crate) fn staying(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.nodes().filter(|node| !node.superseded && !node.draining)
     }
 
     /// Where a node is.

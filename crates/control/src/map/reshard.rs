@@ -112,7 +112,7 @@ impl Map {
                     self.seal(parent, ending, &children, at);
                 }
                 self.streams.entry(intent.stream).and_modify(|lineage| lineage.epoch += 1);
-                let start = endings.iter().map(|ending| ending.offset).max().unwrap_or(0);
+                let start = Ending::start_after(endings);
                 intent.offspring(start).for_each(|child| self.open(child, planned_at, at));
                 ReshardOutcome::Done(children)
             }

@@ -30,7 +30,7 @@ impl Replica {
     /// The children, as this replica's own log tells of them, which is before the map does.
     pub fn children(&self) -> Option<Vec<Partition>> {
         let Phase::Sealed(intent, endings) = &self.state.phase else { return None };
-        Some(intent.offspring(endings.iter().map(|ending| ending.offset).max()?).collect())
+        Some(intent.offspring(Ending::start_after(endings)).collect())
     }
 
     /// Starts turning the log into the partition's sealed file, if it is complete and matches what was

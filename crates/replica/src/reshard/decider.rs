@@ -216,7 +216,7 @@ impl Attempt {
     }
 
     fn open_children(&self, endings: &[Ending], bequest: &Bequest, turn: &mut Turn<'_>) {
-        let start = endings.iter().map(|ending| ending.offset).max().unwrap_or_default();
+        let start = Ending::start_after(endings);
         for child in self.children().filter(|child| !self.opened.contains(child)) {
             if let Some(piece) = bequest.last_piece(child, turn) {
                 let pieces = std::iter::once(piece).chain(turn.state.partners_last_piece.clone()).collect();

@@ -1,0 +1,44 @@
+//! What becomes of sealed partitions: their files move from node to node, and in the end they expire.
+
+use tidelog_protocol::{NodeId, Partition, PartitionId, StreamId};
+
+use super::Map;
+use crate::Applied;
+
+impl Map {
+    pub(super) fn expire(&mut self, stream: StreamId, through: PartitionId, applied: &mut Applied) {
+        let Some(lineage) = self.streams.get(&stream) else { return };
+        let Some(last) = lineage.sealed().position(|id| id == through) else { return };
+        for id in lineage.sealed().take(last + 1).collect::<Vec<_>>() {
+            if let (Some(partition), Some(lineage)) =
+                (self.remove(id, applied), self.streams.get_mut(&stream))
+            {
+                lineage.expire(&partition);
+            }
+        }
+    }
+
+    pub(super) fn add_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
+        let Some(entry) = self.partitions.get_mut(&id) else { return };
+        let Partition { replicas, ending, .. } = &mut entry.partition;
+        if ending.is_some() && !replicas.contains(&node) && self.roster.get(node).is_some() {
+            replicas.push(node);
+            entry.holders_since = self.index;
+            if replicas.len() > entry.copies.into() {
+                self.moving.insert(id);
+            }
+            self.roster.place(id, &[node]);
+            applied.touched.push(id);
+        }
+    }
+
+    pub(super) fn drop_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
+        let Some(entry) = self.partitions.get_mut(&id).filter(|_| self.moving.contains(&id)) else { return };
+        entry.partition.replicas.retain(|holder| *holder != node);
+        if entry.partition.replicas.len() == entry.copies.into() {
+            self.moving.remove(&id);
+        }
+        self.roster.unplace(id, &[node]);
+        applied.touched.push(id);
+    }
+}
