@@ -26,3 +26,32 @@ current, since a silent link takes over half a second to notice. That left two o
 
 Going from five voters to four needs as many for a majority, out of fewer. Before such a step the leader now appends an entry that changes nothing, and waits
 until a majority of those who will stay have taken it. That shrinks the window from the time to notice a loss to one round trip. It cannot be closed.
+
+## Two voters passed the lead to and fro for ever (seed 41839028 of `854a256`)
+
+The metadata leader was draining, so it handed over to the one follower that was keeping up. The map said that this follower was slow, so the old leader deposed
+it, and began again. That came to 3,000 terms in a minute. The third voter needed a snapshot, and no term lasted long enough to deliver one. No controller lasted
+long enough to forgive the slow node either.
+
+Each rule was right by itself. Now a leader that is leaving passes over a slow successor while a quick one may yet catch up. If none is quick, nobody would be
+deposed, and any will do.
+
+## A key table went round a cut by chance (seed 41987035 of `854a256`)
+
+A child's leader could reach one node only, its follower. The parent had sealed and changed leaders, so the key table had to be sent again. Each piece took a
+detour through a random neighbour, which was the right one about a time in five, and each miss doubled the wait.
+
+A leader is always in touch with a majority of its group, so its fellow members are the way round. A signal is now given to them as well. Our first version did so
+only for signals that go to a whole group, and most pieces go to the leader alone.
+
+## An old mark was shown at the worst moment (seed 44100635 of `c486dba`)
+
+A disk was rolled back, was caught, and caught up. One more peer held a [mark](../old-disks.md) of a still earlier boot, but shared no work with it and never
+called. Seconds later a third node died. Moving its work made the two meet, the mark demoted every log again, and the groups that had just lost one member had now
+lost two.
+
+That is no coincidence: new links are made exactly when a node dies. On a real cluster the mark could have waited for days.
+
+We looked for a way to tell that the mark is older than the catching up. Boots are random numbers with no order, and a counter or a map index can itself be rolled
+back by a second restore, which would hide a real loss. So instead a witness now calls any peer whose boot in the map is not the one in its mark, a few each second.
+That also catches a rollback sooner.

@@ -290,6 +290,7 @@ impl Node {
         peers.into_iter().for_each(|peer| self.base.links.watch(peer));
         self.base.links.check_calm();
         self.base.links.stay_under_observation();
+        self.base.links.show_old_marks(self.map.map());
         self.clients.should_be_warned = true;
         if !self.clients.greeted.is_empty() {
             self.router.brokers =

@@ -20,9 +20,27 @@ impl Base {
         self.pass_on(to, 0, message);
     }
 
-    /// The same for a message that has been through this many others already.
+    /// The same, to one of a group's `members`. If it leads, it is in touch with some of the others, so they are
+    /// the likeliest way round.
+    pub fn post_to_member(&mut self, to: NodeId, members: &[NodeId], message: impl Fn() -> PeerMessage) {
+        self.post_or_detour(to, message());
+        if self.needs_detour(to) && marks::rule("a signal reaches a leader by way of its followers") {
+            for via in members {
+                if self.links.is_reachable(*via) {
+                    self.links
+                        .post(*via, PeerMessage::Detour(to, MAX_DETOURS, codec::encode(&message()).into()));
+                }
+            }
+        }
+    }
+
+    fn needs_detour(&self, to: NodeId) -> bool {
+        !self.links.is_reachable(to) && marks::rule("signals and answers take a detour round a cut link")
+    }
+
+    /// The same as [`post_or_detour`](Self::post_or_detour), for a message that has been through this many others already.
     pub fn pass_on(&mut self, to: NodeId, detours: u8, mut message: PeerMessage) {
-        if self.links.is_reachable(to) || !marks::rule("signals and answers take a detour round a cut link") {
+        if !self.needs_detour(to) {
             self.put_off_if_bulky(to, &mut message);
             self.links.post(to, message);
         } else if detours < MAX_DETOURS

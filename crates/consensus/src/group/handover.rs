@@ -48,6 +48,18 @@ impl Group {
         true
     }
 
+    /// The same, to the first of `heirs` that is fit. A slow one would be deposed at once, so it is passed over
+    /// while a quick voter among them may yet catch up.
+    pub(super) fn hand_over_to_one_of(&mut self, heirs: &[NodeId], around: &Surroundings<'_>) -> bool {
+        let is_quick = |heir: &NodeId| around.peers.is_reachable(*heir) && !around.peers.is_slow(*heir);
+        let is_choosy = heirs.iter().any(|heir| self.members.voters.contains(heir) && is_quick(heir))
+            && marks::rule("a departing leader waits for a quick successor");
+        heirs
+            .iter()
+            .filter(|heir| !is_choosy || is_quick(heir))
+            .any(|heir| self.hand_over(Some(*heir), around))
+    }
+
     /// A leader that gives up too soon lengthens its log, and so spoils the election that it has asked for.
     /// But a successor is not waited for if only its own disk is slow.
     fn handover_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {

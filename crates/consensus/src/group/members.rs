@@ -29,7 +29,7 @@ impl Group {
             return;
         }
         // The library hangs if a leader removes itself, so that is left to its successor.
-        if !wanted.contains(&self.me) && wanted.iter().any(|voter| self.hand_over(Some(*voter), around)) {
+        if !wanted.contains(&self.me) && self.hand_over_to_one_of(wanted, around) {
             return;
         }
         let is_current = |node| node == self.me || self.keeps_up(node, around.peers);

@@ -8,6 +8,8 @@ use super::{Interest, LinkEvent, Links};
 
 /// How many peers a shunned node keeps talking to.
 const OBSERVERS: usize = 8;
+/// How many peers are dialled at a time only to be shown their marks.
+const SHOWINGS: usize = 4;
 
 impl Links {
     /// Whether [`tick`](Self::tick) can wait for a second or so.
@@ -84,6 +86,18 @@ impl Links {
     pub fn check(&mut self, node: NodeId) {
         if node != self.me.id {
             self.link(node, Interest::Message);
+        }
+    }
+
+    /// Dials peers that have restarted since their marks were taken. A mark may expose a rollback, and the peer
+    /// then has to catch up. Left alone, the two would next meet when work is moved off a dead node, which is
+    /// just when it could not.
+    pub fn show_old_marks(&mut self, map: &Map) {
+        let has_restarted = |node, boot| map.node(node).is_some_and(|it| it.boot != boot && !it.superseded);
+        let due = self.witnessed.iter().filter(|(node, mark)| has_restarted(**node, mark.boot));
+        let due = due.map(|(node, _)| *node).filter(|node| !self.seems_lost(*node)).take(SHOWINGS);
+        if marks::rule("a witness comes forward unasked") {
+            due.collect::<Vec<_>>().into_iter().for_each(|node| self.check(node));
         }
     }
 

@@ -114,12 +114,13 @@ impl Node {
 
     /// Signals are few, so each goes to every replica, and nobody needs to know which of them leads.
     pub(crate) fn signal(&mut self, to: PartitionId, replicas: Option<&[NodeId]>, signal: &Signal) {
-        let mapped = match self.map.map().standing(to) {
-            Standing::Open(partition) => &partition.replicas[..],
-            _ => &[],
+        let (mapped, fellows) = match self.map.map().standing(to) {
+            Standing::Open(partition) => (&partition.replicas[..], &partition.replicas[..]),
+            Standing::Reserved(_, child) => (&[][..], &child.replicas[..]),
+            _ => Default::default(),
         };
         for node in replicas.unwrap_or(mapped) {
-            self.base.post_or_detour(*node, PeerMessage::Signal(to, signal.clone()));
+            self.base.post_to_member(*node, fellows, || PeerMessage::Signal(to, signal.clone()));
         }
     }
 }

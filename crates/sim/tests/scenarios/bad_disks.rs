@@ -149,6 +149,33 @@ fn a_witness_comes_forward_after_the_rollback_has_been_made_good() {
 }
 
 #[test]
+fn a_witness_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
+    Scenario::of(8, 1).needs("a witness comes forward unasked").play(|s| {
+        let [b, a, _] = s.members(P1);
+        let (witness, backup) = (s.outsider(P1), s.back_up(b));
+        s.write_through(witness);
+        s.save(Van(1));
+        s.wait(secs(3));
+        s.kill(witness);
+        s.write_through(a);
+        for is_rolled_back in [false, true, false] {
+            s.kill(b);
+            if is_rolled_back {
+                s.restore(b, &backup, Restoration::Blocks);
+            }
+            s.start(b);
+            s.save(Van(1));
+            s.wait(secs(2));
+        }
+        s.start(witness);
+        s.wait(secs(4));
+        s.cut_power(a);
+        s.write_through(witness);
+        s.save(Van(1));
+    });
+}
+
+#[test]
 fn an_old_disk_has_never_heard_of_the_partition() {
     Scenario::of(3, 1).needs("a log that an old disk lacks is doubted").play(|s| {
         let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();

@@ -69,6 +69,29 @@ fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
 }
 
 #[test]
+fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
+    let scenario = Scenario::of(12, 1).with_nodes(|node| node.tuning.piece_bytes = 512);
+    scenario.needs("a signal reaches a leader by way of its followers").play(|s| {
+        let decider = s.leader(P1);
+        for van in 0..200 {
+            s.save(Reading { key_seq: Some(0), ..Van(van).into() });
+        }
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Sealing);
+        let [leader, follower, _] = s.members(roll.child());
+        let parents: [_; 3] = s.members(P1);
+        s.assume(!parents.contains(&leader) && follower != decider);
+        let others: Vec<_> =
+            s.nodes().filter(|it| ![leader, follower].contains(it)).map(Host::Node).collect();
+        s.cut(&[Host::Node(leader)], &others);
+        s.reach(&roll, Step::Sealed);
+        s.kill(decider);
+        s.write_through(follower);
+        s.save(Van(1));
+    });
+}
+
+#[test]
 fn the_link_to_the_controller_fails_just_as_the_parent_seals() {
     Scenario::of(5, 2)
         .needs("a petition goes round a cut link")

@@ -303,6 +303,25 @@ fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
 }
 
 #[test]
+fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
+    Scenario::of(4, 1).needs("a departing leader waits for a quick successor").play(|s| {
+        let [leader, slow, laggard] = s.members(METADATA);
+        s.seat_operator(Some(leader));
+        s.slow_disk(slow, ms(200));
+        let id = s.id_of(slow).unwrap();
+        s.start_traffic();
+        s.until("it is shunned", |world| world.map().slow().contains(&id));
+        s.slow_disk(slow, ms(0));
+        let news = s.hold(appends(METADATA).to(laggard));
+        (0..70).for_each(|n| s.create(&format!("other-{n}")));
+        drain(s, leader);
+        s.wait(ms(500));
+        s.create("another");
+        s.release(news);
+    });
+}
+
+#[test]
 fn every_node_that_a_producer_has_heard_of_is_replaced() {
     Scenario::of(3, 1).needs("clients are told of new nodes").play(|s| {
         s.save_everywhere();
