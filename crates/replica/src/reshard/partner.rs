@@ -34,40 +34,44 @@ impl AsPartner {
 
     pub fn advance(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) -> Option<Command> {
         let state = turn.state;
-        // There is a bequest once its own map shows the intent, and then it knows where to send its answers.
+        self.answer_prepare(bequest, turn);
+        // A freeze that can no longer be applied has been already, or never will be.
+        let settled = self.asked_to_freeze.take_if(|intent| !state.may_stop_for(intent.id));
+        let Phase::Frozen(intent, ending) = &state.phase else {
+            self.press = None;
+            return self.obey(None, turn);
+        };
+        if settled.is_some_and(|asked| asked.id == intent.id)
+            && let Some(child) = intent.children.first()
+            && let Some(piece) = bequest.and_then(|bequest| bequest.last_piece(child.id, turn))
+        {
+            turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
+        }
+        let has_waited_long = self.press_for_decision(intent, turn);
+        if is_void(intent.id, turn) || (has_waited_long && !marks::rule("a frozen parent never thaws alone"))
+        {
+            return Some(Command::Abort(intent.id));
+        }
+        self.obey(Some(intent.id), turn)
+    }
+
+    /// There is a bequest once its own map shows the intent, and then it knows where to send its answers.
+    fn answer_prepare(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) {
         if let Some(intent) = bequest.filter(|bequest| bequest.is_nearly_done(turn)).map(Bequest::intent)
             && self.asked_to_prepare.take_if(|id| *id == intent.id).is_some()
         {
             turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.spec.id));
         }
-        let asked = self.asked_to_freeze.take_if(|intent| !state.may_stop_for(intent.id));
-        self.press.take_if(|_| !matches!(state.phase, Phase::Frozen(..)));
-        if let Phase::Frozen(intent, ending) = &state.phase {
-            if asked.is_some_and(|asked| asked.id == intent.id)
-                && let Some(piece) =
-                    bequest.zip(intent.children.first()).and_then(|(it, child)| it.last_piece(child.id, turn))
-            {
-                turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
-            }
-            let has_waited_long = self.press_for_decision(intent, turn);
-            let is_this = |void| {
-                void == intent.id || !marks::rule("the map's word voids only the freeze that it is about")
-            };
-            if turn.outlook.void_freeze.is_some_and(is_this) && marks::rule("a frozen parent asks the map") {
-                marks::reached("frozen parent learnt of the abort from the map");
-                return Some(Command::Abort(intent.id));
-            }
-            if has_waited_long && !marks::rule("a frozen parent never thaws alone") {
-                return Some(Command::Abort(intent.id));
-            }
-        }
-        let frozen_for = |id| matches!(&state.phase, Phase::Frozen(intent, _) if intent.id == id);
+    }
+
+    /// What the decider has said that this log does not show yet.
+    fn obey(&self, frozen_by: Option<IntentId>, turn: &Turn<'_>) -> Option<Command> {
         match &self.decision {
-            Some((id, Decision::Sealed(endings))) if frozen_for(*id) => {
+            Some((id, Decision::Sealed(endings))) if frozen_by == Some(*id) => {
                 Some(Command::Concur(*id, endings.clone()))
             }
             // Even when not frozen, so that a late `Freeze` finds the floor raised.
-            Some((id, Decision::Aborted)) if state.decision(*id).is_none() => Some(Command::Abort(*id)),
+            Some((id, Decision::Aborted)) if turn.state.decision(*id).is_none() => Some(Command::Abort(*id)),
             _ => self.asked_to_freeze.clone().map(Command::Freeze),
         }
     }
@@ -87,4 +91,16 @@ impl AsPartner {
     pub fn wake_at(&self) -> Instant {
         self.press.map_or(Instant::NEVER, |(_, at)| at)
     }
+}
+
+/// Whether the map says that the intent which froze this partition was aborted.
+fn is_void(frozen_by: IntentId, turn: &Turn<'_>) -> bool {
+    let is_this =
+        |void| void == frozen_by || !marks::rule("the map's word voids only the freeze that it is about");
+    let is_void =
+        turn.outlook.void_freeze.is_some_and(is_this) && marks::rule("a frozen parent asks the map");
+    if is_void {
+        marks::reached("frozen parent learnt of the abort from the map");
+    }
+    is_void
 }
