@@ -14,13 +14,16 @@ mod load;
 mod piece;
 mod replica;
 mod reshard;
+mod signal;
+mod spec;
 mod state;
 mod wreck;
 
 pub use errand::{Effect, Errand, Question, Task};
 pub use feeds::{Feeds, Supply};
 pub use load::Load;
-pub use replica::{Outlook, Replica, Spec, Tuning};
-pub use reshard::Signal;
+pub use replica::Replica;
+pub use signal::Signal;
+pub use spec::{Outlook, Spec, Tuning};
 pub use state::Phase;
 pub use wreck::Wreck;

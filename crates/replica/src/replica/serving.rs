@@ -6,8 +6,8 @@ use tidelog_consensus::{Group, Round, Surroundings};
 use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
 
-use super::{Lead, Outlook, Replica};
-use crate::{Effect, Errand, Phase, Question, Task};
+use super::{Lead, Replica};
+use crate::{Effect, Errand, Outlook, Phase, Question, Task};
 
 /// How long an errand waits for an election or a reshard before it is turned away.
 pub(super) const HOLD_TIME: Duration = Duration::from_millis(1000);

@@ -16,66 +16,19 @@ mod roll_call;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_consensus::Group;
-use tidelog_protocol::{
-    Decision, Ending, Instant, Intent, IntentId, NodeId, Offset, PartitionId, Timestamp, codec,
-};
+use tidelog_protocol::{Instant, Intent, PartitionId, Timestamp, codec};
 
 use self::bequest::Bequest;
 use self::child::AsChild;
 use self::decider::AsDecider;
 use self::expiry::Expiry;
 use self::partner::AsPartner;
-use crate::piece::{Piece, Source};
 use crate::state::{Command, State};
-use crate::{Effect, Outlook, Phase, Spec, Tuning};
+use crate::{Effect, Outlook, Phase, Signal, Spec, Tuning};
 
 /// How often a signal is repeated until it has had its effect.
 const REPEAT_EVERY: Duration = Duration::from_millis(50);
-
-/// From the leader of one partition in a reshard to the leader of another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Signal {
-    /// To the children and the partner, while writes still flow: "Have you a leader?"
-    Prepare {
-        /// What for.
-        intent: Intent,
-        /// They are slow, so each of their nodes is to say that it is there, leader or not.
-        calls_roll: bool,
-    },
-    /// The answer.
-    Prepared(IntentId, PartitionId),
-    /// The answer to a roll call, from a node that has no frozen replica of the partition.
-    Present(IntentId, PartitionId, NodeId),
-    /// From a parent to a child: some of its key table.
-    Bequeath(Intent, Piece),
-    /// The answer, once it is committed.
-    Inherited {
-        /// Who answers.
-        child: PartitionId,
-        /// Whose stream it is.
-        source: Source,
-        /// How far it has got.
-        reached: u64,
-        /// Where the next piece should go.
-        leader: NodeId,
-    },
-    /// To the partner: "Stop, and tell me where."
-    Freeze(Intent),
-    /// The answer, once it is committed.
-    Frozen(IntentId, Ending, Piece),
-    /// To the decider, from a partner that has waited too long: "Abort, unless you have decided."
-    Decide(Intent),
-    /// The same from the controller, which adds: "or are waiting for nodes that you know to be there."
-    Overdue(Intent),
-    /// To the partner: the committed decision.
-    Decided(IntentId, Decision),
-    /// To a child, once the seal is committed: where it starts, and each parent's last piece.
-    Open(Intent, Offset, Vec<Piece>),
-    /// A child's answer, once it takes writes.
-    Opened(IntentId, PartitionId),
-}
 
 /// What the roles work with.
 pub(crate) struct Turn<'a> {

@@ -1,0 +1,49 @@
+//! What the partitions in a reshard say to each other, in about the order in which a merge says it.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Decision, Ending, Intent, IntentId, NodeId, Offset, PartitionId};
+
+use crate::piece::{Piece, Source};
+
+/// From the leader of one partition in a reshard to the leader of another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Signal {
+    /// To the children and the partner, while writes still flow: "Have you a leader?"
+    Prepare {
+        /// What for.
+        intent: Intent,
+        /// They are slow, so each of their nodes is to say that it is there, leader or not.
+        calls_roll: bool,
+    },
+    /// The answer.
+    Prepared(IntentId, PartitionId),
+    /// The answer to a roll call, from a node that has no frozen replica of the partition.
+    Present(IntentId, PartitionId, NodeId),
+    /// From a parent to a child: some of its key table.
+    Bequeath(Intent, Piece),
+    /// The answer, once it is committed.
+    Inherited {
+        /// Who answers.
+        child: PartitionId,
+        /// Whose stream it is.
+        source: Source,
+        /// How far it has got.
+        reached: u64,
+        /// Where the next piece should go.
+        leader: NodeId,
+    },
+    /// To the partner: "Stop, and tell me where."
+    Freeze(Intent),
+    /// The answer, once it is committed.
+    Frozen(IntentId, Ending, Piece),
+    /// To the decider, from a partner that has waited too long: "Abort, unless you have decided."
+    Decide(Intent),
+    /// The same from the controller, which adds: "or are waiting for nodes that you know to be there."
+    Overdue(Intent),
+    /// To the partner: the committed decision.
+    Decided(IntentId, Decision),
+    /// To a child, once the seal is committed: where it starts, and each parent's last piece.
+    Open(Intent, Offset, Vec<Piece>),
+    /// A child's answer, once it takes writes.
+    Opened(IntentId, PartitionId),
+}

@@ -1,0 +1,58 @@
+//! What a node tells a replica: once, when it opens it, and afresh at every turn.
+
+use std::time::Duration;
+
+use tidelog_protocol::{
+    HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, StreamId, Timestamp,
+};
+
+/// What never changes about a partition.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// Its name.
+    pub id: PartitionId,
+    /// Its stream.
+    pub stream: StreamId,
+    /// The hashes that it takes.
+    pub range: HashRange,
+    /// How its stream places keys.
+    pub hash: HashFunction,
+    /// Its Raft group.
+    pub replicas: Vec<NodeId>,
+    /// Where it starts, if it is open from the first: a stream's first partitions are, and those that
+    /// follow a forced seal. All others wait for their parents.
+    pub opens_at: Option<Offset>,
+}
+
+/// Settings that trade one cost against another.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The least that is applied between two snapshots. A restart replays up to twice this.
+    pub snapshot_after_bytes: u64,
+    /// How much of a key table is sent to a child at a time.
+    pub piece_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { snapshot_after_bytes: 4 << 20, piece_bytes: 512 << 10 }
+    }
+}
+
+/// What the node knows about a partition just now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outlook<'a> {
+    /// The pending intent that it is a parent in.
+    pub intent: Option<&'a Intent>,
+    /// The intent that froze it, if that is over and yet the partition is open: it was aborted. The entries that
+    /// are applied in this very turn may freeze it for another.
+    pub void_freeze: Option<IntentId>,
+    /// The map shows the partition as sealed, so nothing is left to drive.
+    pub is_published: bool,
+    /// How long its stream remembers the `key_seq` of a key that has no new records.
+    pub key_expiry: Option<Duration>,
+    /// It is at least this late, whatever this node's own clock says.
+    pub earliest_time: Timestamp,
+    /// One of its replicas has no memory for more keys.
+    pub refuses_new_keys: bool,
+}
