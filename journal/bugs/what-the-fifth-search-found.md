@@ -55,3 +55,8 @@ That is no coincidence: new links are made exactly when a node dies. On a real c
 We looked for a way to tell that the mark is older than the catching up. Boots are random numbers with no order, and a counter or a map index can itself be rolled
 back by a second restore, which would hide a real loss. So instead a witness now calls any peer whose boot in the map is not the one in its mark, a few each second.
 That also catches a rollback sooner.
+
+## A check of files took 1.4 kB at a time (seed 44020349 of `c486dba`)
+
+A node was still checking its files 30 s after a restart, and so was not yet healthy. A step read five chunks, this run's chunks were 279 bytes, and each read took
+13 ms. A step is now at least 8 KiB. Real chunks are far larger, so this changes nothing outside the simulator.

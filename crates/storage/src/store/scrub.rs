@@ -8,6 +8,9 @@ use super::{Event, Store, Upkeep};
 use crate::segment::{Footer, Region, SegmentFile};
 use crate::{FileName, Lane};
 
+/// However small chunks are, a step waits once for the disk, and should have something to show for it.
+const LEAST_STEP_BYTES: usize = 8 << 10;
+
 /// What can be told of a sealed file without reading it.
 #[derive(Clone, Copy, Debug)]
 pub struct Glance {
@@ -76,7 +79,7 @@ impl Store {
         let Some(file) = self.file_of(partition) else {
             return self.on_scrubbed(partition, from, Ok((Window::default(), None)));
         };
-        let bytes = self.window_bytes();
+        let bytes = self.window_bytes().max(LEAST_STEP_BYTES);
         let then = move |store: &mut Self, checked| {
             store.on_scrubbed(partition, from, checked);
             Ok(())
