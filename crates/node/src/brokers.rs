@@ -16,6 +16,8 @@ use crate::base::Base;
 
 /// About the square root of the largest clusters, so that homes and brokers have as many links each.
 const COLUMNS: u64 = 32;
+/// With half of the cluster cut off, one of so many brokers is nearly always on this side.
+const CHECKED_AT_ONCE: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Brokers {
@@ -42,6 +44,19 @@ impl Brokers {
         let column = self.columns.get(column_of(*replicas.first()?))?;
         let is_sound = |node| links.is_reachable(node) && !links.is_slow(node) && !links.is_overdue(node);
         column.iter().copied().find(|node| is_sound(*node)).filter(|node| node != me)
+    }
+
+    /// If a broker has been lost and the next has never answered, many may be behind one cut,
+    /// and each would cost a retry to rule out. So several are checked at once, and the replicas too.
+    pub fn look_ahead(&self, replicas: &[NodeId], Base { me, links, .. }: &mut Base) {
+        let Some(column) = replicas.first().and_then(|first| self.columns.get(column_of(*first))) else {
+            return;
+        };
+        let (lost, rest) = column.split_at(column.iter().take_while(|node| links.seems_lost(**node)).count());
+        let is_untried = |next: &NodeId| next != me && !links.is_connected(*next);
+        if !lost.is_empty() && rest.first().is_none_or(is_untried) {
+            rest.iter().take(CHECKED_AT_ONCE).chain(replicas).for_each(|node| links.check(*node));
+        }
     }
 }
 

@@ -14,9 +14,9 @@ use crate::Node;
 use crate::base::Base;
 
 impl Node {
-    /// Refers the client of `errand`, if there is cause. Only a probe counts as a write that is in trouble.
+    /// Refers the client of `errand`, if there is cause. A write that is in trouble is followed by a probe.
     pub(crate) fn refer_errand(&mut self, errand: &Errand) {
-        if (matches!(errand.task, Task::Write(_)) && !errand.is_probe()) || !self.may_refer() {
+        if !errand.is_question() || !self.may_refer() {
             return;
         }
         let map = self.map.map();

@@ -41,6 +41,9 @@ impl Node {
         match self.map.map().standing(id) {
             Standing::Open(Partition { replicas, .. })
             | Standing::Reserved(_, tidelog_protocol::Child { replicas, .. }) => {
+                if errand.is_question() && errand.is_at_home() {
+                    self.router.brokers.look_ahead(replicas, &mut self.base);
+                }
                 // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
                 let is_lost = |group: &Group| group.is_recovering() || group.is_adrift(self.base.now.instant);
                 let local = self.partitions.replica(id).map(|it| (it.group.leader(), is_lost(&it.group)));

@@ -57,6 +57,11 @@ impl Errand {
         matches!(&self.task, Task::Write(batch) if batch.records.is_empty())
     }
 
+    /// Whether it is a probe, or any other errand without records.
+    pub fn is_question(&self) -> bool {
+        self.is_probe() || matches!(self.task, Task::Ask(..))
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + if let Task::Write(batch) = &self.task { batch.records.len() } else { 0 }
