@@ -48,6 +48,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A producer never heard of nodes that joined after it](bugs/producer-never-heard-of-new-nodes.md)
   - [A client took over five seconds to find a node that worked](bugs/client-walked-through-lost-nodes.md)
   - [Clients stayed in a zone that was cut off](bugs/clients-stayed-in-a-cut-off-zone.md)
+  - [A cut left leaders on both sides, and no home reached them all](bugs/leaders-on-both-sides-of-a-cut.md)
   - [Clusters that were starved of processor time stalled for a minute](bugs/starved-clusters-stall.md)
 
 ## Reading

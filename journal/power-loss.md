@@ -74,7 +74,7 @@ The broken builds again got 36 s of faults in a run of 48 s. The test still sees
 On 24 machines, clients no longer stayed in the zone that was cut off. The longest write there took 5.1 s, of which two zones were off for about 3,
 and it was answered before the partition healed. The 7.8 s was where two zones were off for about 7.
 
-## Open: a cut that does not follow the zones
+## A cut that does not follow the zones
 
 The workload checks records, and has no time limit. But in two of the three six-machine runs that passed, some writes waited 11 s, from the start
 of a one-way cut until it had healed. The power was off for only 2 s of that. So we ran `854a256` with two cuts of 15 s and no power loss. Both parted
@@ -85,10 +85,9 @@ two machines, of different zones, from the other four. Clients could reach all s
 | both ways | 1.2 s | all that was offered |
 | then, nothing from the four reaches the two | **9.7 s** | under half of it, for the first 4 s |
 
-No record was wrong, but the promise is 5 s. **The cause is not known, and it is not fixed.** The direction may not matter. Both sides saw their
-links go within 1.5 s, and in the run of `e2bb556` as it is, a two-way cut also cost a third of the rate. Our guess is that both sides then lead some
-partitions, and a client's one [home](finding-a-home.md) reaches only one side's. Cutting off a whole zone cannot do that, and on 24 machines it held
-writes for about 1.3 s, one way or both.
+No record was wrong, but the promise is 5 s. The direction did not matter. Both sides led some partitions, and a client's one
+[home](finding-a-home.md) reached only one side's. [That is fixed](bugs/leaders-on-both-sides-of-a-cut.md). Cutting off a whole zone cannot do it,
+and on 24 machines that held writes for about 1.3 s, one way or both.
 
 ## What it does not show
 
