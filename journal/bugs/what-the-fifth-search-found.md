@@ -60,3 +60,8 @@ That also catches a rollback sooner.
 
 A node was still checking its files 30 s after a restart, and so was not yet healthy. A step read five chunks, this run's chunks were 279 bytes, and each read took
 13 ms. A step is now at least 8 KiB. Real chunks are far larger, so this changes nothing outside the simulator.
+
+## An old disk brought its drain back (seed 46800374 of `a0c4d51`)
+
+A node was drained, wiped, and taken back as a new one. Later its old disk was put back, and with it came the old identity, still draining. The operator had had no
+way to call that off. When another node died, there was nowhere to put its copies. A drain now ends when its node is superseded.

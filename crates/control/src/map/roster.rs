@@ -87,6 +87,8 @@ impl Roster {
         if let Some(predecessor) = others.find(|node| node.member.address == *address) {
             marks::reached("node superseded");
             predecessor.superseded = true;
+            // Nobody can call off its drain now, and its disk may yet be put back.
+            predecessor.draining &= !marks::rule("a drain ends when its node is superseded");
             let predecessor = predecessor.member.id;
             self.retire(index, predecessor);
         }

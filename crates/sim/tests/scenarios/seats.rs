@@ -2,7 +2,7 @@
 
 use tidelog_node::Purpose;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::Damage;
+use tidelog_sim::{Damage, Restoration};
 use tidelog_storage::FileName;
 
 use crate::script::*;
@@ -318,6 +318,23 @@ fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
         s.wait(ms(500));
         s.create("another");
         s.release(news);
+    });
+}
+
+#[test]
+fn a_drained_node_is_wiped_and_then_gets_its_old_disk_back() {
+    Scenario::of(4, 1).needs("a drain ends when its node is superseded").play(|s| {
+        let (id, backup) = (s.id_of(3).unwrap(), s.back_up(3));
+        drain(s, 3);
+        s.wait(secs(1));
+        s.wipe(3);
+        s.start(3);
+        s.until("it is superseded", |world| world.map().node(id).is_none_or(|node| node.superseded));
+        s.restore(3, &backup, Restoration::Files);
+        s.start(3);
+        s.until("it is back", |world| world.map().node(id).is_some_and(|node| !node.superseded));
+        let is_draining = s.map().node(id).is_some_and(|node| node.draining);
+        s.expect(Promise::Recovery, !is_draining, "a drain that had ended has begun again");
     });
 }
 
