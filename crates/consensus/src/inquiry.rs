@@ -23,6 +23,9 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A member that has not asked again by then has caught up, or has gone.
 pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
 
+/// The demand of a doubted replica that has yet to hear every member.
+pub(crate) const NOTHING_WILL_DO: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
+
 /// How far a replica's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
@@ -151,7 +154,7 @@ impl Inquiry {
     pub fn demand(&self) -> LogPosition {
         match (self.doubted, self.concluded) {
             (false, _) => LogPosition::default(),
-            (true, false) => LogPosition { term: u64::MAX, index: u64::MAX },
+            (true, false) => NOTHING_WILL_DO,
             (true, true) => self.floor(|_| true),
         }
     }

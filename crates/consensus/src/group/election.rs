@@ -31,7 +31,7 @@ impl Group {
         match self.leader() {
             // It could not stand again, so followers that still reach it would never learn that it had gone.
             _ if self.is_outgoing_leader() => {}
-            Some(leader) if leader == self.me && (!has_majority || self.is_in_the_way(peers)) => {
+            Some(leader) if leader == self.me && (!has_majority || self.is_in_the_way(now, peers)) => {
                 marks::reached("leader lost its majority");
                 // Its log is the longest, so it would win again, and be as stuck as before.
                 if has_majority && self.members.iter().any(|node| self.cannot_feed(node)) {
@@ -97,10 +97,10 @@ impl Group {
         self.members.has_majority(|node| node == self.me || peers.is_reachable(node))
     }
 
-    /// Its own majority rests on a follower that is stalled, or that it cannot bring up to date. With those
-    /// that are out of its reach, the others could make a majority that works.
-    fn is_in_the_way(&self, peers: &dyn Peers) -> bool {
-        let is_well = |node| peers.is_reachable(node) && !peers.has_stalled(node);
+    /// Its own majority rests on a follower that is stalled or not listening, or that it cannot bring up to date.
+    /// With those that are out of its reach, the others could make a majority that works.
+    fn is_in_the_way(&self, now: Instant, peers: &dyn Peers) -> bool {
+        let is_well = |node| peers.is_reachable(node) && !peers.has_stalled(node) && !self.is_deaf(node, now);
         let could_help_another = |node| node != self.me && (is_well(node) || !peers.is_reachable(node));
         !self.members.has_majority(|node| node == self.me || (is_well(node) && !self.cannot_feed(node)))
             && self.members.has_majority(could_help_another)

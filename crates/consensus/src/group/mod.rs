@@ -156,6 +156,7 @@ impl Group {
         if !self.may_listen(from, around.peers) || term == 0 {
             return;
         }
+        self.note_listening(from);
         match &mut message {
             Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around) => return,
             Raft::Append { after, commit, entries } => self.stop_if_forked(*after, entries, *commit),

@@ -3,7 +3,7 @@
 use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
 
 use super::Group;
-use crate::inquiry::{DEMAND_LASTS, Inquiry, Standing};
+use crate::inquiry::{DEMAND_LASTS, Inquiry, NOTHING_WILL_DO, Standing};
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
 use crate::{Membership, Peers, Surroundings, Trust};
@@ -84,6 +84,21 @@ impl Group {
     fn falls_short_for(&self, member: NodeId) -> bool {
         self.demands.get(&member).is_some_and(|(demand, _)| self.last() < *demand)
             && marks::rule("a candidate does not count on a doubted replica that will not back it")
+    }
+
+    /// Whether `member` takes no entries, because it is doubted and has yet to hear from everybody.
+    pub(super) fn is_deaf(&self, member: NodeId, now: Instant) -> bool {
+        self.demands
+            .get(&member)
+            .is_some_and(|(demand, at)| *demand == NOTHING_WILL_DO && now - *at < DEMAND_LASTS)
+            && marks::rule("a leader does not count on a doubted replica that is not listening")
+    }
+
+    /// Only a replica that is listening takes part in Raft.
+    pub(super) fn note_listening(&mut self, member: NodeId) {
+        if self.demands.get(&member).is_some_and(|(demand, _)| *demand == NOTHING_WILL_DO) {
+            self.demands.remove(&member);
+        }
     }
 
     pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing) {

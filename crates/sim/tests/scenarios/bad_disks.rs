@@ -176,6 +176,22 @@ fn a_witness_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
 }
 
 #[test]
+fn a_leaders_majority_rests_on_an_old_disk_that_cannot_hear_everybody() {
+    let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
+    scenario.needs("a leader does not count on a doubted replica that is not listening").play(|s| {
+        let [leader, loyal, old, c, d] = s.members(P1);
+        let backup = s.back_up(old);
+        s.save(Van(1));
+        s.restore(old, &backup, Restoration::Files);
+        s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
+        s.cut(&[Host::Node(old)], &[Host::Node(loyal)]);
+        s.start(old);
+        s.write_through(c);
+        s.save(Van(1));
+    });
+}
+
+#[test]
 fn an_old_disk_has_never_heard_of_the_partition() {
     Scenario::of(3, 1).needs("a log that an old disk lacks is doubted").play(|s| {
         let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
