@@ -1,6 +1,7 @@
 # What the fifth search found
 
-This was the first search of a million seeds. None of these lost, doubled or reordered a record.
+These were the first searches of a million seeds at a time. One failure [reordered records](#a-producer-went-back-to-a-deleted-stream), in a stream that had been deleted.
+The others cost only time.
 
 ## Repeated calls filled a narrow link (seed 30058681 of `854a256`)
 
@@ -65,3 +66,21 @@ A node was still checking its files 30 s after a restart, and so was not yet hea
 
 A node was drained, wiped, and taken back as a new one. Later its old disk was put back, and with it came the old identity, still draining. The operator had had no
 way to call that off. When another node died, there was nowhere to put its copies. A drain now ends when its node is superseded.
+
+## A leader counted on a replica that was not listening (seeds 46034541, 46231130 and 46847517 of `a0c4d51`)
+
+Of five replicas, the leader could reach two. One of those had an old disk, and takes no entries until it has heard from every member, which another cut prevented.
+So the leader committed nothing. It did not resign either, since it reached a majority, and its one loyal follower kept the other two from electing anybody.
+
+Such a replica already says so each time it inquires. The leader now leaves it out of its count. Our first version believed that for half a second after the replica
+had begun to listen, and a metadata leader resigned for nothing in the middle of replacing voters. Two scenarios caught that.
+
+## A producer went back to a deleted stream
+
+Seeds 46253823 and 47148385 of `a0c4d51`. A stream was deleted, and some nodes had yet to hear. One that had heard told a producer, which gave up on its records in doubt and
+looked the name up again. Its home had not heard, and named the same stream. The producer began new sessions there, and a later record overtook one that it had given up on.
+
+The order of a deleted stream matters little. What matters is that those later records could be called saved, when the producer had been promised that they go to
+whichever stream has the name by then. A producer now remembers the stream that was deleted, and asks the metadata group if a node names it again.
+
+A producer that has heard nothing can still write to replicas that have heard nothing. Those records go with the stream, as if they had come just before the deletion.

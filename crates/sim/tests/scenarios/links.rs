@@ -112,6 +112,29 @@ fn a_reader_resumes_through_a_node_that_knows_an_older_stream_by_the_name() {
 }
 
 #[test]
+fn a_producer_hears_that_its_stream_is_deleted_and_asks_a_node_that_has_not() {
+    let scenario = Scenario::of(7, 2).with_stream(|stream| stream.replicas = 1);
+    scenario.needs("a producer never goes back to a deleted stream").play(|s| {
+        let (stale, informed) = (s.leader(P1), s.leader(P2));
+        let voters: [_; 3] = s.members(METADATA);
+        s.assume(!voters.contains(&stale) && stale != informed);
+        let [first, second] = [P1, P2].map(|partition| s.van_in(partition));
+        s.write_through(stale);
+        s.save(second);
+        s.hold(map_news().to(stale));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.create(STREAM);
+        s.wait(ms(100));
+        let told = s.send(second);
+        s.answer_to(told);
+        let next = s.send(first);
+        s.wait(secs(1));
+        let is_misled = s.place(next).is_some_and(|place| place.partition == P1);
+        s.expect(Promise::Saved, !is_misled, "a record went to the stream that was known to be deleted");
+    });
+}
+
+#[test]
 fn a_file_is_deleted_while_a_node_that_wants_it_is_out_of_touch() {
     Scenario::of(3, 1)
         .with_nodes(|config| config.tuning.snapshot_after_bytes = 512)

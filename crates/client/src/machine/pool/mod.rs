@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{Instant, Now, codec};
+use tidelog_protocol::{Instant, Now, codec, marks};
 
 use super::{Answer, Home};
 use crate::{Outcome, Reason, Write};
@@ -216,6 +216,13 @@ impl<T> Pool<T> {
         });
         for producer in waiting {
             match target.clone() {
+                // Records sent there could be called saved, and could pass those that it has given up on.
+                Ok(target)
+                    if Some(target.stream) <= self.producers[producer].deleted
+                        && marks::rule("a producer never goes back to a deleted stream") =>
+                {
+                    self.producers.look_up_afresh(producer, &mut self.home)
+                }
                 Ok(target) => self.producers[producer].resolve(target),
                 Err(refusal) => self.refuse(producer, refusal),
             }

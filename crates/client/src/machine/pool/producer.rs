@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidelog_protocol::wire::{Refusal, Routes};
-use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, ProducerId, Random, marks};
+use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, ProducerId, Random, StreamId, marks};
 
 use super::ProducerHandle;
 use super::lane::{Lane, Tag};
@@ -21,6 +21,8 @@ pub(super) struct Producer<T> {
     handle: ProducerHandle,
     pub name: Arc<str>,
     pub standing: Standing,
+    /// The last stream that had the name and is known to be deleted. Its replicas may not all know yet.
+    pub deleted: Option<StreamId>,
     sessions: Sessions,
     /// Records that are in no lane.
     held: Vec<Pending<T>>,
@@ -47,6 +49,7 @@ impl<T> Producer<T> {
             handle,
             name,
             standing: Standing::Resolving,
+            deleted: None,
             sessions: Sessions::default(),
             held: Vec::new(),
             in_doubt: FastSet::default(),

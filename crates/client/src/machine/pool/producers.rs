@@ -1,7 +1,6 @@
 //! All the producers of a pool, and the look-ups of their streams.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use tidelog_protocol::wire::{CallId, Request};
 
@@ -24,7 +23,7 @@ pub(super) struct Producers<T> {
 #[derive(Debug)]
 struct Lookup {
     call: CallId,
-    name: Arc<str>,
+    request: Request,
     waiting: Vec<ProducerHandle>,
 }
 
@@ -45,13 +44,21 @@ impl<T> Producers<T> {
 
     /// Finds out which stream has the producer's name now.
     pub fn look_up(&mut self, handle: ProducerHandle, home: &mut Home) {
+        self.ask(handle, Request::Resolve(self[handle].name.to_string()), home);
+    }
+
+    /// The same, of the metadata group.
+    pub fn look_up_afresh(&mut self, handle: ProducerHandle, home: &mut Home) {
+        self.ask(handle, Request::ResolveAfresh(self[handle].name.to_string()), home);
+    }
+
+    fn ask(&mut self, handle: ProducerHandle, request: Request, home: &mut Home) {
         self[handle].standing = Standing::Resolving;
-        let name = self[handle].name.clone();
-        match self.lookups.iter_mut().find(|lookup| lookup.name == name) {
+        match self.lookups.iter_mut().find(|lookup| lookup.request == request) {
             Some(lookup) => lookup.waiting.push(handle),
             None => {
-                let call = home.call(Request::Resolve(name.to_string()));
-                self.lookups.push(Lookup { call, name, waiting: vec![handle] });
+                let call = home.call(request.clone());
+                self.lookups.push(Lookup { call, request, waiting: vec![handle] });
             }
         }
     }

@@ -99,7 +99,9 @@ impl<T> Pool<T> {
                 self.lanes.hold_up(tag);
             }
             Verdict::StreamDeleted => {
-                let gone = Refusal::UnknownStream(self.producers[owner].name.to_string());
+                let producer = &mut self.producers[owner];
+                producer.deleted = producer.target().map(|target| target.stream);
+                let gone = Refusal::UnknownStream(producer.name.to_string());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
             Verdict::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
