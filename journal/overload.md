@@ -69,4 +69,4 @@ On an idle machine, one run each:
 
 So throughput does not fall at three times what the cluster can take. The audit has seen elections in 2 of 12 floods, at load averages near 90. One lot
 came from [moving leaders for balance](bugs/balance-cost-more-than-a-crash.md), and is fixed. In the other, the metadata group and three ledgers left a live
-leader, and we have not found why.
+leader, most likely because [equal disks looked unequal](bugs/equal-disks-looked-unequal.md).

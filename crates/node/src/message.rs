@@ -52,8 +52,16 @@ pub(crate) struct Timing {
     pub sent_at_us: u64,
     /// The receiver's last `sent_at_us`, and how long the sender has sat on it.
     pub echo: Option<(u64, Duration)>,
-    /// How long the sender's disk takes to sync.
-    pub sync_time: Duration,
+    pub disk: DiskTimes,
+}
+
+/// How long the sender's disk is taking.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DiskTimes {
+    /// To make a write durable.
+    pub write: Duration,
+    /// For each of the syncs in that.
+    pub sync: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -132,6 +132,7 @@ impl Node {
     /// The disk work that the last turn asked for.
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
         self.base.store.take_jobs(jobs);
+        self.base.links.syncs.observe(self.base.now.instant, self.base.store.step());
     }
 
     /// A disk job has been run. Follow this with a turn. On an error, the process must stop.
@@ -346,7 +347,6 @@ impl Endpoint for Node {
         wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());
 
         self.warn_clients_if_slow();
-        self.base.links.syncs.observe(now.instant, self.base.store.written(), self.base.store.durable());
         wake_at = wake_at.min(self.send_all(net));
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         if !self.base.links.is_calm() || self.router.has_parked() {

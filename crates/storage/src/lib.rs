@@ -37,7 +37,7 @@ pub use lane::Lane;
 pub use log::Log;
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
-pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Store, Upkeep};
+pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Step, Store, Upkeep};
 
 /// The version of everything that this crate writes.
 const FORMAT_VERSION: u32 = 1;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_protocol::{Instant, NodeId};
 
-use crate::message::Timing;
+use crate::message::{DiskTimes, Timing};
 
 const TIMING_EVERY: Duration = Duration::from_millis(50);
 /// A delay below this is not worth moving anything for.
@@ -20,10 +20,6 @@ const ENOUGH_TIMINGS: u32 = 3;
 const STALLED_SYNC: Duration = Duration::from_millis(500);
 /// Where this node's own disk is slow too, another must stand out for this long: slow disks are uneven.
 const STALLED_FOR: Duration = Duration::from_secs(1);
-/// A sync that ended longer ago than this says nothing of the disk now.
-const SYNC_MEMORY: Duration = Duration::from_millis(500);
-/// A node that is shunned syncs only once a second, to save its peers' marks.
-const SYNC_MEMORY_WHEN_SHUNNED: Duration = Duration::from_millis(1500);
 
 /// The measurements of one link.
 #[derive(Default)]
@@ -36,7 +32,7 @@ pub(super) struct Delay {
     least_before: Option<Duration>,
     /// The latest, with whatever was queued on the way.
     round_trip: Duration,
-    peer_sync_time: Duration,
+    peer_disk: DiskTimes,
     stands_out_since: Option<Instant>,
     is_stalled: bool,
 }
@@ -50,19 +46,19 @@ pub(super) struct Finding {
 }
 
 impl Delay {
-    pub fn timing_to_send(&mut self, now: Instant, sync_time: Duration) -> Option<Timing> {
+    pub fn timing_to_send(&mut self, now: Instant, disk: DiskTimes) -> Option<Timing> {
         (now - self.sent_at >= TIMING_EVERY).then(|| {
             self.sent_at = now;
             let echo = self.to_echo.take().map(|(stamp, arrived_at)| (stamp, now - arrived_at));
-            Timing { sent_at_us: now.0, echo, sync_time }
+            Timing { sent_at_us: now.0, echo, disk }
         })
     }
 
     pub fn on_timing(&mut self, now: Instant, timing: &Timing) {
-        (self.to_echo, self.peer_sync_time) = (Some((timing.sent_at_us, now)), timing.sync_time);
+        (self.to_echo, self.peer_disk) = (Some((timing.sent_at_us, now)), timing.disk);
         if let Some((stamp, held)) = timing.echo {
             self.round_trip = (now - Instant(stamp)).saturating_sub(held);
-            let delay = self.round_trip.saturating_add(timing.sync_time);
+            let delay = self.round_trip.saturating_add(timing.disk.write);
             self.least = Some(self.least.map_or(delay, |least| least.min(delay)));
             self.timings = self.timings.saturating_add(1);
         }
@@ -76,17 +72,17 @@ impl Delay {
         Some(Finding { least: least.or(least_before)?, is_sure: is_suspect || timings >= ENOUGH_TIMINGS })
     }
 
-    /// Compares the peer's disk with this node's own. Returns whether the verdict has changed.
-    pub fn judge_disk(&mut self, now: Instant, own_sync_time: Duration) -> bool {
-        let stands_out = self.peer_sync_time >= STALLED_SYNC.max(own_sync_time.saturating_mul(SLOW_FACTOR));
+    /// Compares one sync of the peer's with a whole write of this node's. Returns whether the verdict has changed.
+    pub fn judge_disk(&mut self, now: Instant, own_write_time: Duration) -> bool {
+        let stands_out = self.peer_disk.sync >= STALLED_SYNC.max(own_write_time.saturating_mul(SLOW_FACTOR));
         self.stands_out_since = stands_out.then(|| self.stands_out_since.unwrap_or(now));
-        let patience = if own_sync_time > NOTICEABLE * SLOW_FACTOR { STALLED_FOR } else { Duration::ZERO };
+        let patience = if own_write_time > NOTICEABLE * SLOW_FACTOR { STALLED_FOR } else { Duration::ZERO };
         let is_stalled = self.stands_out_since.is_some_and(|since| now - since >= patience);
         std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled
     }
 
     pub fn peer_sync_time(&self) -> Duration {
-        self.peer_sync_time
+        self.peer_disk.write
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -95,45 +91,6 @@ impl Delay {
 
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
-    }
-}
-
-/// Times this node's own syncs.
-#[derive(Default)]
-pub(crate) struct SyncTimer {
-    /// The write being timed, and when its turn came. Time in the queue is load, and no fault of the disk.
-    pending: Option<(u64, Instant)>,
-    took: Duration,
-    ended_at: Instant,
-}
-
-impl SyncTimer {
-    pub fn observe(&mut self, now: Instant, written: u64, durable: u64) {
-        if let Some((_, began)) = self.pending.take_if(|(write, _)| *write <= durable) {
-            (self.took, self.ended_at) = (now - began, now);
-        }
-        if written > durable {
-            self.pending.get_or_insert((durable + 1, now));
-        }
-    }
-
-    /// The node was too busy to look for this long, so the sync may have been over all the while.
-    pub fn excuse(&mut self, busy: Duration) {
-        self.pending.iter_mut().for_each(|(_, began)| *began = *began + busy);
-    }
-
-    pub fn sync_time(&self, now: Instant, is_shunned: bool) -> Duration {
-        let memory = if is_shunned { SYNC_MEMORY_WHEN_SHUNNED } else { SYNC_MEMORY };
-        if now - self.ended_at < memory { self.last_known(now) } else { self.waited(now) }
-    }
-
-    /// The same, however long ago the last sync was.
-    pub fn last_known(&self, now: Instant) -> Duration {
-        self.took.max(self.waited(now))
-    }
-
-    fn waited(&self, now: Instant) -> Duration {
-        self.pending.map_or(Duration::ZERO, |(_, began)| now - began)
     }
 }
 
@@ -146,19 +103,4 @@ pub(super) fn outliers(mut findings: Vec<(NodeId, Finding)>) -> (Vec<NodeId>, Ve
     findings.retain(|(_, finding)| finding.is_sure);
     let mut quick: Vec<_> = findings.iter().map(|(node, _)| *node).collect();
     (quick.split_off(findings.partition_point(|(_, finding)| finding.least <= limit)), quick)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_long_turn_is_not_a_slow_sync() {
-        let (mut syncs, turn) = (SyncTimer::default(), Duration::from_millis(600));
-        syncs.observe(Instant(0), 1, 0);
-        syncs.excuse(turn);
-        let next_turn_at = Instant(0) + turn + Duration::from_millis(2);
-        syncs.observe(next_turn_at, 1, 1);
-        assert_eq!(syncs.last_known(next_turn_at), Duration::from_millis(2));
-    }
 }

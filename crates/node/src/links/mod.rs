@@ -9,6 +9,7 @@ mod handshake;
 mod link;
 mod parcels;
 mod pulse;
+mod sync_timer;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,9 +22,9 @@ use tidelog_protocol::wire::{Founding, NodeFrame, Receipt, Verdict};
 use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, marks};
 use tidelog_storage::Mark;
 
-use self::delay::SyncTimer;
 use self::link::Link;
 use self::pulse::Interest;
+use self::sync_timer::SyncTimer;
 use crate::budget::Budget;
 use crate::message::{Envelope, PeerMessage};
 
@@ -326,14 +327,14 @@ impl Links {
             if !(ping | std::mem::take(&mut link.owes_envelope)) && link.outbox.is_empty() {
                 continue;
             }
-            let sync_time = self.syncs.sync_time(self.now, self.shunned.contains(&self.me.id));
+            let disk = self.syncs.times(self.now, self.shunned.contains(&self.me.id));
             let envelope = Envelope {
                 mark: self.mark,
                 to,
                 hears_you: link.pulse.hears_it(self.now),
                 ping,
                 map_index: map.index(),
-                timing: link.delay.timing_to_send(self.now, sync_time),
+                timing: link.delay.timing_to_send(self.now, disk),
             };
             self.waiting_bytes -= link.waiting_bytes();
             link.outbox.send(envelope, conn, net);

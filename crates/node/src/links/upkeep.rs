@@ -29,7 +29,7 @@ impl Links {
 
     /// Judges silences, gives up on stalled connections, and drops links that nobody needs.
     pub fn tick(&mut self, net: &mut dyn Network) {
-        let (now, own_sync_time) = (self.now, self.syncs.last_known(self.now));
+        let (now, own_write_time) = (self.now, self.syncs.last_known(self.now));
         let (mut silent, mut closing) = (Vec::new(), Vec::new());
         (self.is_calm, self.waiting_bytes) = (true, 0);
         for (node, link) in &mut self.links {
@@ -41,7 +41,8 @@ impl Links {
             if link.pulse.has_stalled(now) || link.pulse.is_idle(now) {
                 closing.extend(&link.conns);
             }
-            if link.delay.judge_disk(now, own_sync_time) {
+            if link.delay.judge_disk(now, own_write_time) {
+                tracing::info!(peer = %node, stalled = link.delay.is_stalled(), "a peer's disk changed");
                 self.events.push_back(LinkEvent::Health(*node));
             }
             link.owes_envelope |= link.should_tell(now, self.mark);

@@ -38,7 +38,7 @@ impl Node {
         let is_recovering = now < limit && self.groups().any(Group::is_recovering);
         let gives_way = is_recovering && marks::rule("the check after a start gives way to recovery");
         self.archive.put_off_checking(if gives_way { limit } else { now });
-        self.archive.on_sync_time(self.base.links.syncs.sync_time(now, false));
+        self.archive.on_sync_time(self.base.links.syncs.times(now, false).write);
         let mut messages = Vec::new();
         let wake_at = self.archive.turn(now, &mut self.base.store, &mut messages);
         for (to, message) in messages {

@@ -145,9 +145,16 @@ fn two_candidates_each_think_that_they_are_second_in_line() {
             s.cut(&[Host::Node(first)], &[Host::Node(b)]);
             [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
             [first, a, b, voter].into_iter().for_each(|node| s.start(node));
-            let votes = s.hold(raft_to(Purpose::TrialVote, P1));
-            s.wait(secs(3));
-            s.release(votes);
+            // Trial votes are lost until both get theirs at once. Votes that had been held for long would make
+            // the links look slow, and the wait for that would break the tie.
+            let is_tied = (0..20_000).any(|_| {
+                let votes = [a, b].map(|rival| s.hold(raft_to(Purpose::TrialVote, P1).to(rival)));
+                s.wait(ms(4));
+                let is_tied = votes.iter().all(|trap| s.has_caught(*trap));
+                votes.into_iter().for_each(|trap| if is_tied { s.release(trap) } else { s.lift(trap) });
+                is_tied
+            });
+            s.assume(is_tied);
             s.save(Van(1));
         });
 }

@@ -12,7 +12,29 @@ const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
 const RESTATED_BYTES_A_WRITE: usize = 256 << 10;
 const SEGMENT_SYNCS_AT_ONCE: usize = 8;
 
+/// A held write may wait for a chunk that is being synced, and then for its own.
+const SYNCS_WHILE_HELD: u32 = 2;
+
+/// What the oldest write that is not durable is waiting for. Without this, a disk that is given several syncs
+/// to do in a row could not be told from one that is stuck on the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// The write.
+    pub write: u64,
+    /// It has not been started. Other work on the disk comes first.
+    pub is_held: bool,
+    /// How many syncs this may take, one after another.
+    pub syncs: u32,
+}
+
 impl Store {
+    /// What the disk is being waited on for, as of the last [`take_jobs`](Self::take_jobs).
+    pub fn step(&self) -> Option<Step> {
+        let (write, is_held) = (self.durable() + 1, self.writer.is_some());
+        let syncs = if is_held { SYNCS_WHILE_HELD } else { self.syncs_of_write };
+        (self.written() >= write).then_some(Step { write, is_held, syncs })
+    }
+
     pub(super) fn start_wal_write(&mut self) {
         let Some(mut writer) = self.writer.take_if(|_| !self.room.wal_refused) else { return };
         let Some((batch, bytes)) = self.shared.wal.borrow_mut().take() else {
@@ -20,6 +42,7 @@ impl Store {
             return;
         };
         let write = self.durable() + 1;
+        self.syncs_of_write = writer.syncs_for(&batch);
         let work = move || {
             let result = writer.write(write, &batch);
             // Otherwise the batch is freed here, off the loop.

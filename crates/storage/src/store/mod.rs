@@ -22,6 +22,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 
+pub use self::flush::Step;
 pub use self::job::{Done, Job};
 use self::reads::Shelf;
 use self::recent::Recent;
@@ -81,6 +82,8 @@ pub struct Store {
     shared: Rc<Shared>,
     /// `None` while it is away with a write.
     writer: Option<Writer>,
+    /// How many that write takes.
+    syncs_of_write: u32,
     wal_capacity_bytes: u64,
     basics: Basics,
     boot: Boot,

@@ -41,6 +41,7 @@ impl Store {
             sealed: salvage.sealed,
             shelf: Shelf::new(&options),
             recent: Default::default(),
+            syncs_of_write: 1,
             wal_capacity_bytes: writer.capacity_bytes(),
             writer: Some(writer),
             shared,

@@ -11,6 +11,8 @@ use crate::{Disk, FileName, Options};
 
 /// Buffers that one large write has grown beyond this are not kept.
 const KEPT_BUFFER_BYTES: usize = 8 << 20;
+/// The file's own, and that of each copy of the manifest.
+const SYNCS_TO_ADD_A_FILE: u32 = 3;
 
 /// Where the next write goes if it fits.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,17 @@ impl Writer {
         self.manifest.files.iter().any(|file| file.number == file_number)
     }
 
+    /// How many files' syncs, one after another, it will take to [`write`](Self::write) `batch`.
+    pub fn syncs_for(&self, batch: &Batch) -> u32 {
+        let payload_bytes = sectors::PREFIX_BYTES + codec::encoded_bytes(batch);
+        let bytes = sectors::disk_bytes(payload_bytes, self.disk.page_bytes()) as u64;
+        if self.head_has_room(bytes) || self.free_file(bytes).is_some() { 1 } else { 1 + SYNCS_TO_ADD_A_FILE }
+    }
+
+    fn head_has_room(&self, bytes: u64) -> bool {
+        self.head.at.next_multiple_of(self.disk.page_bytes() as u64) + bytes <= self.head.file.bytes
+    }
+
     /// Makes `batch` durable, and says how many bytes that took.
     pub fn write(&mut self, write: u64, batch: &Batch) -> Result<u64, WriteError> {
         self.payload.clear();
@@ -96,7 +109,7 @@ impl Writer {
         let page_bytes = self.disk.page_bytes();
         let bytes = sectors::disk_bytes(self.payload.len(), page_bytes);
         self.head.at = self.head.at.next_multiple_of(page_bytes as u64);
-        if self.head.at + bytes as u64 > self.head.file.bytes {
+        if !self.head_has_room(bytes as u64) {
             self.head = Head { file: self.next_file(bytes as u64)?, at: 0 };
         }
 
@@ -121,11 +134,15 @@ impl Writer {
         Ok(bytes as u64)
     }
 
-    /// The file that has been free the longest, or else a new one.
-    fn next_file(&mut self, needed_bytes: u64) -> Result<WalFile, WriteError> {
+    /// The file that has been free the longest.
+    fn free_file(&self, needed_bytes: u64) -> Option<WalFile> {
         let newest_write = |file: &WalFile| self.newest_writes.get(&file.number).copied().unwrap_or(0);
         let is_free = |file: &WalFile| file.bytes >= needed_bytes && newest_write(file) < self.oldest_needed;
-        if let Some(file) = self.manifest.files.iter().copied().filter(is_free).min_by_key(newest_write) {
+        self.manifest.files.iter().copied().filter(is_free).min_by_key(newest_write)
+    }
+
+    fn next_file(&mut self, needed_bytes: u64) -> Result<WalFile, WriteError> {
+        if let Some(file) = self.free_file(needed_bytes) {
             marks::reached("storage: write-ahead file recycled");
             return Ok(file);
         }
