@@ -39,6 +39,15 @@ impl Checkpoint {
         checkpoint
     }
 
+    /// The place between this and `later` where the record at `offset` comes next. All the records between
+    /// the two must be of one partition.
+    #[must_use]
+    pub fn towards(&self, later: &Self, offset: Offset) -> Self {
+        let mut between = self.clone();
+        later.next.within(self.range).for_each(|(run, next)| between.next.raise(run, offset.min(*next)));
+        between
+    }
+
     /// Whether the record with this hash and offset has been read.
     pub fn covers(&self, hash: KeyHash, offset: Offset) -> bool {
         offset < *self.next.get(hash)

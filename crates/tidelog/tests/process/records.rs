@@ -70,6 +70,28 @@ fn a_range_resumes_from_its_checkpoint_across_reshards() {
     assert_eq!(numbers(&after.concat()), Vec::from_iter(100..300));
 }
 
+/// However slowly the output is taken: `journal/bugs/a-slow-pipe-held-up-checkpoints.md`.
+#[test]
+fn checkpoints_come_in_the_middle_of_a_page() {
+    let cluster = TestCluster::with_stream(3, 2);
+    let padding = |n| "x".repeat(if n % 100 == 50 { 200_000 } else { 4_000 });
+    produce(
+        &cluster,
+        (0..200).map(|n| json!({"key": format!("van-{n}"), "value": format!("{n} {}", padding(n))})),
+    );
+    let values = |lines: &[Value]| -> BTreeSet<_> {
+        lines.iter().filter_map(|line| Some(line["value"].as_str()?.to_owned())).collect()
+    };
+    let lines = cluster.tidelog("consume s --json --until-end").lines();
+    for run in lines.split(|line| line["checkpoint"].is_string()).filter(|run| run.len() > 1) {
+        assert!(values(run).iter().map(String::len).sum::<usize>() <= 128 << 10);
+    }
+    for at in (0..lines.len()).filter(|at| lines[*at]["checkpoint"].is_string()) {
+        let resume = format!("consume s --json --until-end --checkpoint {}", last_checkpoint(&lines[..=at]));
+        assert!(values(&cluster.tidelog(&resume).lines()) == values(&lines[at..]), "from line {at}");
+    }
+}
+
 #[test]
 fn a_tail_starts_at_the_end_and_leaves_a_checkpoint_on_sigterm() {
     let cluster = TestCluster::with_stream(3, 2);

@@ -23,13 +23,16 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     lines.progress(reader.checkpoint());
     loop {
         lines.flush().await?;
+        let before = reader.checkpoint();
         tokio::select! {
             biased;
             () = interrupt.raised() => break,
             _ = checkpoints.tick() => lines.progress(reader.checkpoint()),
             _ = excuses.tick() => reader.waiting_for().into_iter().for_each(output::note),
             records = reader.next() => match records? {
-                Some(records) => lines.records(&records),
+                Some(records) => {
+                    lines.records_with_progress(&records, |offset| before.towards(&reader.checkpoint(), offset));
+                }
                 None => break,
             },
         }

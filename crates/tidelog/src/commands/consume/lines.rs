@@ -13,34 +13,52 @@ use tidelog_protocol::{Checkpoint, Offset, PartitionId, SavedRecord, Timestamp};
 
 use crate::printer::Printer;
 
+/// Whoever reads the pipe sets the pace, and may take seconds over one page of records. So checkpoints come by
+/// size as well as by time. Only a line that is longer than this stands alone between two.
+const MOST_UNCOVERED_BYTES: usize = 128 << 10;
+/// About what a line has beside its key and value.
+const LINE_OVERHEAD_BYTES: usize = 80;
+
 #[derive(Debug)]
 pub struct Lines {
     printer: Printer,
     json: bool,
     last_checkpoint: Option<Checkpoint>,
+    uncovered_bytes: usize,
 }
 
 impl Lines {
     pub fn new(json: bool) -> io::Result<Self> {
-        Ok(Self { printer: Printer::new()?, json, last_checkpoint: None })
+        Ok(Self { printer: Printer::new()?, json, last_checkpoint: None, uncovered_bytes: 0 })
     }
 
     pub fn records(&mut self, records: &Records) {
+        records.iter().for_each(|saved| self.record(records.partition(), saved));
+    }
+
+    /// The same with checkpoints among them. `place_of` gives the one that is just before an offset.
+    pub fn records_with_progress(&mut self, records: &Records, place_of: impl Fn(Offset) -> Checkpoint) {
         for saved in records.iter() {
-            if self.json {
-                self.printer.json(&RecordLine::new(records.partition(), saved));
-            } else {
-                self.printer.text(format_args!(
-                    "{}\t{}",
-                    Legible(saved.record.key),
-                    Legible(saved.record.value)
-                ));
+            let bytes = LINE_OVERHEAD_BYTES + saved.record.key.len() + saved.record.value.len();
+            if self.json && self.uncovered_bytes + bytes > MOST_UNCOVERED_BYTES {
+                self.progress(place_of(saved.offset));
             }
+            self.uncovered_bytes += bytes;
+            self.record(records.partition(), saved);
+        }
+    }
+
+    fn record(&mut self, partition: PartitionId, saved: SavedRecord<'_>) {
+        if self.json {
+            self.printer.json(&RecordLine::new(partition, saved));
+        } else {
+            self.printer.text(format_args!("{}\t{}", Legible(saved.record.key), Legible(saved.record.value)));
         }
     }
 
     /// Prints it for scripts, if it has moved. People need only the last.
     pub fn progress(&mut self, checkpoint: Checkpoint) {
+        self.uncovered_bytes = 0;
         if self.json && self.last_checkpoint.as_ref() != Some(&checkpoint) {
             self.printer.json(&json!({"checkpoint": checkpoint.to_string()}));
             self.last_checkpoint = Some(checkpoint);
