@@ -50,6 +50,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Clients stayed in a zone that was cut off](bugs/clients-stayed-in-a-cut-off-zone.md)
   - [A cut left leaders on both sides, and no home reached them all](bugs/leaders-on-both-sides-of-a-cut.md)
   - [Clusters that were starved of processor time stalled for a minute](bugs/starved-clusters-stall.md)
+  - [Clients moved faster than nodes could greet them](bugs/clients-moved-faster-than-nodes-could-greet-them.md)
+  - [Under overload, equal disks looked unequal, and leaders were deposed](bugs/equal-disks-looked-unequal.md)
 
 ## Reading
 
@@ -59,6 +61,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - Bugs:
   - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
+  - [A slow pipe held up checkpoints](bugs/a-slow-pipe-held-up-checkpoints.md)
 
 ## Disks
 
@@ -136,7 +139,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
-  - [What the audit still finds](bugs/what-the-audit-still-finds.md)
+  - [What the audit found on a starved machine](bugs/what-the-audit-still-finds.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)

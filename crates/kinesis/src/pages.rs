@@ -124,7 +124,7 @@ impl Endpoint for Fetcher {
                     fetch.on_push(push);
                 }
             }
-            Ok(NodeFrame::Pong) => {}
+            Ok(NodeFrame::Pong | NodeFrame::Reading) => {}
             _ => {
                 net.close(conn);
                 self.lose(conn);
@@ -159,7 +159,10 @@ impl Endpoint for Fetcher {
                 Err(_) => silent.push(link.conn()),
             }
         }
-        silent.into_iter().for_each(|conn| self.lose(conn));
+        for conn in silent {
+            net.close(conn);
+            self.lose(conn);
+        }
         due
     }
 }

@@ -105,6 +105,12 @@ impl Directory {
         }
     }
 
+    /// A node that had been passed over is the home after all.
+    pub fn return_to(&mut self, address: &Address) {
+        let tried = self.lap.extract_if(.., |tried| tried.address == *address).last();
+        self.lap.push(tried.unwrap_or_else(|| Try::new(address.clone(), None)));
+    }
+
     /// The node to try now.
     pub fn next(&mut self, random: &mut Random) -> Address {
         let recommended = self.recommended.take().map(|address| Try::new(address, None));

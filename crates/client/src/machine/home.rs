@@ -4,6 +4,9 @@
 //! another when the connection closes, when the node falls silent or says that it is slow, and when
 //! the node answers but gets nothing done, as one does that is cut off from the rest. Moving is always
 //! safe: calls are asked again, and the owner sees the connection change.
+//!
+//! But a move is work for the nodes, and all clients see the same slowness. So the busier the cluster, the less
+//! they must move: `journal/bugs/clients-moved-faster-than-nodes-could-greet-them.md`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,13 +14,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::wire::{
-    CallId, ClientFrame, Members, NodeFrame, Receipt, Refusal, Request, Response, Verdict,
-};
+use tidelog_protocol::wire::{CallId, ClientFrame, Members, NodeFrame, Refusal, Request, Response, Verdict};
 use tidelog_protocol::{Address, Instant, Now, Random, codec, marks};
 
 use super::calls::Calls;
 use super::directory::Directory;
+use super::latecomers::Latecomers;
 use super::{Answer, Backoff, Link};
 
 /// How long a node may get nothing done before it is left, give or take a fifth.
@@ -28,6 +30,10 @@ const PATIENCE_WITH_THE_CUT_OFF: Duration = Duration::from_millis(200);
 const MAX_QUICK_MOVES: u8 = 3;
 /// One that gets other things done is given this many times as long. The fault is likelier a partition's.
 const PATIENCE_WITH_THE_USEFUL: u32 = 2;
+/// The same for any node while nodes are short of processor time. The next would be no quicker.
+const PATIENCE_WITH_THE_STRAINED: u32 = 3;
+/// How long a receipt's word for that is taken. In a stall there are no more receipts.
+const STRAIN_REMEMBERED: Duration = Duration::from_secs(5);
 /// A node has only to say who its peers are, so one that takes this long over its first word is ailing.
 const FIRST_WORD_WITHIN: Duration = Duration::from_millis(200);
 /// A slow node may be the only one in reach, so it is not left oftener than this.
@@ -45,8 +51,13 @@ const MAX_LAP: usize = 6;
 pub struct Home {
     directory: Directory,
     link: Option<Link>,
+    latecomers: Latecomers,
     dialled_at: Instant,
+    /// When its connection was begun. That is earlier, if a latecomer's was taken up again.
+    opened_at: Instant,
     has_spoken: bool,
+    /// The wait until then was for its first word, or for it to read a large frame.
+    excused_at: Instant,
     patience: Duration,
     /// How many homes in a row were left early, for being cut off.
     quick_moves: u8,
@@ -55,6 +66,7 @@ pub struct Home {
     is_leaving: bool,
     /// When it last passed on word that records were saved.
     useful_at: Option<Instant>,
+    strained_until: Instant,
     redial_at: Instant,
     may_escape_at: Instant,
     /// Counts the links lost since a node last spoke.
@@ -87,13 +99,17 @@ impl Home {
         Self {
             directory: Directory::new(seeds.into()),
             link: None,
+            latecomers: Latecomers::default(),
             dialled_at: Instant(0),
+            opened_at: Instant(0),
             has_spoken: false,
+            excused_at: Instant(0),
             patience: PATIENCE.mul_f32(random.random_range(0.8..1.2)),
             quick_moves: 0,
             is_hasty: false,
             is_leaving: false,
             useful_at: None,
+            strained_until: Instant(0),
             redial_at: Instant(0),
             may_escape_at: Instant(0),
             backoff: Backoff::default(),
@@ -175,9 +191,18 @@ impl Home {
         frame: NodeFrame,
         net: &mut dyn Network,
     ) -> Option<NodeFrame> {
+        if let Some(link) = self.latecomers.take(conn) {
+            marks::reached("client went back to a node that it had passed over");
+            self.hang_up(net);
+            self.directory.return_to(link.address());
+            self.move_in(link, net);
+        }
         let Some(link) = self.link.as_mut().filter(|link| link.conn() == conn) else { return Some(frame) };
         link.heard();
-        self.has_spoken = true;
+        if !std::mem::replace(&mut self.has_spoken, true) {
+            self.excused_at = now;
+            self.latecomers.close_all(net);
+        }
         match frame {
             NodeFrame::Goodbye(reason) => self.leave(now, &format!("said: {reason}"), net),
             NodeFrame::Denied(reason) => {
@@ -193,13 +218,14 @@ impl Home {
                 self.on_reply(now, id, answer, net);
             }
             NodeFrame::Pong => self.backoff.reset(),
+            NodeFrame::Reading => self.excused_at = now,
             NodeFrame::Pending(id) => self.calls.on_pending(now, id),
             NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),
             NodeFrame::Referral(_) => {}
             NodeFrame::Slow => self.escape(now, net),
             NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
-                if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }) = frame {
-                    self.useful_at = Some(now);
+                if let NodeFrame::Receipt(receipt) = &frame {
+                    self.on_verdict(now, &receipt.verdict);
                 }
                 self.backoff.reset();
                 return Some(frame);
@@ -212,11 +238,13 @@ impl Home {
     pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
         let is_cut_off = self.directory.is_home_cut_off() && self.quick_moves < MAX_QUICK_MOVES;
         let patience = match self.useful_at {
+            _ if now < self.strained_until && !is_cut_off => self.patience * PATIENCE_WITH_THE_STRAINED,
             Some(at) if now - at < self.patience / 2 => self.patience * PATIENCE_WITH_THE_USEFUL,
             _ if is_cut_off => PATIENCE_WITH_THE_CUT_OFF,
             _ => self.patience,
         };
-        if now - since.max(self.dialled_at) >= patience && !self.is_leaving && self.directory.len() > 1 {
+        let has_had_its_time = self.has_spoken && now - since.max(self.excused_at) >= patience;
+        if has_had_its_time && !self.is_leaving && self.directory.len() > 1 {
             marks::reached("client left a home that got nothing done");
             // By now it knows which nodes it cannot reach, and those may be the way out.
             self.is_leaving = true;
@@ -235,7 +263,7 @@ impl Home {
         if self.first_word_due() <= now {
             marks::reached("client left a home that was late with its first word");
             self.is_hasty = false;
-            self.hang_up(net);
+            self.pass_over(net);
         }
         if self.link.is_none() && waiting && self.redial_at <= now {
             self.dial(now, net);
@@ -246,7 +274,8 @@ impl Home {
             Ok(wake) => wake.min(first_word_due).min(self.calls.ask(now, link.conn(), &mut self.random, net)),
             Err(_) => {
                 marks::reached("client left a silent home");
-                self.leave(now, "does not answer", net);
+                self.note_failure(now, "does not answer");
+                self.pass_over(net);
                 self.tend(now, waiting, net)
             }
         }
@@ -255,6 +284,14 @@ impl Home {
     fn first_word_due(&self) -> Instant {
         let is_owed = self.is_hasty && self.link.is_some() && !self.has_spoken && self.directory.len() > 1;
         if is_owed { self.dialled_at + FIRST_WORD_WITHIN } else { Instant::NEVER }
+    }
+
+    fn on_verdict(&mut self, now: Instant, verdict: &Verdict) {
+        let Verdict::Committed { is_strained, .. } = verdict else { return };
+        self.useful_at = Some(now);
+        if *is_strained && marks::rule("a client is slow to move in a strained cluster") {
+            self.strained_until = now + STRAIN_REMEMBERED;
+        }
     }
 
     fn on_reply(&mut self, now: Instant, id: CallId, answer: Answer, net: &mut dyn Network) {
@@ -303,21 +340,31 @@ impl Home {
         let address = &self.directory.next(&mut self.random);
         // Until every node has failed, it is likelier that some are down than that the network is slow.
         let laps = usize::from(self.backoff.failures()) / self.directory.len().min(MAX_LAP);
-        let mut link = Link::dial_urgently(address, net).after_failures(laps as u8);
+        let resumed = self.latecomers.resume(now, address, net);
+        let (link, opened_at) = resumed.unwrap_or_else(|| (Link::dial_urgently(address, net), now));
+        let mut link = link.after_failures(laps as u8);
         if self.backoff.failures() > 0 || self.is_leaving {
             link.doubt();
         }
-        (self.link, self.dialled_at, self.has_spoken) = (Some(link), now, false);
-        (self.is_leaving, self.useful_at) = (false, None);
+        (self.dialled_at, self.opened_at) = (now, opened_at);
+        self.move_in(link, net);
+    }
+
+    fn move_in(&mut self, link: Link, net: &mut dyn Network) {
+        (self.link, self.has_spoken, self.is_leaving, self.useful_at) = (Some(link), false, false, None);
         self.ask_for_members(net);
         self.calls.start_over();
     }
 
     /// Gives up on a node that has failed.
     fn leave(&mut self, now: Instant, why: &str, net: &mut dyn Network) {
+        self.note_failure(now, why);
+        self.hang_up(net);
+    }
+
+    fn note_failure(&mut self, now: Instant, why: &str) {
         self.trouble = self.link.as_ref().map(|link| format!("{} {why}", link.address()));
         tracing::debug!(trouble = self.trouble(), "leaving a node");
-        self.hang_up(net);
         // The time that the attempt itself took counts towards the wait.
         self.redial_at = now.max(self.dialled_at + self.backoff.next(&mut self.random));
     }
@@ -328,6 +375,15 @@ impl Home {
             self.may_escape_at = now + BETWEEN_ESCAPES;
             self.hang_up(net);
             self.directory.begin_lap();
+        }
+    }
+
+    /// Moves on from a node that is silent. If it has yet to speak at all, it still may.
+    fn pass_over(&mut self, net: &mut dyn Network) {
+        let is_kept = !self.has_spoken && marks::rule("a dial that is late is left open");
+        match self.link.take_if(|_| is_kept) {
+            Some(link) => self.latecomers.keep(link, self.opened_at, net),
+            None => self.hang_up(net),
         }
     }
 
@@ -348,6 +404,7 @@ impl Endpoint for Home {
 
     /// Other connections than its own are ignored.
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.latecomers.take(conn);
         if self.conn() == Some(conn) {
             self.leave(
                 now.instant,

@@ -12,7 +12,7 @@ use tidelog_protocol::{Address, Instant};
 const QUIET_BEFORE_PING: Duration = Duration::from_millis(200);
 const PONG_WITHIN: Duration = Duration::from_millis(450);
 
-/// The node did not answer a ping. The link has been closed.
+/// The node did not answer a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Silent;
 
@@ -86,10 +86,7 @@ impl Link {
                 net.send(self.conn, &ClientFrame::Ping);
                 Watch::PingedAt(now)
             }
-            Watch::PingedAt(at) if now - at >= self.pong_within => {
-                net.close(self.conn);
-                return Err(Silent);
-            }
+            Watch::PingedAt(at) if now - at >= self.pong_within => return Err(Silent),
             unchanged => unchanged,
         };
         Ok(match self.watch {

@@ -8,6 +8,7 @@ mod calls;
 mod directory;
 mod founding;
 mod home;
+mod latecomers;
 mod link;
 mod member;
 mod pool;

@@ -63,4 +63,6 @@ pub enum NodeFrame {
     Pending(CallId),
     /// A call has met a node that is cut off from those who could answer it. The one at this address may not be.
     Referral(Address),
+    /// A frame is taking long to arrive or to be read. Any ping is behind it, and cannot be answered yet.
+    Reading,
 }

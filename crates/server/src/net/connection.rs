@@ -1,6 +1,7 @@
 //! One connection's socket, buffers and readiness.
 
 use std::io;
+use std::time::Duration;
 
 use tidelog_protocol::inbox::Inbox;
 use tidelog_protocol::net::ConnId;
@@ -12,6 +13,8 @@ use super::transport::{ReadBuffers, Transport};
 
 /// A client that leaves this much unread is not listened to until it has caught up.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
+/// How often a client is told that its frame is still being read. It would leave after three times as long.
+const REASSURE_EVERY: Duration = Duration::from_millis(200);
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,8 @@ pub(super) struct Connection {
     pub outbox: Outbox,
     /// When it was last read from.
     pub heard_at: Instant,
+    /// When to tell it that the frame in its inbox is still being read.
+    reassure_at: Instant,
     /// Bytes may be waiting in the socket. No event will say so again.
     pub readable: bool,
     /// The socket has room. If not, an event will say when it has.
@@ -67,6 +72,7 @@ impl Connection {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             heard_at: now,
+            reassure_at: Instant::NEVER,
             readable: false,
             writable: party != Party::Node,
             hung_up: false,
@@ -110,6 +116,17 @@ impl Connection {
             self.party = Party::Stranger(Trust::Full);
         }
         Ok(received.bytes)
+    }
+
+    /// Call this after each read, with whether that completed a frame.
+    pub fn needs_reassuring(&mut self, now: Instant, has_delivered: bool) -> bool {
+        let is_due = !has_delivered && now >= self.reassure_at;
+        if self.inbox.held_bytes() == 0 {
+            self.reassure_at = Instant::NEVER;
+        } else if has_delivered || is_due || self.reassure_at == Instant::NEVER {
+            self.reassure_at = now + REASSURE_EVERY;
+        }
+        is_due && self.party == Party::Client
     }
 
     /// Packs all that it has to send for a courier, if one could send it.

@@ -17,6 +17,8 @@ pub(super) struct Delivery<'a, S> {
     pub table: &'a mut Table,
     pub limits: &'a Limits,
     pub party: Party,
+    /// Whether any frame has been completed.
+    pub has_delivered: bool,
 }
 
 impl<S: Service> Frames for Delivery<'_, S> {
@@ -28,6 +30,7 @@ impl<S: Service> Frames for Delivery<'_, S> {
     }
 
     fn take(&mut self, body: &[u8]) {
+        self.has_delivered = true;
         let outcome = match self.party {
             Party::Stranger(Trust::None) => self.check_proof(body),
             Party::Stranger(trust) => self.greet(trust, body),

@@ -32,7 +32,7 @@ use std::time::Duration;
 use mio::{Events, Poll};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::NodeFrame;
-use tidelog_protocol::{CredentialId, Instant, Now};
+use tidelog_protocol::{CredentialId, Instant, Now, frame};
 
 use crate::clock::Clock;
 use crate::mailbox::MAIL;
@@ -242,15 +242,20 @@ impl Sockets {
         self.table.traffic.received_bytes += bytes.len() as u64;
 
         let (table, limits) = (&mut self.table, &self.door.limits);
-        let mut delivery = Delivery { now, conn, service, table, limits, party };
-        let (fed, party) = (inbox.feed(bytes, &mut delivery), delivery.party);
+        let mut delivery = Delivery { now, conn, service, table, limits, party, has_delivered: false };
+        let fed = inbox.feed(bytes, &mut delivery);
+        let Delivery { party, has_delivered, .. } = delivery;
         if let Err(bad) = fed {
             self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
         } else if let Some(connection) = self.table.open.get_mut(&conn) {
             let is_new_client = party == Party::Client && connection.party != party;
             (connection.inbox, connection.party, connection.in_read_queue) = (inbox, party, false);
+            let needs_reassuring = connection.needs_reassuring(now.instant, has_delivered);
             if connection.readable {
                 self.table.queue_read(conn);
+            }
+            if needs_reassuring {
+                self.table.outbox(conn).into_iter().for_each(|it| frame::write(&NodeFrame::Reading, it));
             }
             if is_new_client {
                 self.table.move_to_crowd(conn);

@@ -85,7 +85,13 @@ fn framed(body: &[u8]) -> Vec<u8> {
     bytes
 }
 
+/// The next frame, but for word that one of our own is still being read. That comes or not by the clock.
 fn read_frame(stream: &mut TcpStream) -> Vec<u8> {
+    let reading = codec::encode(&NodeFrame::Reading);
+    std::iter::repeat_with(|| read_any_frame(stream)).find(|body| *body != reading).unwrap()
+}
+
+fn read_any_frame(stream: &mut TcpStream) -> Vec<u8> {
     let mut header = [0; frame::HEADER_BYTES];
     stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     stream.read_exact(&mut header).unwrap();
@@ -121,9 +127,23 @@ fn a_firehose_is_echoed_whole_and_a_trickle_is_served_beside_it() {
     }
 }
 
+#[test]
+fn a_client_hears_from_the_node_while_its_frame_trickles_in() {
+    let (mut client, _) = greet(serve(ROOMY).0, Role::Client);
+    let mut writer = client.try_clone().unwrap();
+    std::thread::spawn(move || {
+        for byte in framed(&[0; 10_000]) {
+            std::thread::sleep(Duration::from_millis(10));
+            let Ok(()) = writer.write_all(&[byte]) else { return };
+        }
+    });
+    assert_eq!(codec::decode(&read_any_frame(&mut client)), Ok(NodeFrame::Reading));
+    client.shutdown(Shutdown::Both).unwrap();
+}
+
 /// Mostly small enough for a courier, and now and then too large to wait for the beat.
 fn crowd_body(client: usize, round: usize) -> Vec<u8> {
-    let bytes = [9, 200, 3_000, 70, 24_000, 1, 11_000][(client + round) % 7];
+    let bytes = [9, 200, 3_000, 70, 24_000, 2, 11_000][(client + round) % 7];
     let bytes = if (client + round).is_multiple_of(61) { 150_000 } else { bytes };
     (0..bytes).map(|at| (at % 251 + client * 7 + round) as u8).collect()
 }

@@ -149,6 +149,11 @@ impl Net {
         conns.filter(|pipe| self.pipes[pipe.0].conn.is_some()).map(|pipe| self.pipes[pipe.reverse().0].from)
     }
 
+    /// How many connections `host`'s present process has had, open or not.
+    pub fn conns_made(&self, host: Host) -> usize {
+        self.ports.get(host).map_or(0, |port| port.conns.len())
+    }
+
     fn port(&mut self, host: Host) -> &mut Port {
         self.ports.of(host)
     }

@@ -166,6 +166,11 @@ impl World {
             .filter_map(|peer| if let Host::Node(node) = peer { Some(node) } else { None })
     }
 
+    /// How many connections a client has ever begun.
+    pub fn dials_of(&self, client: Host) -> usize {
+        self.net.conns_made(client)
+    }
+
     /// Every client's machine.
     pub fn clients(&self) -> impl Iterator<Item = Host> + use<> {
         let gateways = (0..self.gateways.len()).map(Host::Gateway);

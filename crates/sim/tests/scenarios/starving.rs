@@ -42,6 +42,44 @@ fn a_starved_cluster_is_offered_three_times_what_it_can_take() {
     });
 }
 
+/// Found on real processes: `journal/bugs/clients-moved-faster-than-nodes-could-greet-them.md`.
+#[test]
+fn every_node_is_slow_to_greet_a_client() {
+    for first_back in 0..3 {
+        let scenario = Scenario::of(3, 1).variant(format!("n{first_back} answers first"));
+        scenario.needs("a dial that is late is left open").play(|s| {
+            s.nodes().for_each(|node| s.pause(Host::Node(node)));
+            let producer = s.add_gateway(&[STREAM], Default::default(), None)[0];
+            let (gateway, write) = (Host::Gateway(producer.gateway), s.write(producer, Van(1), None));
+            s.wait(ms(2500));
+            s.resume(Host::Node(first_back));
+            s.wait(ms(10));
+            let homes: Vec<_> = s.connected_to(gateway).collect();
+            s.expect(Promise::Overload, s.dials_of(gateway) == 3, "a node is dialled twice");
+            s.expect(Promise::Recovery, homes == [first_back], format_args!("it is connected to {homes:?}"));
+            s.nodes().for_each(|node| s.resume(Host::Node(node)));
+            write.into_iter().for_each(|write| _ = s.saved(write));
+        });
+    }
+}
+
+#[test]
+fn a_starved_cluster_saves_nothing_for_two_seconds() {
+    Scenario::of(3, 1).needs("a client is slow to move in a strained cluster").play(|s| {
+        let producers = crowded_gateways(s, 1, None);
+        let gateway = Host::Gateway(producers[0].gateway);
+        s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
+        (0..).zip(&producers).for_each(|(van, it)| _ = s.write(*it, Van(van), None));
+        s.until("the burst is saved", |world| world.unanswered().next().is_none());
+        let (dials, entries) = (s.dials_of(gateway), s.hold(errands(P1).or(appends(P1))));
+        let write = s.write(producers[0], Van(0), None);
+        s.wait(secs(2));
+        s.expect(Promise::Overload, s.dials_of(gateway) == dials, "the client has moved");
+        s.release(entries);
+        write.into_iter().for_each(|write| _ = s.saved(write));
+    });
+}
+
 #[test]
 fn five_hundred_producers_wait_for_one_partition() {
     Scenario::of(4, 1).needs("one lane asks for all that wait for a partition").play(|s| {

@@ -164,6 +164,7 @@ impl Holders {
                 Ok(due) => wake = wake.min(due).min(close_at),
                 Err(_) => {
                     marks::reached("reader left a silent holder");
+                    net.close(link.conn());
                     silent.push(link.conn());
                 }
             }

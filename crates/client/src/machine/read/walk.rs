@@ -149,7 +149,7 @@ impl Walk {
         }
         let is_sound = match frame {
             NodeFrame::Push(id, push) => self.on_push(now, id, push).is_ok(),
-            NodeFrame::Pong => true,
+            NodeFrame::Pong | NodeFrame::Reading => true,
             NodeFrame::Slow => {
                 self.holders.on_slow(now, conn);
                 true

@@ -1,0 +1,45 @@
+# Clients moved faster than nodes could greet them
+
+**Found by** the audit (`secured-crowd`, seed 8201). After one node of three was stopped, 265 producers waited over 7 s. We guessed that clients were leaving slow homes
+together, and that each move cost a handshake. That was half of it.
+
+We ran the scenario on two cores beside eight busy loops, and logged every rare branch of every process. Others were using the machine too, so trust the counts.
+Once a node was cut off, the 270 producers dialled about 350 times a second, for 30 s, and long after the cut had healed. Of 7,173 homes that were left for being
+silent, 7,115 had **never said a word**. So most dials were not moves at all. They were handshakes that nobody waited for.
+
+## Four loops
+
+**1. A late dial was thrown away.** A greeting takes a node several turns, which here was a second or so. A client allowed 0.45 to 1.35 s, hung up, and joined the back
+of another queue. Now it [goes on to the next node and leaves the dial open](../../crates/client/src/machine/latecomers.rs). Whichever speaks first is its home.
+A dead node costs no more time than before, and a busy one is dialled once in 3 s at most.
+
+**2. The greeting counted against the home.** A home has a second to get something done, and that ran from the dial. A client could decide to leave before the node had
+spoken, and then hang up at its first word. The second now begins with that word.
+
+**3. Everyone left when one partition was late.** On starved nodes an election takes over a second, so the clients of healthy homes moved too. Receipts already say
+when a node is strained. For 5 s after one does, a home gets three times as long, unless it says that it is cut off.
+
+**4. A ping waited behind the client's own upload.** This one showed in `overload-by-many`, on one core beside six busy loops. A node that takes over 0.65 s to read
+a frame of 1 MB cannot answer the ping behind it. So the client left, and began the megabyte again elsewhere. Now a node says every 200 ms that it is still
+reading a frame, and that time is not held against it.
+
+| one run each, but where two are given | before | after |
+|---|---|---|
+| `secured-crowd`: the longest write, against 5 s | 28.9 and 21.2 s | 4.0 s |
+| dials in the 7 s after the cut | 2,272 and 1,967 | 245 |
+| `overload-by-many`: clients that left a silent home | 9,205 | 0 |
+| large entries written, over all nodes | 72, and the producers were stopped at 120 s | 656, and all were saved |
+
+## Options
+
+- **Longer time limits.** A client may have to pass several dead nodes within 5 s, and cannot tell those from busy ones. Not tried.
+- **TLS session tickets** would make a handshake cheaper. But a ticket is good at one node only, and the loop was in the waiting. Not tried.
+
+## What is left
+
+- A client that is greeted slowly may have three handshakes under way, of which two are wasted.
+- In a strained cluster, a home that is useless but does not know it is left after 3 s, and not 1.
+- A reader's connections to holders still give up after 0.65 s. They were about one in seventy of the connections given up.
+
+Scenarios: `every_node_is_slow_to_greet_a_client`, `a_starved_cluster_saves_nothing_for_two_seconds`. The simulator delivers whole frames, so the fourth has a test
+of the sockets: `a_client_hears_from_the_node_while_its_frame_trickles_in`.
