@@ -26,7 +26,7 @@ reading a frame, and that time is not held against it.
 | one run each, but where two are given | before | after |
 |---|---|---|
 | `secured-crowd`: the longest write, against 5 s | 28.9 and 21.2 s | 4.0 s |
-| dials in the 7 s after the cut | 2,272 and 1,967 | 245 |
+| dials in the 7 s after the cut | 2,272 and 1,967 | 250 |
 | `overload-by-many`: clients that left a silent home | 9,205 | 0 |
 | large entries written, over all nodes | 72, and the producers were stopped at 120 s | 656, and all were saved |
 
