@@ -23,6 +23,8 @@ loops' voluntary context switches, and segments are those with data on the nodes
 
 The other work on the machine fell during the first table, and every unpaced count rose as it did.
 
+A small cluster does what it did. Four nodes with 1,000 clients made 119 and 117 wake-ups before the change, and 117 and 118 after it.
+
 ## The choice
 
 - **The sleep goes, in a large cluster.** It saved wake-ups in one table and cost them in the other, and it saved no packets to speak of.
@@ -39,4 +41,4 @@ The other work on the machine fell during the first table, and every unpaced cou
 - `tidelog_loop_busy_seconds` left out the reading and relaying that is done on the beat, because that was hidden inside the wait for
   sockets. The step is now in [the loop](../crates/server/src/node_loop.rs), and is counted.
 - The simulator never called `Node::on_beat`, and its random search had no cluster large enough for rounds. Now it calls it, and a tenth
-  of its runs have rounds from a few nodes on.
+  of its runs have rounds from a few nodes on. With that setting in every run, 22,000 seeds found nothing.

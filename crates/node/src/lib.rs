@@ -8,7 +8,6 @@
 //! makes the node match its copy of the cluster map. What to *do* is decided in the crates below it.
 
 mod base;
-mod brokers;
 mod budget;
 mod cadence;
 mod clients;
@@ -25,15 +24,12 @@ mod metadata;
 mod node;
 mod partitions;
 mod peers;
-mod redirects;
-mod referrals;
 mod reporting;
 mod routing;
 mod seat;
 mod suspicion;
 mod tables;
 mod vitals;
-mod ways;
 mod wiretap;
 
 pub use config::Config;

@@ -12,7 +12,6 @@ use tidelog_replica::Feeds;
 use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
 
 use crate::base::Base;
-use crate::brokers::Brokers;
 use crate::budget::{Budget, SMALL_BATCH_BYTES};
 use crate::cadence::Cadence;
 use crate::clients::Clients;
@@ -23,9 +22,8 @@ use crate::links::Links;
 use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
-use crate::redirects::Redirects;
 use crate::reporting::Reporter;
-use crate::routing::Router;
+use crate::routing::{Brokers, Router};
 use crate::suspicion::{self, Suspicion};
 use crate::tables::Tables;
 use crate::{Config, Counters, founding};
@@ -51,7 +49,6 @@ pub struct Node {
     pub(crate) feeds: Feeds,
     pub(crate) cadence: Cadence,
     pub(crate) router: Router,
-    pub(crate) redirects: Redirects,
     pub(crate) clients: Clients,
     pub(crate) metadata: MetadataHost,
     pub(crate) ledgers: Ledgers,
@@ -109,7 +106,6 @@ impl Node {
             feeds: Feeds::default(),
             cadence: Cadence::default(),
             router: Router::default(),
-            redirects: Redirects::default(),
             clients: Clients::default(),
             metadata: MetadataHost::new(snapshot_after_bytes),
             ledgers: Ledgers::new(snapshot_after_bytes),
@@ -349,7 +345,7 @@ impl Endpoint for Node {
         self.warn_clients_if_slow();
         wake_at = wake_at.min(self.send_all(net));
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
-        if !self.base.links.is_calm() || self.router.has_parked() {
+        if !self.base.links.is_calm() || !self.router.parking.is_empty() {
             self.tick_at = self.tick_at.min(now.instant + TICK);
         }
         wake_at = wake_at.min(self.tick_at).min(self.cadence_due()).min(self.partitions.wake_at(now.instant));

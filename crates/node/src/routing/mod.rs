@@ -1,34 +1,39 @@
 //! Getting an errand to the one who can deal with it, from whichever node the client happens to know.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+mod brokers;
+mod parking;
+mod redirects;
+mod referrals;
+mod ways;
 
 use tidelog_consensus::Group;
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Caller, NodeFrame, Receipt, Verdict};
-use tidelog_protocol::{Instant, LogId, NodeId, Partition, marks};
+use tidelog_protocol::{LogId, NodeId, marks};
 use tidelog_replica::{Errand, Task};
 
+pub(crate) use self::brokers::Brokers;
+use self::parking::Parking;
+use self::redirects::Redirects;
 use crate::Node;
 use crate::base::Base;
-use crate::brokers::Brokers;
 use crate::message::{MAX_HOPS, PeerMessage};
-
-/// How long an errand waits for this node's map to hear of its partition.
-const PARKING_TIME: Duration = Duration::from_millis(500);
-const MAX_PARKED_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Router {
     pub brokers: Brokers,
-    parked: VecDeque<(Instant, Errand)>,
-    parked_bytes: usize,
+    pub parking: Parking,
+    redirects: Redirects,
 }
 
-impl Router {
-    pub fn has_parked(&self) -> bool {
-        !self.parked.is_empty()
-    }
+/// What to do with an errand for a partition that has not ended.
+enum Step {
+    /// Give it to the replica here, which leads, or holds it until an election is over.
+    Submit,
+    /// Send it to this node, or for want of one to any that may know a way.
+    Forward(Option<NodeId>),
+    Broker(NodeId),
+    TurnAway,
 }
 
 impl Node {
@@ -38,52 +43,29 @@ impl Node {
             return self.redirect(errand);
         }
         self.refer_errand(&errand);
-        match self.map.map().standing(id) {
-            Standing::Open(Partition { replicas, .. })
-            | Standing::Reserved(_, tidelog_protocol::Child { replicas, .. }) => {
-                if errand.is_question() && errand.is_at_home() {
-                    self.router.brokers.look_ahead(replicas, &mut self.base);
-                }
-                // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
-                let is_lost = |group: &Group| group.is_recovering() || group.is_adrift(self.base.now.instant);
-                let local = self.partitions.replica(id).map(|it| (it.group.leader(), is_lost(&it.group)));
-                // A home that is a replica would not have sent it on if it could help.
-                let elsewhere = |base: &Base| {
-                    base.likely_leader_except(LogId::Partition(id), replicas, errand.caller.node)
-                };
-                match local {
-                    Some((Some(leader), _)) if leader != self.base.me => self.forward(Some(leader), errand),
-                    Some((None, true))
-                        if errand.hops < 2
-                            && let Some(to) =
-                                elsewhere(&self.base).or_else(|| self.base.way_round(&errand)) =>
-                    {
-                        self.forward(Some(to), errand)
-                    }
-                    Some((None, true)) if errand.hops == 1 => {
-                        self.answer(errand.caller, errand.unavailable())
-                    }
-                    Some(_) if self.base.links.has_rounds() => self.cadence.rounds.errands.push(errand),
-                    Some(_) => self.submit(errand),
-                    None if errand.is_at_home()
-                        && let Some(broker) = self.router.brokers.choose(replicas, &self.base) =>
-                    {
-                        marks::reached("errand went through a broker");
-                        self.send_on(
-                            broker,
-                            Errand { caller: Caller { broker: Some(broker), ..errand.caller }, ..errand },
-                        )
-                    }
-                    // A probe follows a silence, so the usual way may be dead without this node knowing yet.
-                    None if errand.hops == 0 && errand.is_probe() => {
-                        let any = self.base.any_other(replicas);
-                        self.forward(any, errand);
-                    }
-                    None => self.forward(elsewhere(&self.base), errand),
-                }
+        let replicas = match self.map.map().standing(id) {
+            Standing::Open(partition) => &partition.replicas,
+            Standing::Reserved(_, child) => &child.replicas,
+            Standing::Sealed(_) | Standing::Gone => return self.redirect(errand),
+            Standing::Unborn => return self.park(errand),
+        };
+        if errand.is_question() && errand.is_at_home() {
+            self.router.brokers.look_ahead(replicas, &mut self.base);
+        }
+        let step = match self.partitions.replica(id) {
+            Some(replica) => step_at_replica(&errand, &replica.group, replicas, &mut self.base),
+            None => step_elsewhere(&errand, &self.router.brokers, replicas, &mut self.base),
+        };
+        match step {
+            Step::Submit if self.base.links.has_rounds() => self.cadence.rounds.errands.push(errand),
+            Step::Submit => self.submit(errand),
+            Step::Forward(to) => self.forward(to, errand),
+            Step::Broker(broker) => {
+                marks::reached("errand went through a broker");
+                let caller = Caller { broker: Some(broker), ..errand.caller };
+                self.send_on(broker, Errand { caller, ..errand });
             }
-            Standing::Sealed(_) | Standing::Gone => self.redirect(errand),
-            Standing::Unborn => self.park(errand),
+            Step::TurnAway => self.answer(errand.caller, errand.unavailable()),
         }
     }
 
@@ -157,27 +139,38 @@ impl Node {
         }
         self.answer(caller, frame);
     }
+}
 
-    fn park(&mut self, errand: Errand) {
-        marks::reached("errand was ahead of the map");
-        if self.router.parked_bytes >= MAX_PARKED_BYTES {
-            return self.answer(errand.caller, errand.unavailable());
-        }
-        self.map.hurry(self.base.now.instant);
-        self.router.parked_bytes += errand.bytes();
-        self.router.parked.push_back((self.base.now.instant + PARKING_TIME, errand));
-    }
-
-    /// Moves on the errands whose partition the map now shows, and gives up on the overdue.
-    pub(crate) fn unpark(&mut self) {
-        for (deadline, errand) in std::mem::take(&mut self.router.parked) {
-            let is_unborn = self.map.map().standing(errand.partition()) == Standing::Unborn;
-            if is_unborn && self.base.now.instant < deadline {
-                self.router.parked.push_back((deadline, errand));
-                continue;
+fn step_at_replica(errand: &Errand, group: &Group, replicas: &[NodeId], base: &mut Base) -> Step {
+    // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
+    let is_lost = group.is_recovering() || group.is_adrift(base.now.instant);
+    match group.leader() {
+        Some(leader) if leader != base.me => Step::Forward(Some(leader)),
+        None if is_lost && errand.hops < 2 => {
+            match likely_leader(errand, replicas, base).or_else(|| base.way_round(errand)) {
+                Some(to) => Step::Forward(Some(to)),
+                None if errand.hops == 1 => Step::TurnAway,
+                None => Step::Submit,
             }
-            self.router.parked_bytes -= errand.bytes();
-            if is_unborn { self.answer(errand.caller, errand.unavailable()) } else { self.route(errand) }
         }
+        _ => Step::Submit,
     }
+}
+
+fn step_elsewhere(errand: &Errand, brokers: &Brokers, replicas: &[NodeId], base: &mut Base) -> Step {
+    if errand.is_at_home()
+        && let Some(broker) = brokers.choose(replicas, base)
+    {
+        Step::Broker(broker)
+    } else if errand.hops == 0 && errand.is_probe() {
+        // A probe follows a silence, so the usual way may be dead without this node knowing yet.
+        Step::Forward(base.any_other(replicas))
+    } else {
+        Step::Forward(likely_leader(errand, replicas, base))
+    }
+}
+
+/// It is never the errand's home: one that is a replica would not have sent it on if it could help.
+fn likely_leader(errand: &Errand, replicas: &[NodeId], base: &Base) -> Option<NodeId> {
+    base.likely_leader_except(LogId::Partition(errand.partition()), replicas, errand.caller.node)
 }

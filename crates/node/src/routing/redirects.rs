@@ -10,7 +10,7 @@ use crate::Node;
 const MAX_COUNTS_IN_FLIGHT: usize = 100_000;
 
 #[derive(Default)]
-pub(crate) struct Redirects {
+pub(super) struct Redirects {
     /// Batches, without their records, for which a sealed file is being asked what it holds.
     counting: FastMap<u64, (Caller, Batch)>,
 }
@@ -56,10 +56,10 @@ impl Node {
     fn settle(&mut self, caller: Caller, hops: u8, batch: Batch) {
         let (session, probe) = (batch.session, Batch { records: Default::default(), fresh: false, ..batch });
         if self.base.store.has_sealed(session.partition)
-            && self.redirects.counting.len() < MAX_COUNTS_IN_FLIGHT
+            && self.router.redirects.counting.len() < MAX_COUNTS_IN_FLIGHT
         {
             self.base.last_ticket += 1;
-            self.redirects.counting.insert(self.base.last_ticket, (caller, probe));
+            self.router.redirects.counting.insert(self.base.last_ticket, (caller, probe));
             self.base.store.count_saved(self.base.last_ticket, session.partition, session.producer);
         } else {
             self.ask_another_holder(Errand { caller, hops, task: Task::Write(probe) });
@@ -68,7 +68,7 @@ impl Node {
 
     /// The store has looked a session up, or failed to.
     pub(crate) fn on_counted(&mut self, ticket: u64, count: Option<u64>) {
-        let Some((caller, probe)) = self.redirects.counting.remove(&ticket) else { return };
+        let Some((caller, probe)) = self.router.redirects.counting.remove(&ticket) else { return };
         match count {
             Some(next_seq) => {
                 marks::reached("sealed file settled a session");
