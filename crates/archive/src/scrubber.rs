@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_protocol::{Instant, Pace, PartitionId, marks};
-use tidelog_storage::{Glance, Scrubbed, Store};
+use tidelog_storage::{Glance, SLOW_SYNC, Scrubbed, Store};
 
 use crate::Options;
 
@@ -22,8 +22,6 @@ const LEAST_BYTES_A_FILE: u64 = 256 << 10;
 const MAX_FRESH: usize = 256;
 /// How many times the usual rate a burst goes at.
 const BURST_SPEED: u64 = 8;
-/// A disk whose syncs take this long has nothing to spare, and elections and writes are waiting for it.
-const SLOW_SYNC: Duration = Duration::from_millis(50);
 
 pub struct Scrubber {
     suspects: Pass,

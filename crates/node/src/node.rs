@@ -9,7 +9,7 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame, marks};
 use tidelog_replica::Feeds;
-use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, Store};
+use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
 use crate::base::Base;
 use crate::budget::{Budget, SMALL_BATCH_BYTES};
@@ -127,6 +127,9 @@ impl Node {
 
     /// The disk work that the last turn asked for.
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
+        if self.base.links.syncs.times(self.base.now.instant, false).write >= SLOW_SYNC {
+            self.base.store.grow_wal_ahead();
+        }
         self.base.store.take_jobs(jobs);
         self.base.links.syncs.observe(self.base.now.instant, self.base.store.step());
     }

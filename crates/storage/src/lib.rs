@@ -41,3 +41,6 @@ pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Step, Store, Upkee
 
 /// The version of everything that this crate writes.
 const FORMAT_VERSION: u32 = 1;
+
+/// A disk whose syncs take this long has nothing to spare, and elections and writes are waiting for it.
+pub const SLOW_SYNC: std::time::Duration = std::time::Duration::from_millis(50);

@@ -142,6 +142,9 @@ impl World {
 
     fn run_a_job(&mut self) {
         let mut jobs = Vec::new();
+        if self.random.random_bool(0.2) {
+            self.store.grow_wal_ahead();
+        }
         self.store.take_jobs(&mut jobs);
         jobs.into_iter().for_each(|job| self.waiting.entry(job.lane()).or_default().push_back(job));
         let lane = *[Lane::Wal, Lane::Chunks, Lane::Write, Lane::Read].choose(&mut self.random).unwrap();

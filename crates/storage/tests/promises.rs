@@ -213,6 +213,29 @@ fn memory_and_the_write_ahead_log_do_not_grow_with_history() {
 }
 
 #[test]
+fn no_write_waits_for_a_new_file_if_the_log_is_grown_ahead() {
+    for grows_ahead in [false, true] {
+        let (disk, mut store) = fresh(Options { wal_bytes: 16 << 20, ..Options::TINY });
+        let files = || disk.list().unwrap().iter().filter(|file| matches!(file, FileName::Wal(_))).count();
+        let (log, mut jobs, mut added_by) = (store.log(LOG), Vec::new(), Vec::new());
+        for term in 1..2000 {
+            log.set_hard_state(HardState { term, vote: None });
+            if grows_ahead {
+                store.grow_wal_ahead();
+            }
+            store.take_jobs(&mut jobs);
+            for job in jobs.drain(..) {
+                let (before, lane) = (files(), job.lane());
+                store.finish(job.run()).unwrap();
+                added_by.extend((files() > before).then_some(lane));
+            }
+        }
+        assert!((3..8).contains(&added_by.len()), "{added_by:?}");
+        assert!(added_by.iter().all(|lane| (*lane == Lane::Wal) != grows_ahead), "{added_by:?}");
+    }
+}
+
+#[test]
 fn a_slow_segment_shows_as_memory_and_holds_up_no_write() {
     let (_, mut store) = fresh(Options::TINY);
     let (log, mut jobs) = (store.log(LOG), Vec::new());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidelog_consensus::{Group, Round, Surroundings};
 use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
+use tidelog_storage::SLOW_SYNC;
 
 use super::{Lead, Replica};
 use crate::{Effect, Errand, Outlook, Phase, Question, Task};
@@ -22,9 +23,6 @@ const FULL_ENTRY_BYTES: usize = 256 << 10;
 const SMALL_ENTRIES_IN_FLIGHT: u64 = 2;
 /// Full entries gain nothing by waiting, so more of them may be in flight.
 const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
-/// When syncs take this long, missing one costs more than a small entry does. Batches then gather for half a
-/// sync, and count as a full entry.
-const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// While the node has this much uncommitted or unwritten, a partition has one entry in flight. More would
 /// only lengthen the queues to the disk and to the followers.
 const CROWDED_BYTES: usize = 32 << 20;
@@ -135,7 +133,8 @@ impl Replica {
         }
     }
 
-    /// When the waiting batches stop gathering, even if no entry has committed by then.
+    /// When the waiting batches stop gathering, even if no entry has committed by then. To miss a slow sync
+    /// costs more than a small entry does.
     fn gathering_ends(&self, around: &Surroundings<'_>) -> Option<Instant> {
         let (since, _) = self.waiting.front()?;
         let sync_time = around.peers.sync_time(around.store.node());

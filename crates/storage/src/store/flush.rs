@@ -1,10 +1,11 @@
 //! Writing the write-ahead log, and keeping it short.
 
-use tidelog_protocol::LogId;
+use tidelog_protocol::{LogId, marks};
 
 use super::Store;
 use crate::Lane;
-use crate::wal::{Op, Subject};
+use crate::error::WriteError;
+use crate::wal::{Op, Subject, Writer};
 
 /// The log is allowed to grow to this many times what it would cost to restate everything in it.
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
@@ -62,6 +63,21 @@ impl Store {
                 store.room.wal_refused = true;
             }
             Ok(())
+        });
+    }
+
+    /// Adds a file to the write-ahead log if it may soon need one, so that no write waits for that. The file
+    /// may never be used, so this is worth calling only while syncs are slow.
+    pub fn grow_wal_ahead(&mut self) {
+        let has_room = !self.is_full();
+        let Some(work) = self.writer.as_mut().filter(|_| has_room).and_then(Writer::grow_ahead) else {
+            return;
+        };
+        marks::reached("storage: write-ahead log grown ahead of need");
+        self.spawn(Lane::Chunks, work, |_, result| match result {
+            Err(WriteError::Fatal(fatal)) => Err(fatal),
+            // Nothing waits for it, so a lack of room refuses nothing.
+            Ok(_) | Err(WriteError::Full) => Ok(()),
         });
     }
 

@@ -8,6 +8,7 @@
 //! earlier ones, and each write names the oldest write that is still needed. Files older than that are
 //! written over.
 
+mod growth;
 mod manifest;
 mod op;
 mod queue;

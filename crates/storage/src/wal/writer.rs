@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidelog_protocol::{FastMap, codec, marks};
 
+use super::growth::{Growth, create, least_file_bytes};
 use super::manifest::WalFile;
 use super::{Batch, Manifest, sectors};
 use crate::error::WriteError;
@@ -23,9 +24,11 @@ pub struct Head {
 
 pub struct Writer {
     disk: Arc<dyn Disk>,
-    wal_bytes: u64,
-    manifest: Manifest,
+    growth: Growth,
+    /// The files that it has taken up, in the order in which they were added.
+    files: Vec<WalFile>,
     head: Head,
+    has_grown_ahead: bool,
     /// The newest write in each file, by the file's number.
     newest_writes: FastMap<u64, u64>,
     /// As the last durable write has it.
@@ -46,10 +49,11 @@ impl Writer {
     ) -> Self {
         let (payload, sectors) = Default::default();
         Self {
+            files: manifest.files.clone(),
+            growth: Growth::new(disk.clone(), options.wal_bytes, manifest),
             disk,
-            wal_bytes: options.wal_bytes,
-            manifest,
             head,
+            has_grown_ahead: false,
             newest_writes,
             oldest_needed,
             payload,
@@ -75,26 +79,27 @@ impl Writer {
         manifest.files = vec![file, create(&*disk, number + 1, least)?];
         manifest.revision += 1;
         let mut writer =
-            Self::resume(disk, options, manifest, Head { file, at: 0 }, FastMap::default(), write);
+            Self::resume(disk, options, manifest.clone(), Head { file, at: 0 }, FastMap::default(), write);
         writer.write(write, batch)?;
-        writer.manifest.save(&*writer.disk)?;
+        manifest.save(&*writer.disk)?;
         Ok(writer)
     }
 
     /// The size of all its files.
     pub fn capacity_bytes(&self) -> u64 {
-        self.manifest.files.iter().map(|file| file.bytes).sum()
+        self.files.iter().map(|file| file.bytes).sum()
     }
 
     pub fn uses(&self, file_number: u64) -> bool {
-        self.manifest.files.iter().any(|file| file.number == file_number)
+        self.files.iter().any(|file| file.number == file_number)
     }
 
     /// How many files' syncs, one after another, it will take to [`write`](Self::write) `batch`.
     pub fn syncs_for(&self, batch: &Batch) -> u32 {
         let payload_bytes = sectors::PREFIX_BYTES + codec::encoded_bytes(batch);
         let bytes = sectors::disk_bytes(payload_bytes, self.disk.page_bytes()) as u64;
-        if self.head_has_room(bytes) || self.free_file(bytes).is_some() { 1 } else { 1 + SYNCS_TO_ADD_A_FILE }
+        let has_file = || self.free_file(bytes).is_some() || self.growth.is_ready(self.files.len(), bytes);
+        if self.head_has_room(bytes) || has_file() { 1 } else { 1 + SYNCS_TO_ADD_A_FILE }
     }
 
     fn head_has_room(&self, bytes: u64) -> bool {
@@ -111,6 +116,7 @@ impl Writer {
         self.head.at = self.head.at.next_multiple_of(page_bytes as u64);
         if !self.head_has_room(bytes as u64) {
             self.head = Head { file: self.next_file(bytes as u64)?, at: 0 };
+            self.has_grown_ahead = false;
         }
 
         if self.sectors.len() < bytes + page_bytes {
@@ -138,7 +144,7 @@ impl Writer {
     fn free_file(&self, needed_bytes: u64) -> Option<WalFile> {
         let newest_write = |file: &WalFile| self.newest_writes.get(&file.number).copied().unwrap_or(0);
         let is_free = |file: &WalFile| file.bytes >= needed_bytes && newest_write(file) < self.oldest_needed;
-        self.manifest.files.iter().copied().filter(is_free).min_by_key(newest_write)
+        self.files.iter().copied().filter(is_free).min_by_key(newest_write)
     }
 
     fn next_file(&mut self, needed_bytes: u64) -> Result<WalFile, WriteError> {
@@ -146,38 +152,23 @@ impl Writer {
             marks::reached("storage: write-ahead file recycled");
             return Ok(file);
         }
-        let least = least_file_bytes(self.wal_bytes);
-        let doubling = self.capacity_bytes().min(self.wal_bytes / 8).max(least);
-        match self.add_file(doubling.max(needed_bytes)) {
-            Err(WriteError::Full) => self.add_file(least.max(needed_bytes)),
-            result => result,
+        loop {
+            // One that was added ahead of this write may be too small for it.
+            let file = self.growth.file_after(self.files.len(), needed_bytes)?;
+            self.files.push(file);
+            if file.bytes >= needed_bytes {
+                return Ok(file);
+            }
         }
     }
 
-    fn add_file(&mut self, bytes: u64) -> Result<WalFile, WriteError> {
-        let number = self.manifest.files.iter().map(|file| file.number + 1).max().unwrap_or(0);
-        let file = create(&*self.disk, number, bytes)?;
-        // The file stays listed even if saving fails half way, since one copy may list it already.
-        self.manifest.files.push(file);
-        self.manifest.revision += 1;
-        self.manifest.save(&*self.disk).map(|()| file).inspect_err(|_| {
-            self.newest_writes.insert(number, u64::MAX);
+    /// The work of adding a file, if this one is half full and no other is free. It is given once for each file.
+    pub fn grow_ahead(&mut self) -> Option<impl FnOnce() -> Result<WalFile, WriteError> + use<>> {
+        let is_due = !self.has_grown_ahead && self.head.at >= self.head.file.bytes / 2;
+        (is_due && self.free_file(0).is_none()).then(|| {
+            self.has_grown_ahead = true;
+            let (growth, known) = (self.growth.clone(), self.files.len());
+            move || growth.file_after(known, 0)
         })
     }
-}
-
-fn least_file_bytes(wal_bytes: u64) -> u64 {
-    (wal_bytes / 512).max(16 << 10)
-}
-
-fn create(disk: &dyn Disk, number: u64, bytes: u64) -> Result<WalFile, WriteError> {
-    let (name, bytes) = (FileName::Wal(number), bytes.next_multiple_of(disk.page_bytes() as u64));
-    disk.remove(name)?;
-    if let Err(error) = disk.resize(name, bytes) {
-        disk.remove(name)?;
-        return Err(error.into());
-    }
-    disk.sync(name)?;
-    disk.sync_folder()?;
-    Ok(WalFile { number, bytes, fingerprint: disk.fingerprint(name)? })
 }
