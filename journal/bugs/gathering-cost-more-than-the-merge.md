@@ -42,9 +42,28 @@ The longest wait in each of 40 or 50 simulated runs, in seconds, as the median a
 We dropped the last, which gained nothing. The table's leader gathers for a quarter of a sync. Half a sync was about as good, and makes fewer entries.
 Scenario: `a_reshard_on_slow_disks_costs_a_write_few_syncs`, which allows 11 syncs for a merge and 9 for a split. It passes on 300 seeds.
 
-The audit's longest write, on a busy machine, was 3.3 to 3.6 s on five seeds before, and 2.0 to 2.8 s on six after. We never saw 5.3 s again, even before the fix.
+## And the write-ahead log grew in front of a write
 
-Neither change acts on a disk that is fast, so the day's reshard wait is as it was.
+Six runs of the audit then had longest writes of 2.0 to 2.8 s, and we took that for the end. In forty more, it reached 4.2 s. We compared four slow runs with the times at which
+files were made. In each, replicas had added a file to their write-ahead logs during the wait. That takes three syncs in a row, and two of the folder. Replicas
+take the same load, so a majority grows at about the same time. The simulator charges by the job, so it could not show this.
+
+| option | |
+|---|---|
+| Drop some of those syncs | Each is needed, or a crash would look like damage, or damage like a shorter log. |
+| Start with larger files | It would move the growth out of the audit's 20 s, and cure nothing. Random damage in tests would mostly hit empty space. |
+| Always add the file ahead of need | The file may never be used. Every node would pay that room, for a wait that few notice. |
+| **Add it ahead while syncs take 50 ms or more** | A job beside the writes does it, once the current file is half full and no other is free. |
+
+The audit's longest write, on seeds 8101 to 8116, with four runs at once on four cores of a busy machine:
+
+| | load average | median | worst |
+|---|---|---|---|
+| before | 64 to 88 | 3.6 s | 4.7 s |
+| gathering cured, run beside those | 64 to 88 | 2.8 s | 4.2 s |
+| growth too | 100 to 125 | 2.6 s | 3.1 s |
+
+We never saw 5.3 s again, even before the fixes. None of them acts on a disk that is fast, so we expect the day's reshard wait to be as it was. We did not measure it.
 
 ## The same cause kept a producer behind
 
@@ -63,5 +82,6 @@ given time for its syncs, and barely showed that a probe must be called pending.
 
 - **A shorter protocol.** The partner could redirect as soon as it hears the decision, and the child could append behind its `Open`. Together they would save one commit
   of four. But each acts on state that its own log does not yet hold, and the promise is kept without them.
-- **Growing the write-ahead log** takes three more syncs of files, and two of the folder, in front of a write. Replicas take the same load, so they grow at about the
-  same time: in one audit run two did, and an `Open` took 1.5 s. It happens about ten times in a node's life. The simulator charges by the job, so it does not see this.
+- A write still waits for a new file if the disk turns slow just as the current one ends.
+- `a_starved_cluster_is_offered_three_times_what_it_can_take` fails on seed 19, which is not one of its own. It saves 263 records in its first second, against 300. It did
+  just the same before these changes. We have not found why.
