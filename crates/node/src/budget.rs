@@ -40,9 +40,10 @@ impl Budget {
         LEAST_TABLE_BYTES.max(self.whole / 2)
     }
 
-    /// Beyond this much in their producer tables, partitions roll. They may use what keys do not.
+    /// Beyond this much in their producer tables, partitions roll. They may use half of what keys do not,
+    /// since tables of one age all double at once.
     pub fn for_producers(self, key_bytes: usize) -> usize {
-        self.for_keys() / 4 + self.for_keys().saturating_sub(key_bytes)
+        self.for_keys() / 4 + self.for_keys().saturating_sub(key_bytes) / 2
     }
 
     /// With this much in all queues, leaders refuse records.

@@ -15,7 +15,7 @@ const RETENTION_STEPS: u32 = 4;
 /// Retention by size does not cut files smaller than this.
 const SMALLEST_CUT_BYTES: u64 = 16 << 10;
 /// A roll sheds only the producers that have gone. If all are alive it gains nothing, so it must not come often.
-const RESTS_BETWEEN_SHEDDINGS: u32 = 10;
+const RESTS_BETWEEN_SHEDDINGS: u32 = 3;
 
 /// What placement could offer a child.
 struct Supply {

@@ -65,7 +65,7 @@ fn a_follower_has_no_memory_for_more_producers() {
         let producers = s.add_gateway(&[STREAM; 2000], PoolOptions::default(), None);
         let writes: Vec<_> = (0..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)).collect();
         writes.into_iter().for_each(|write| _ = s.saved(write));
-        s.wait(secs(35));
+        s.wait(secs(15));
         let held_bytes = s.node(follower).expect("it is running").vitals().producer_table_bytes;
         s.expect(Promise::Overload, held_bytes == 0, "producers that have gone are still remembered");
     });
