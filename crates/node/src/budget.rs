@@ -9,6 +9,7 @@ use tidelog_storage::Options;
 /// What does not shrink with the queues: the program, its threads and their buffers.
 const FIXED_BYTES: usize = 80 << 20;
 const LEAST_WAL_BYTES: u64 = 8 << 20;
+const COPYING_SLACK_BYTES: usize = 16 << 20;
 const LEAST_TABLE_BYTES: usize = 64 << 10;
 /// A few of the largest batches.
 const LEAST_TRICKLE_BYTES: usize = 8 << 20;
@@ -35,9 +36,10 @@ impl Budget {
         Self { queues: self.whole.saturating_sub(table_bytes).max(self.whole / 4), ..self }
     }
 
-    /// With this much in the open partitions' key tables, new keys are refused. A reshard needs as much again.
+    /// With this much in the open partitions' key tables, new keys are refused. A reshard needs as much again,
+    /// and some slack besides, which a small node feels most.
     pub fn for_keys(self) -> usize {
-        LEAST_TABLE_BYTES.max(self.whole / 2)
+        (self.whole / 2).saturating_sub(COPYING_SLACK_BYTES).max(self.whole / 4).max(LEAST_TABLE_BYTES)
     }
 
     /// Beyond this much in their producer tables, partitions roll. They may use half of what keys do not,
@@ -65,6 +67,11 @@ impl Budget {
     /// than this. Otherwise they could stop the node taking records for good.
     pub fn for_half_filled_chunks(self) -> usize {
         self.queues / 8
+    }
+
+    /// What a start has replayed counts for no more than this, so leaders have room at once.
+    pub fn for_replayed(self) -> usize {
+        self.to_lead() / 2
     }
 
     /// Beyond this much waiting for one peer, clients' writes for it are refused.

@@ -58,6 +58,8 @@ pub struct Node {
     pub(crate) lateness: Lateness,
     /// What storage and the links held at the end of the last turn.
     pub(crate) buffered_bytes: usize,
+    /// The part of the store's memory that the start left there, and that counts against nobody. It only falls.
+    excused_bytes: usize,
     pub(crate) budget: Budget,
     pub(crate) started_at: Instant,
     strained_until: Instant,
@@ -114,6 +116,11 @@ impl Node {
             commit_waits: CommitWaits::new(),
             lateness: Lateness::default(),
             buffered_bytes: 0,
+            excused_bytes: if marks::rule("what a start replays leaves room for new records") {
+                usize::MAX
+            } else {
+                0
+            },
             was_reluctant: false,
             started_at: now.instant,
             strained_until: now.instant,
@@ -121,6 +128,7 @@ impl Node {
             chores_at: now.instant,
             config,
         };
+        node.excuse_replayed();
         node.follow_map();
         Ok(node)
     }
@@ -201,8 +209,18 @@ impl Node {
 
     /// The store's memory, as it counts against new records.
     fn stored_bytes(&self) -> usize {
+        self.held_by_store().saturating_sub(self.excused_bytes)
+    }
+
+    fn held_by_store(&self) -> usize {
         let store = &self.base.store;
         store.memory_bytes().min(store.backlog_bytes() + self.budget.for_half_filled_chunks())
+    }
+
+    /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds.
+    fn excuse_replayed(&mut self) {
+        let excess_bytes = self.held_by_store().saturating_sub(self.budget.for_replayed());
+        self.excused_bytes = self.excused_bytes.min(excess_bytes);
     }
 
     /// Every Raft group with a replica here.
@@ -347,6 +365,7 @@ impl Endpoint for Node {
 
         self.warn_clients_if_slow();
         wake_at = wake_at.min(self.send_all(net));
+        self.excuse_replayed();
         self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
         if !self.base.links.is_calm() || !self.router.parking.is_empty() {
             self.tick_at = self.tick_at.min(now.instant + TICK);

@@ -199,9 +199,9 @@ impl Serialize for KeyTable {
 
 impl<'de> Deserialize<'de> for KeyTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (clock, rows) = <(u32, Bytes)>::deserialize(deserializer)?;
-        let mut table = Self { clock, ..Self::default() };
-        table.inherit(&rows);
+        let (clock, rows) = <(u32, &[u8])>::deserialize(deserializer)?;
+        let mut table = Self { clock, rows: Vec::with_capacity(rows.len()), ..Self::default() };
+        table.inherit(rows);
         Ok(table)
     }
 }

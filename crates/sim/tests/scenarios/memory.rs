@@ -94,3 +94,24 @@ fn many_idle_partitions_are_each_sent_a_batch_that_gets_stuck() {
         traps.into_iter().for_each(|trap| s.lift(trap));
     });
 }
+
+#[test]
+fn a_start_replays_more_than_the_queues_may_hold() {
+    Scenario::of(3, 1)
+        .with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES)
+        .with_nodes(|node| (node.storage.wal_bytes, node.storage.chunk_entries) = (8 << 20, 1))
+        .needs("what a start replays leaves room for new records")
+        .play(|s| {
+            // How much there is to replay depends on when the partition's file was last synced.
+            for _ in 0..10 {
+                (0..200).for_each(|_| _ = s.save(Van(1)));
+                for node in s.nodes() {
+                    s.cut_power(node);
+                    s.slow_disk(node, ms(300));
+                    s.start(node);
+                }
+                s.save(Van(1));
+                s.nodes().for_each(|node| s.repair_disk(node));
+            }
+        });
+}
