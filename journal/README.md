@@ -144,5 +144,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
   - [What the fifth search found](bugs/what-the-fifth-search-found.md)
+  - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

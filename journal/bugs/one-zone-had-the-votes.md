@@ -38,4 +38,4 @@ for that minute, and draining another voter waits. A new controller begins the m
 There is one exception. A group of three does not wait for a zone that has only one node. That is as likely as the death of any
 node, and a second death would end the cluster. Another zone then has two of three votes until the node is back.
 
-**Left open.** A group that has shrunk to three does not grow back to five.
+At first a group that had shrunk to three did not grow back to five. [An audit showed what that cost](a-passing-cut-took-voters-for-good.md).

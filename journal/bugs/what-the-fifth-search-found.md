@@ -84,3 +84,11 @@ The order of a deleted stream matters little. What matters is that those later r
 whichever stream has the name by then. A producer now remembers the stream that was deleted, and asks the metadata group if a node names it again.
 
 A producer that has heard nothing can still write to replicas that have heard nothing. Those records go with the stream, as if they had come just before the deletion.
+
+## Only the removed voter knew of its removal (seed 49120989 of `b7196fb`)
+
+A voter was elected with its own removal in its log, committed it, added one more entry, and restarted before anybody heard. Of the four voters that the others knew of,
+one was dead, so they needed its vote. It refused, as its log was longer. It could not stand either, as it knew that it was no voter. The metadata group never had a
+leader again.
+
+A replica that has been removed now tells whoever asks it what it knows to be committed. The others apply the removal, and two of three are enough.

@@ -79,6 +79,8 @@ pub(crate) enum Body {
     Dismissed {
         index: u64,
     },
+    /// "This is committed, and it has taken my vote away. Do not count on me."
+    Committed(LogPosition),
     /// "I have turned a candidate away for your sake. Do you still lead?"
     StillLeading,
     /// "I do not."

@@ -104,6 +104,16 @@ impl Group {
         }
     }
 
+    /// Tells a node that still counts this replica as a voter that its removal is committed. Nobody else may
+    /// know, and if its log is the longest, it could then neither stand nor vote.
+    pub(super) fn say_if_removed(&self, node: NodeId, peers: &mut dyn Peers) {
+        if !self.members.contains(self.me)
+            && marks::rule("a removed voter says what it knows to be committed")
+        {
+            self.send(node, Body::Committed(self.applied), peers);
+        }
+    }
+
     /// Asks `voters` whether the group has gone on without this replica, since it would not be told.
     pub fn ask_if_dismissed(&self, voters: &[NodeId], peers: &mut dyn Peers) {
         // A leader that asked would be taken for having resigned.

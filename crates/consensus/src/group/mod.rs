@@ -139,6 +139,7 @@ impl Group {
     pub fn receive(&mut self, from: NodeId, Message(body): Message, around: &mut Surroundings<'_>) {
         if matches!(body, Body::Inquire { .. } | Body::Raft(_, Raft::AskVote { .. })) {
             self.dismiss_if_removed(from, around.peers);
+            self.say_if_removed(from, around.peers);
         }
         match body {
             Body::Inquire { demand } => self.on_inquire(around.now.instant, from, demand, around.peers),
@@ -146,6 +147,7 @@ impl Group {
             Body::Dismissed { index } => {
                 self.dismissed_at = Some(index).filter(|at| *at >= self.log.last_index())
             }
+            Body::Committed(position) => _ = self.learn_committed(position),
             Body::StillLeading => self.on_still_leading(from, around.peers),
             Body::Resigned => self.note_not_leading(from),
             Body::Raft(term, message) => self.on_raft(from, term, message, around),

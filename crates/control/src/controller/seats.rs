@@ -15,7 +15,7 @@ use crate::Change;
 
 /// A group grows to this many voters once there are that many nodes.
 const FEWEST_VOTERS: usize = 3;
-/// A group that was founded with more shrinks to this many.
+/// A group that was founded with more shrinks to this many. One that has lost voters since grows back.
 const MOST_VOTERS: usize = 5;
 /// How long a silent zone keeps seats that could only go to a zone that would then be needed. A group has little
 /// or nothing to spare meanwhile.
@@ -67,7 +67,7 @@ impl Seating<'_, '_> {
         if !is_settled || !wanted.iter().copied().all(is_ready) {
             return None;
         }
-        if wanted.len() < FEWEST_VOTERS { self.grow() } else { self.spread() }
+        if wanted.len() < FEWEST_VOTERS { self.grow() } else { self.grow_back().or_else(|| self.spread()) }
     }
 
     /// The voters once `leaver` has gone, unless it had better keep its seat.
@@ -97,6 +97,20 @@ impl Seating<'_, '_> {
         Some((self.with_newcomer(self.wanted)?, "it has too few"))
     }
 
+    /// Adds a voter, if there are steady nodes for all that the group was founded with, and no majority of those
+    /// would need one place. The steps on the way may be worse than either end.
+    fn grow_back(&self) -> Option<Reseating> {
+        let Self { survey, exposure, wanted, .. } = *self;
+        let founded_with = survey.map.founding()?.voters.len().min(MOST_VOTERS);
+        let mut voters = wanted.to_vec();
+        while voters.len() < founded_with {
+            voters = self.with_newcomer(&voters)?;
+        }
+        let can_finish = voters.iter().all(|voter| survey.is_steady(*voter)) && exposure.of(&voters) == 0;
+        let next = voters.get(..=wanted.len()).filter(|_| can_finish && marks::rule("a group grows back"))?;
+        Some((next.to_vec(), "it has fewer than it was founded with"))
+    }
+
     /// Moves the most crowded seat somewhere better, or does without it.
     fn spread(&self) -> Option<Reseating> {
         let Self { survey, exposure, wanted, .. } = *self;
@@ -116,7 +130,7 @@ impl Seating<'_, '_> {
             let is_sure = voters.last().is_some_and(|newcomer| survey.is_steady(*newcomer));
             return is_sure.then_some((voters, "voters share a zone or a machine"));
         }
-        // A group never grows back, so it shrinks only when no better newcomer can turn up.
+        // It shrinks only when no better newcomer can turn up.
         let mut staying = survey.map.staying();
         (is_exposed && wanted.len() > FEWEST_VOTERS && staying.all(|node| survey.is_steady(node.member.id)))
             .then_some((stayers, "only fewer voters can be spread"))
@@ -143,7 +157,9 @@ impl Seating<'_, '_> {
         let nodes = survey.map.nodes().map(|node| node.member.id);
         let newcomer = nodes
             .filter(|id| !succeeds_a_stayer(id))
-            .filter(|id| !wanted.contains(id) && survey.fitness(*id) <= Fitness::Slow)
+            .filter(|id| {
+                !wanted.contains(id) && !stayers.contains(id) && survey.fitness(*id) <= Fitness::Slow
+            })
             .filter(|id| survey.may_join(*id, stayers, FEWEST_VOTERS.max(stayers.len() + 1)))
             .min_by_key(|id| {
                 let crowding = survey.crowding(survey.zone(*id), stayers);

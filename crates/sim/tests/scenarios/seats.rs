@@ -51,6 +51,30 @@ fn a_voter_is_elected_with_its_own_removal_in_its_log() {
 }
 
 #[test]
+fn only_a_removed_voter_knows_of_its_removal_and_its_log_is_the_longest() {
+    Scenario::of(4, 1).needs("a removed voter says what it knows to be committed").play(|s| {
+        let [leader, leaver, other] = s.members(METADATA);
+        begin_replacing(s, leader, leaver);
+        let only_to_leaver = s.hold(appends(METADATA).to(other).or(appends(METADATA).to(3)));
+        s.wait(ms(20));
+        s.kill(leader);
+        s.lift(only_to_leaver);
+        let acknowledgements = s.hold(acks(METADATA).from(other));
+        s.wait(ms(50));
+        let news = s.hold(appends(METADATA));
+        s.release(acknowledgements);
+        s.wait(ms(5));
+        s.assume(voters_on(s, leaver) == 3);
+        // It has committed its own removal and cannot hand over, so it makes entries that nobody gets.
+        s.wait(secs(3));
+        s.kill(leaver);
+        s.start(leaver);
+        s.lift(news);
+        s.create("afterwards");
+    });
+}
+
+#[test]
 fn the_voters_forget_that_a_removal_was_committed() {
     Scenario::of(4, 1).needs("a removed voter keeps its log until its removal is durable").play(|s| {
         let [leader, leaver, _] = s.members(METADATA);

@@ -69,6 +69,29 @@ fn five_voters_become_three_when_a_drain_leaves_too_few_outside_one_zone() {
 }
 
 #[test]
+fn five_voters_that_a_long_cut_has_made_fewer_become_five_again() {
+    for (nodes, zones, parted) in [(5, 1, &[0, 1][..]), (7, 1, &[0, 1, 5]), (6, 3, &[0, 3])] {
+        let scenario =
+            Scenario::of(nodes, 1).in_zones(zones).founded_by(nodes).variant(format!("{nodes} nodes"));
+        scenario.needs("a group grows back").play(|s| {
+            s.assume(
+                groups(s)
+                    .all(|it| it.iter().filter(|id| parted.contains(&s.node_of(**id).unwrap())).count() < 3),
+            );
+            cut_off(s, parted);
+            let has_shrunk = s.comes_true(secs(70), |world| groups(world).all(|it| it.len() < 5));
+            s.assume(has_shrunk);
+            s.mend_all();
+            let has_grown = s.comes_true(secs(30), |world| groups(world).all(|it| it.len() == 5));
+            s.expect(Promise::Recovery, has_grown, "a passing cut has taken voters for good");
+            s.wait(secs(1));
+            parted[..2].iter().for_each(|node| s.cut_power(*node));
+            s.create("afterwards");
+        });
+    }
+}
+
+#[test]
 fn a_zone_is_cut_off_for_long_and_another_is_lost_as_it_returns() {
     for founders in [3, 9] {
         let scenario = three_zones(9, founders).variant(format!("{founders} founders"));
