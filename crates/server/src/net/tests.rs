@@ -143,9 +143,10 @@ fn a_client_hears_from_the_node_while_its_frame_trickles_in() {
 
 /// Mostly small enough for a courier, and now and then too large to wait for the beat.
 fn crowd_body(client: usize, round: usize) -> Vec<u8> {
-    let bytes = [9, 200, 3_000, 70, 24_000, 2, 11_000][(client + round) % 7];
+    let bytes = [9, 200, 3_000, 70, 24_000, 1, 11_000][(client + round) % 7];
     let bytes = if (client + round).is_multiple_of(61) { 150_000 } else { bytes };
-    (0..bytes).map(|at| (at % 251 + client * 7 + round) as u8).collect()
+    // A lone byte has its top bit set, or its echo could be taken for the node's word that it is reading.
+    (0..bytes).map(|at| (at % 251 + client * 7 + round) as u8 | u8::from(bytes == 1) << 7).collect()
 }
 
 #[test]

@@ -128,35 +128,50 @@ fn a_home_hears_the_leader_that_has_resigned_and_not_its_successor() {
         });
 }
 
+/// Restarts a group of five so that two of its members stand at the same moment, and says which.
+fn set_up_rivals(s: &mut Stage) -> [usize; 2] {
+    let Standing::Open(partition) = s.map().standing(P1) else { unreachable!("it was just made") };
+    let [first, a, b, voter, dead] = s.nodes_of(&partition.replicas)[..] else { unreachable!() };
+    s.write_through(a);
+    s.save(Van(1));
+    s.set_weather(Weather { latency: ms(10), jitter: ms(0), ..Weather::FAIR });
+    // The first in line takes no part, and only `a` counts it.
+    s.hold(raft(P1).from(first).or(raft(P1).to(first)));
+    s.hold(raft_to(Purpose::Stand, P1).from(voter));
+    s.cut(&[Host::Node(first)], &[Host::Node(b)]);
+    [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
+    [first, a, b, voter].into_iter().for_each(|node| s.start(node));
+    [a, b]
+}
+
 #[test]
 fn two_candidates_each_think_that_they_are_second_in_line() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("a split vote is settled by chance")
-        .play(|s| {
-            let Standing::Open(partition) = s.map().standing(P1) else { unreachable!("it was just made") };
-            let [first, a, b, voter, dead] = s.nodes_of(&partition.replicas)[..] else { unreachable!() };
-            s.write_through(a);
-            s.save(Van(1));
-            s.set_weather(Weather { latency: ms(10), jitter: ms(0), ..Weather::FAIR });
-            // The first in line takes no part, and only `a` counts it.
-            s.hold(raft(P1).from(first).or(raft(P1).to(first)));
-            s.hold(raft_to(Purpose::Stand, P1).from(voter));
-            s.cut(&[Host::Node(first)], &[Host::Node(b)]);
-            [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
-            [first, a, b, voter].into_iter().for_each(|node| s.start(node));
-            // Trial votes are lost until both get theirs at once. Votes that had been held for long would make
-            // the links look slow, and the wait for that would break the tie.
-            let is_tied = (0..20_000).any(|_| {
-                let votes = [a, b].map(|rival| s.hold(raft_to(Purpose::TrialVote, P1).to(rival)));
-                s.wait(ms(4));
-                let is_tied = votes.iter().all(|trap| s.has_caught(*trap));
-                votes.into_iter().for_each(|trap| if is_tied { s.release(trap) } else { s.lift(trap) });
-                is_tied
-            });
-            s.assume(is_tied);
-            s.save(Van(1));
+    let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
+    scenario.needs("a split vote is settled by chance").play(|s| {
+        let rivals = set_up_rivals(s);
+        // Trial votes are lost until both get theirs at once. Votes that had been held for long would make
+        // the links look slow, and the wait for that would break the tie.
+        let is_tied = (0..20_000).any(|_| {
+            let votes = rivals.map(|rival| s.hold(raft_to(Purpose::TrialVote, P1).to(rival)));
+            s.wait(ms(4));
+            let is_tied = votes.iter().all(|trap| s.has_caught(*trap));
+            votes.into_iter().for_each(|trap| if is_tied { s.release(trap) } else { s.lift(trap) });
+            is_tied
         });
+        s.assume(is_tied);
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn two_candidates_get_seconds_of_trial_votes_at_once() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        set_up_rivals(s);
+        let votes = s.hold(raft_to(Purpose::TrialVote, P1));
+        s.wait(secs(3));
+        s.release(votes);
+        s.save(Van(1));
+    });
 }
 
 #[test]
