@@ -62,6 +62,10 @@ That also catches a rollback sooner.
 A node was still checking its files 30 s after a restart, and so was not yet healthy. A step read five chunks, this run's chunks were 279 bytes, and each read took
 13 ms. A step is now at least 8 KiB. Real chunks are far larger, so this changes nothing outside the simulator.
 
+That had a price which we missed at first. The scenarios' files are small, and most were now checked in one step. Those on damage had found it after the first step
+19 times, and now never did. So the floor is an option, which only the random search shares with real nodes. In 400 seeds of that, 153 still check a file in
+several steps, against 230 before.
+
 ## An old disk brought its drain back (seed 46800374 of `a0c4d51`)
 
 A node was drained, wiped, and taken back as a new one. Later its old disk was put back, and with it came the old identity, still draining. The operator had had no

@@ -26,6 +26,8 @@ pub struct Options {
     pub kept_entries: u64,
     /// The disk counts as full when less than this, or than a quarter of it, is free.
     pub reserve_bytes: u64,
+    /// A step of a scrub checks at least this much, however small the chunks are. Each waits once for the disk.
+    pub least_scrub_bytes: usize,
 }
 
 impl Default for Options {
@@ -40,6 +42,7 @@ impl Default for Options {
             inline_snapshot_bytes: 16 << 10,
             kept_entries: 1024,
             reserve_bytes: 512 << 20,
+            least_scrub_bytes: 8 << 10,
         }
     }
 }
@@ -56,6 +59,7 @@ impl Options {
         inline_snapshot_bytes: 64,
         kept_entries: 4,
         reserve_bytes: 128 << 10,
+        least_scrub_bytes: 0,
     };
 
     pub(crate) fn is_large(&self, entry: &Entry) -> bool {

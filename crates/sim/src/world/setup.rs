@@ -80,6 +80,7 @@ impl Setup {
             cache_bytes: random.magnitude(256, 64 << 10) as usize,
             inline_snapshot_bytes: random.magnitude(16, 4096) as usize,
             kept_entries: random.magnitude(1, 32),
+            least_scrub_bytes: Options::default().least_scrub_bytes,
             ..Options::TINY
         };
         config.tuning.piece_bytes = random.magnitude(64, 64 << 10) as usize;

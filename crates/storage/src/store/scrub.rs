@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-use tidelog_protocol::{LogId, PartitionId};
+use tidelog_protocol::{LogId, PartitionId, marks};
 
 use super::{Event, Store, Upkeep};
 use crate::segment::{Footer, Region, SegmentFile};
 use crate::{FileName, Lane};
-
-/// However small chunks are, a step waits once for the disk, and should have something to show for it.
-const LEAST_STEP_BYTES: usize = 8 << 10;
 
 /// What can be told of a sealed file without reading it.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +76,7 @@ impl Store {
         let Some(file) = self.file_of(partition) else {
             return self.on_scrubbed(partition, from, Ok((Window::default(), None)));
         };
-        let bytes = self.window_bytes().max(LEAST_STEP_BYTES);
+        let bytes = self.window_bytes().max(self.shared.options.least_scrub_bytes);
         let then = move |store: &mut Self, checked| {
             store.on_scrubbed(partition, from, checked);
             Ok(())
@@ -112,7 +109,12 @@ impl Store {
                     self.shelf.keep_footer(footer);
                 }
             }
-            Err(at) => _ = self.on_damage(partition, at),
+            Err(at) => {
+                if from > 0 {
+                    marks::reached("storage: damage found after a scrub's first step");
+                }
+                self.on_damage(partition, at);
+            }
         }
         self.events.push_back(Event::Upkeep(Upkeep::Scrubbed(partition, step)));
     }
