@@ -3,9 +3,11 @@
 import base64
 import hashlib
 import json
+import re
 import signal
 import time
 
+from harness import disks
 from harness.record import within
 from harness.resharder import open_partitions
 from harness.stage import scenario
@@ -55,12 +57,16 @@ def small_print(s):
 def _md5_places_keys(s):
     s.cli.call("stream", "create", "md5", "--partitions", 8, "--hash", "md5")
     _produce(s, "md5", *({"key": f"van-{n}", "value": ""} for n in range(100)))
-    partitions = {each["id"]: each for each in s.cli.call("stream", "describe", "md5", "--lineage").json["partitions"]}
+    partitions = {
+        each["id"]: each for each in s.cli.call("stream", "describe", "md5", "--lineage").json["partitions"]
+    }
     placed = [
         (hashlib.md5(each["key"].encode()).hexdigest()[:16], partitions[each["partition"]])
         for each in _records(s, "md5")
     ]
-    right = sum(partition["first_hash"] <= key_hash <= partition["last_hash"] for key_hash, partition in placed)
+    right = sum(
+        partition["first_hash"] <= key_hash <= partition["last_hash"] for key_hash, partition in placed
+    )
     s.expect("B3", right == 100, "with --hash md5, a key's place is the top of its MD5", right)
 
 
@@ -83,7 +89,9 @@ def _a_deleted_stream_ends_its_group(s):
     s.cli.call("stream", "delete", "brief")
     member.join()
     s.expect("G6", ends[0].code == 1 and ends[0].err, "a deleted stream's member gets an error", ends)
-    s.expect("G6", within(30, lambda: "mourners" not in s.cli.call("group", "list").out), "its group is removed")
+    s.expect(
+        "G6", within(30, lambda: "mourners" not in s.cli.call("group", "list").out), "its group is removed"
+    )
 
 
 def _produce_stops_when_told(s):
@@ -123,7 +131,12 @@ def credentials(s):
         s.expect("T1", reply.code == 1 and "lacks the right" in reply.err, "and no others", (order, reply))
     monitor = s.folder / "monitor.toml"
     s.cli.call("credential", "create", "prometheus", "--monitor", "--out", monitor)
-    orders = (("status",), ("stream", "list"), ("stream", "describe", STREAM), ("consume", "guarded", "--until-end"))
+    orders = (
+        ("status",),
+        ("stream", "list"),
+        ("stream", "describe", STREAM),
+        ("consume", "guarded", "--until-end"),
+    )
     codes = [s.cli.call(*order, "--credentials", monitor).code for order in orders]
     s.expect("T1", codes == [0, 1, 1, 1], "a monitor sees the status and nothing else", codes)
     assert s.cli.call("credential", "revoke", made.json["id"]).code == 0
@@ -135,3 +148,12 @@ def credentials(s):
         _produce(s, "guarded", {"key": "van-7", "value": "revoked"}, flags=flags)
     values = [each["value"] for each in _records(s, "guarded")]
     s.expect("T2", values == ["allowed"], "a revoked credential writes nothing", values)
+    _expect_no_secret_is_kept(s, file, monitor, s.folder / "secrets/admin.toml")
+
+
+def _expect_no_secret_is_kept(s, *credentials):
+    secrets = [re.search(rb'^secret = "(.+)"', each.read_bytes(), re.MULTILINE)[1] for each in credentials]
+    for node in s.cluster.nodes:
+        files = {**disks.copy(node.dir), node.log.name: node.log.read_bytes()}
+        leaks = [name for name, content in files.items() if any(secret in content for secret in secrets)]
+        s.expect("T3", not leaks, "no secret is in a data folder or a log", leaks)
