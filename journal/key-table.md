@@ -39,10 +39,11 @@ piece goes into the decider's `Seal` entry.
 
 ## Expiry
 
-Off by default. When it is on, a leader proposes `ExpireKeys(time)`, so that every replica forgets the same keys
+Off by default. When it is on, a leader proposes `SweepKeys`, so that every replica forgets the same keys
 at the same point. It is never proposed during a reshard, because it moves every row. Rows are stamped with a
 second that never goes back, so a key that expired and began again outranks any old copy of its row.
-The time is [the cluster's, and not the leader's](bugs/one-slow-clock-deleted-history.md).
+A row is saved undated, and the next sweep dates it by [the cluster's time, and not the leader's](bugs/one-slow-clock-deleted-history.md).
+There are eight sweeps in a key's life, so it may be remembered for a quarter longer.
 
 ## Measured
 

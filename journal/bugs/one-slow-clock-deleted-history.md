@@ -1,8 +1,8 @@
 # One slow clock could have retention delete new records
 
 **Found by** reading the code, and confirmed by two scenarios in [`clocks.rs`](../../crates/sim/tests/scenarios/clocks.rs).
-In both, a stream that kept a day lost records that were seconds old. The random search skews clocks and sets retention, but
-it excuses whatever retention deletes, however soon.
+In both, a stream that kept a day lost records that were seconds old. The random search skewed clocks and set retention, but
+it excused whatever retention deleted, however soon.
 
 A partition's age is the difference of two readings: one at its seal, and one now. We had guarded only against a *fast*
 clock, which spoils the second. A *slow* one spoils the first, and there were two ways for it to be believed.
@@ -25,8 +25,17 @@ We did not date a seal by its last record's time. That is a single clock too, an
 
 **The same in the key table.** With `--key-expiry`, a leader dated keys and judged their age by its own clock alone. A fast
 one forgot every key, and a slow one had its successor forget them. Two more scenarios showed a resent reading stored twice.
-No simulated run had ever set the option. The controller now answers each report with the early end of its range. Keys expire
-by that, and no record is dated before it. A node that hears no controller forgets no key.
+No simulated run had ever set the option. The controller now answers each report with its range, and keys expire by the early end.
 
-**What is left.** While only two nodes are up and their clocks differ, history is kept longer by the difference. A leader with a
-slow clock still dates keys too early if it has yet to hear the time, or is one of only two nodes, and its table has no later date.
+Our first fix for the slow leader was to date no record before that. It left two holes: a leader that had not heard the time yet, and
+one of only two nodes, where the early end is its own clock. And the audit found that a fast leader still dated keys a year ahead, so
+that they never expired. Having writes wait for the time would have made them depend on the controller.
+
+So now [no leader dates a key](../../crates/replica/src/reshard/expiry.rs). A row is saved undated, which takes one spare bit, and
+cannot expire. The next sweep dates it by the late end of the range. There is no sweep until the time has been heard, nor while the
+range is wider than a key's life. The price is that a key is remembered for up to one more sweep, an eighth of its life.
+
+**The search.** It now [checks ages against the true time](../../crates/sim/src/check/ages.rs), and 15% of its seeds set key expiry.
+
+**What is left.** While only two nodes are up and their clocks differ, history and keys are kept longer. Two wrong clocks can outvote
+the rest, and a report that was held up looks like a slow clock: [the limits](../../docs/operations.md#what-cannot-be-detected).

@@ -1,7 +1,7 @@
 //! The parts of a node that everything it hosts shares.
 
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::{FastMap, LogId, NodeId, Now, Random, Timestamp, marks};
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Now, Random, TimeOfDay};
 use tidelog_storage::Store;
 
 use crate::links::Links;
@@ -10,8 +10,8 @@ use crate::suspicion::Suspicion;
 pub(crate) struct Base {
     pub me: NodeId,
     pub now: Now,
-    /// The controller's last word on the time of day, which rests on several clocks. It is at least this late.
-    pub earliest_time: Timestamp,
+    /// The controller's last word on the time of day, which rests on several clocks, and when it came.
+    pub heard_time: Option<(Instant, TimeOfDay)>,
     pub store: Store,
     pub links: Links,
     pub random: Random,
@@ -24,14 +24,15 @@ pub(crate) struct Base {
 }
 
 impl Base {
+    /// The cluster's time, run on by the monotonic clock.
+    pub fn time_of_day(&self) -> Option<TimeOfDay> {
+        self.heard_time.map(|(at, time)| time + (self.now.instant - at))
+    }
+
     pub fn around(&mut self) -> Surroundings<'_> {
         let reluctant = self.is_reluctant();
-        let mut now = self.now;
-        if now.wall < self.earliest_time && marks::rule("no record is dated before the cluster's clock") {
-            now.wall = self.earliest_time;
-        }
         Surroundings {
-            now,
+            now: self.now,
             store: &mut self.store,
             peers: &mut self.links,
             random: &mut self.random,

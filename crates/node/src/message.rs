@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
 use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Request};
-use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, Timestamp};
+use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Errand, Signal, Task};
 use tidelog_storage::Mark;
 
@@ -86,8 +86,8 @@ pub(crate) enum PeerMessage {
     NoCoordinator(u32),
     /// From the controller: hand this leadership to that node.
     HandOver(LogId, NodeId),
-    /// From the controller, in answer to a report: by the nodes' clocks together, it is at least this late.
-    Time(Timestamp),
+    /// From the controller, in answer to a report: the time by the nodes' clocks together.
+    Time(TimeOfDay),
     /// "Send me what follows this index of the map."
     WantMap(u64),
     /// Some of the map.

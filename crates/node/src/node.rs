@@ -98,7 +98,7 @@ impl Node {
                 random,
                 suspicion,
                 leader_hints,
-                earliest_time: Default::default(),
+                heard_time: None,
                 last_ticket: 0,
                 stopping: false,
             },

@@ -79,7 +79,7 @@ impl Node {
             PeerMessage::HandOver(log, to) => {
                 self.with_group(log, |group, around| _ = group.hand_over(Some(to), around))
             }
-            PeerMessage::Time(earliest) => self.base.earliest_time = earliest,
+            PeerMessage::Time(time) => self.base.heard_time = Some((self.base.now.instant, time)),
             PeerMessage::WantMap(after) => {
                 self.base.links.post(from, PeerMessage::Map(self.map.update_after(after)))
             }

@@ -24,6 +24,8 @@ pub enum Gist {
     HandOver,
     /// Some of the map.
     Map,
+    /// The controller's word on the time.
+    Time,
     /// Anything else.
     Other,
 }
@@ -64,6 +66,7 @@ fn gist(message: PeerMessage) -> Gist {
         PeerMessage::Petition(_, petition) if matches!(*petition, Petition::Outcome(..)) => Gist::Outcome,
         PeerMessage::HandOver(..) => Gist::HandOver,
         PeerMessage::Map(_) => Gist::Map,
+        PeerMessage::Time(_) => Gist::Time,
         _ => Gist::Other,
     }
 }

@@ -36,7 +36,7 @@ pub use page::{Page, PageWriter, SavedRecord};
 pub use range_map::RangeMap;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
-pub use time::{Instant, Now, Timestamp};
+pub use time::{Instant, Now, TimeOfDay, Timestamp};
 
 /// A hash map whose order depends only on what was done to it, so that simulations replay.
 pub type FastMap<K, V> = rustc_hash::FxHashMap<K, V>;

@@ -50,12 +50,37 @@ impl Timestamp {
     }
 }
 
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
 impl Sub for Timestamp {
     type Output = Duration;
 
     /// Zero if `earlier` is in fact later.
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// What several nodes' clocks say together. The true time lies between these, unless half of them are wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeOfDay {
+    /// Ages are judged by this.
+    pub earliest: Timestamp,
+    /// Things are dated by this.
+    pub latest: Timestamp,
+}
+
+impl Add<Duration> for TimeOfDay {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self { earliest: self.earliest + duration, latest: self.latest + duration }
     }
 }
 

@@ -4,8 +4,11 @@
 //! buffer and the index holds only their places. A key costs its own length and about 35 bytes.
 //!
 //! ```text
-//! first: 8 bytes | last: 8 bytes | second at which it was last saved: 4 bytes | length: 2 bytes | key
+//! first: 8 bytes | last: 8 bytes | second: 4 bytes | undated: 1 bit | length: 15 bits | key
 //! ```
+//!
+//! A row was last saved no later than its second. But it is saved *undated*, since its leader's clock may be wrong, and
+//! stays so until the next sweep. Meanwhile it cannot expire, and its second only ranks it among copies of itself.
 
 use std::ops::Range;
 
@@ -13,9 +16,10 @@ use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Block, Timestamp};
+use tidelog_protocol::{Block, Timestamp, marks};
 
 const HEADER_BYTES: usize = 22;
+const UNDATED: u16 = 1 << 15;
 
 /// The numbers saved for one key. Every number from the first to the last has been.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,29 +45,37 @@ pub(crate) struct Row<'a> {
     pub key: &'a [u8],
     span: Span,
     saved_in_second: u32,
+    is_undated: bool,
 }
 
 impl<'a> Row<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
         let span = Span { first: header.get_u64_le(), last: header.get_u64_le() };
-        Some(Self {
-            span,
-            saved_in_second: header.get_u32_le(),
-            key: rest.get(..header.get_u16_le().into())?,
-        })
+        let (saved_in_second, length) = (header.get_u32_le(), header.get_u16_le());
+        let key = rest.get(..(length & !UNDATED).into())?;
+        Some(Self { key, span, saved_in_second, is_undated: length & UNDATED != 0 })
     }
 
     pub fn write(&self, mut out: impl BufMut) {
         out.put_u64_le(self.span.first);
         out.put_u64_le(self.span.last);
         out.put_u32_le(self.saved_in_second);
-        out.put_u16_le(self.key.len() as u16);
+        out.put_u16_le(self.key.len() as u16 | if self.is_undated { UNDATED } else { 0 });
         out.put_slice(self.key);
     }
 
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.key.len()
+    }
+
+    /// Of two copies of a row, the higher is kept.
+    fn rank(&self) -> (u32, u64, bool) {
+        (self.saved_in_second, self.span.last, self.is_undated)
+    }
+
+    fn is_older_than(&self, time: Timestamp) -> bool {
+        !self.is_undated && self.saved_in_second < second_of(time)
     }
 }
 
@@ -76,7 +88,7 @@ fn rows(mut bytes: &[u8]) -> impl Iterator<Item = Row<'_>> {
 pub(crate) struct KeyTable {
     rows: Vec<u8>,
     index: HashTable<u32>,
-    /// The latest second in any row. Stamps never go back, whatever the leaders' clocks do.
+    /// The latest second in any row. It never goes back, so a key that expired and began again outranks its old self.
     clock: u32,
     /// While a leader is copying the table to children, the place of each row that has changed since.
     changes: Option<Vec<u32>>,
@@ -89,10 +101,11 @@ impl KeyTable {
 
     /// Takes in a committed block, all of whose `key_seq` records the leader has admitted.
     pub fn add(&mut self, block: &Block<'_>) {
-        let saved_in_second = self.clock.max(second_of(block.saved_at));
+        let is_undated = marks::rule("a key is not dated by its leader's clock");
+        let saved_in_second = if is_undated { self.clock } else { self.clock.max(second_of(block.saved_at)) };
         for (key, key_seq) in block.iter().filter_map(|(_, record, _)| Some((record.key, record.key_seq?))) {
             let first = self.get(key).map_or(key_seq, |known| known.first);
-            self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second });
+            self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second, is_undated });
         }
     }
 
@@ -104,8 +117,7 @@ impl KeyTable {
     fn put(&mut self, row: Row<'_>) {
         self.clock = self.clock.max(row.saved_in_second);
         let place = self.place_of(row.key).unwrap_or_else(|| self.insert(row));
-        let known = row_at(&self.rows, place);
-        if (row.saved_in_second, row.span.last) > (known.saved_in_second, known.span.last) {
+        if row.rank() > row_at(&self.rows, place).rank() {
             row.write(&mut self.rows[place as usize..]);
         }
         self.changes.iter_mut().for_each(|changes| changes.push(place));
@@ -126,14 +138,32 @@ impl KeyTable {
         self.index.find(scatter(key), |place| row_at(&self.rows, *place).key == key).copied()
     }
 
-    /// Forgets the keys that have had no record since `time`.
-    pub fn expire(&mut self, time: Timestamp) {
-        let old = std::mem::replace(self, Self { clock: self.clock.max(second_of(time)), ..Self::default() });
-        rows(&old.rows).filter(|row| row.saved_in_second >= second_of(time)).for_each(|row| self.put(row));
+    /// Dates the undated rows `now`, and forgets the keys that have been `silent_since` before then.
+    pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
+        self.clock = self.clock.max(second_of(now));
+        self.date_rows();
+        if self.needs_sweep(silent_since) {
+            let old = std::mem::replace(self, Self { clock: self.clock, ..Self::default() });
+            rows(&old.rows).filter(|row| !row.is_older_than(silent_since)).for_each(|row| self.put(row));
+        }
     }
 
-    pub fn has_rows_older_than(&self, time: Timestamp) -> bool {
-        rows(&self.rows).any(|row| row.saved_in_second < second_of(time))
+    /// In place, since a copy of the table would double its memory.
+    fn date_rows(&mut self) {
+        let (mut place, mut dated) = (0, Vec::new());
+        while let Some(row) = Row::parse(&self.rows[place..]) {
+            let end = place + row.bytes();
+            if row.is_undated {
+                dated.clear();
+                Row { saved_in_second: self.clock, is_undated: false, ..row }.write(&mut dated);
+                self.rows[place..end].copy_from_slice(&dated);
+            }
+            place = end;
+        }
+    }
+
+    pub fn needs_sweep(&self, silent_since: Timestamp) -> bool {
+        rows(&self.rows).any(|row| row.is_undated || row.is_older_than(silent_since))
     }
 
     /// Starts or stops noting which rows change.
@@ -244,18 +274,32 @@ mod tests {
     fn an_expired_key_starts_afresh() {
         let mut table = KeyTable::default();
         save(&mut table, 10, "van-7", 100);
+        table.sweep(Timestamp(10_000), Timestamp(0));
         save(&mut table, 20, "van-8", 1);
-        table.expire(Timestamp(15_000));
+        table.sweep(Timestamp(20_000), Timestamp(15_000));
         save(&mut table, 21, "van-7", 3);
         assert_eq!(table.get(b"van-7"), Some(Span { first: 3, last: 3 }));
         assert_eq!(table.get(b"van-8"), Some(Span { first: 1, last: 1 }));
     }
 
     #[test]
+    fn a_row_that_is_inherited_undated_counts_from_the_childs_first_sweep() {
+        let (mut parent, mut child) = (KeyTable::default(), KeyTable::default());
+        save(&mut parent, 10, "van-7", 1);
+        child.inherit(parent.encoded());
+        child.sweep(Timestamp(90_000), Timestamp(80_000));
+        child.sweep(Timestamp(100_000), Timestamp(90_000));
+        assert!(child.get(b"van-7").is_some());
+        child.sweep(Timestamp(101_000), Timestamp(91_000));
+        assert!(child.get(b"van-7").is_none());
+    }
+
+    #[test]
     fn a_replica_that_restarts_stamps_rows_as_the_others_do() {
         let mut table = KeyTable::default();
         save(&mut table, 10, "van-7", 1);
-        table.expire(Timestamp(50_000));
+        table.sweep(Timestamp(10_000), Timestamp(0));
+        table.sweep(Timestamp(60_000), Timestamp(50_000));
         let mut restarted: KeyTable = codec::decode(&codec::encode(&table)).unwrap();
         // The next leader's clock is behind.
         save(&mut table, 20, "van-8", 1);

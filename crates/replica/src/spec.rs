@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::{
-    HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, StreamId, Timestamp,
+    HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, StreamId, TimeOfDay,
 };
 
 /// What never changes about a partition.
@@ -51,8 +51,8 @@ pub struct Outlook<'a> {
     pub is_published: bool,
     /// How long its stream remembers the `key_seq` of a key that has no new records.
     pub key_expiry: Option<Duration>,
-    /// It is at least this late, whatever this node's own clock says.
-    pub earliest_time: Timestamp,
+    /// The cluster's time, if this node has heard it.
+    pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys.
     pub refuses_new_keys: bool,
 }

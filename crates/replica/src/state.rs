@@ -36,8 +36,8 @@ pub(crate) enum Command {
     Concur(IntentId, Vec<Ending>),
     /// In the decider's log, the other way to decide. In the partner's, the thaw that follows from it.
     Abort(IntentId),
-    /// Forgets the `key_seq` of keys that have had no record since then.
-    ExpireKeys(Timestamp),
+    /// Dates the keys that were saved since the last sweep, and forgets those that have long had no record.
+    SweepKeys { now: Timestamp, silent_since: Timestamp },
 }
 
 /// Where a partition is in its life.
@@ -122,7 +122,7 @@ impl State {
                 }
             }
             Command::Abort(id) => self.abort(id),
-            Command::ExpireKeys(time) => self.keys.expire(time),
+            Command::SweepKeys { now, silent_since } => self.keys.sweep(now, silent_since),
             Command::Inherit(_) | Command::Open(..) | Command::Freeze(_) | Command::Seal(..) => {
                 marks::reached("late command ignored")
             }

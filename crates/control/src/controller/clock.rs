@@ -4,16 +4,7 @@
 //! its age is judged by the earliest. With three clocks both are the median. With two, there is no telling which
 //! is right, and history is kept the longer.
 
-use std::time::Duration;
-
-use tidelog_protocol::{Instant, Now, Timestamp, marks};
-
-/// The true time lies between these, unless half of the clocks are wrong.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct TimeOfDay {
-    pub earliest: Timestamp,
-    pub latest: Timestamp,
-}
+use tidelog_protocol::{Instant, Now, TimeOfDay, Timestamp, marks};
 
 /// The last reading that had enough witnesses. It runs on from there by the monotonic clock.
 #[derive(Debug, Default)]
@@ -22,7 +13,7 @@ pub(super) struct Clock(Option<(Instant, TimeOfDay)>);
 impl Clock {
     /// Takes what some nodes' clocks showed, and when, if there are at least `fewest` of them.
     pub fn set(&mut self, now: Instant, shown: impl Iterator<Item = (Timestamp, Instant)>, fewest: usize) {
-        let mut times: Vec<_> = shown.map(|(time, at)| later(time, now - at)).collect();
+        let mut times: Vec<_> = shown.map(|(time, at)| time + (now - at)).collect();
         if times.len() < fewest.max(1) {
             return;
         }
@@ -42,11 +33,6 @@ impl Clock {
     pub fn read(&self, now: Now) -> TimeOfDay {
         let own = (now.instant, TimeOfDay { earliest: now.wall, latest: now.wall });
         let (at, then) = self.0.unwrap_or(own);
-        let elapsed = now.instant - at;
-        TimeOfDay { earliest: later(then.earliest, elapsed), latest: later(then.latest, elapsed) }
+        then + (now.instant - at)
     }
-}
-
-fn later(time: Timestamp, by: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_add(by.as_millis() as u64))
 }

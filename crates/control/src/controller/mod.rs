@@ -38,7 +38,7 @@ mod status;
 mod survey;
 
 use tidelog_protocol::wire::{Call, Refusal, Response};
-use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, Timestamp};
+use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, TimeOfDay};
 
 use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
 use agenda::Agenda;
@@ -190,9 +190,9 @@ impl Controller {
         self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
     }
 
-    /// The earliest that it can be, unless half of the nodes' clocks are wrong. A new controller does not know.
-    pub fn earliest_time(&self, now: Now) -> Option<Timestamp> {
-        self.census.clock.is_set().then(|| self.census.clock.read(now).earliest)
+    /// The time by the nodes' clocks together. A new controller does not know.
+    pub fn time_of_day(&self, now: Now) -> Option<TimeOfDay> {
+        self.census.clock.is_set().then(|| self.census.clock.read(now))
     }
 
     /// How many things keep the cluster from being healthy, by the reports that it has.

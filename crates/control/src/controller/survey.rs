@@ -4,11 +4,10 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId};
+use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId, TimeOfDay};
 
 use super::agenda::Agenda;
 use super::census::{Census, Fitness};
-use super::clock::TimeOfDay;
 use super::loads::{Load, Loads};
 use crate::{Map, Policy};
 

@@ -61,8 +61,8 @@ impl Node {
         match petition {
             Petition::Report(report) => {
                 self.base.links.post(report.member.id, PeerMessage::Leads(LogId::Metadata));
-                if let Some(earliest) = office.controller.earliest_time(now) {
-                    self.base.links.post(report.member.id, PeerMessage::Time(earliest));
+                if let Some(time) = office.controller.time_of_day(now) {
+                    self.base.links.post(report.member.id, PeerMessage::Time(time));
                 }
                 office.controller.on_report(now, map, report, orders);
             }

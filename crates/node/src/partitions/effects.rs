@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{Instant, Intent, NodeId, PartitionId, Timestamp};
+use tidelog_protocol::{Instant, Intent, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
@@ -46,7 +46,7 @@ impl Node {
         }
         partitions.waiting_bytes -= replica.waiting_bytes();
         let table_bytes = replica.table_bytes();
-        let outlook = outlook(map, &self.tables, self.base.earliest_time, replica);
+        let outlook = outlook(map, &self.tables, self.base.time_of_day(), replica);
         replica.advance(outlook, &mut self.base.around(), &mut partitions.effects);
         self.tables.have_changed |= replica.table_bytes() != table_bytes;
         partitions.waiting_bytes += replica.waiting_bytes();
@@ -76,7 +76,7 @@ impl Node {
         }
         let mut effects = std::mem::take(&mut self.partitions.effects);
         if let Some(replica) = self.partitions.touch(id) {
-            let outlook = outlook(self.map.map(), &self.tables, self.base.earliest_time, replica);
+            let outlook = outlook(self.map.map(), &self.tables, self.base.time_of_day(), replica);
             replica.on_signal(self.base.now.instant, signal, outlook, &mut effects);
         }
         self.partitions.effects = effects;
@@ -125,7 +125,7 @@ impl Node {
     }
 }
 
-fn outlook<'a>(map: &'a Map, tables: &Tables, earliest_time: Timestamp, replica: &Replica) -> Outlook<'a> {
+fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: &Replica) -> Outlook<'a> {
     let id = replica.spec().id;
     let is_open = || matches!(map.standing(id), Standing::Open(_));
     Outlook {
@@ -133,7 +133,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, earliest_time: Timestamp, replica:
         void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
         key_expiry: map.stream(replica.spec().stream).and_then(|stream| stream.settings.key_expiry),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
-        earliest_time,
+        time,
         is_published: replica.is_final() && !is_open(),
     }
 }

@@ -1,29 +1,56 @@
 //! Forgetting keys that have long been silent. That moves every row of the table, so it takes turns with reshards.
+//!
+//! The leader's own clock has no say. A row is saved without a date, and the next sweep gives it the latest that the
+//! cluster's time may be. Its age is judged by the earliest. So a leader that does not know the time takes writes as
+//! usual, and only remembers its keys for longer.
 
-use tidelog_protocol::{Timestamp, marks};
+use std::time::Duration;
+
+use tidelog_protocol::{Instant, TimeOfDay, Timestamp, marks};
 
 use super::Turn;
 use crate::state::{Command, Phase};
 
 /// The table is looked over this many times in the life of a key.
-const SWEEPS_A_LIFE: u64 = 8;
-const LEAST_MS_BETWEEN_SWEEPS: u64 = 1000;
+const SWEEPS_A_LIFE: u32 = 8;
+/// Also how soon a sweep that could not be made is tried again.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Expiry {
-    sweep_at: Timestamp,
+    /// None while there is nothing that could expire.
+    sweep_at: Option<Instant>,
 }
 
 impl Expiry {
     pub fn advance(&mut self, wall: Timestamp, turn: &Turn<'_>) -> Option<Command> {
-        let life_ms = turn.outlook.key_expiry?.as_millis() as u64;
-        let now =
-            if marks::rule("keys expire by the cluster's clock") { turn.outlook.earliest_time } else { wall };
-        if now < self.sweep_at || turn.outlook.intent.is_some() || turn.state.phase != Phase::Open {
+        let Some(life) = turn.outlook.key_expiry.filter(|_| !turn.state.keys.encoded().is_empty()) else {
+            self.sweep_at = None;
+            return None;
+        };
+        if self.sweep_at.is_some_and(|at| turn.now < at) {
             return None;
         }
-        self.sweep_at = Timestamp(now.0.saturating_add(LEAST_MS_BETWEEN_SWEEPS.max(life_ms / SWEEPS_A_LIFE)));
-        let silent_since = Timestamp(now.0.saturating_sub(life_ms));
-        turn.state.keys.has_rows_older_than(silent_since).then_some(Command::ExpireKeys(silent_since))
+        self.sweep_at = Some(turn.now + LEAST_PAUSE);
+        let is_undisturbed = turn.outlook.intent.is_none() && turn.state.phase == Phase::Open;
+        let time = usable_time(wall, life, turn).filter(|_| is_undisturbed)?;
+        self.sweep_at = Some(turn.now + LEAST_PAUSE.max(life / SWEEPS_A_LIFE));
+        let silent_since = Timestamp(time.earliest.0.saturating_sub(life.as_millis() as u64));
+        let sweep = Command::SweepKeys { now: time.latest, silent_since };
+        turn.state.keys.needs_sweep(silent_since).then_some(sweep)
     }
+
+    pub fn wake_at(&self) -> Instant {
+        self.sweep_at.unwrap_or(Instant::NEVER)
+    }
+}
+
+/// Dates never go back, so one from far in the future would stop the table's expiry until then.
+fn usable_time(wall: Timestamp, life: Duration, turn: &Turn<'_>) -> Option<TimeOfDay> {
+    if !marks::rule("keys expire by the cluster's clock") {
+        return Some(TimeOfDay { earliest: wall, latest: wall });
+    }
+    turn.outlook.time.filter(|time| {
+        time.latest - time.earliest <= life || !marks::rule("no key is dated while two clocks are far apart")
+    })
 }

@@ -138,6 +138,6 @@ impl Resharding {
 
     pub fn wake_at(&self) -> Instant {
         let bequest = self.bequest.as_ref().map_or(Instant::NEVER, Bequest::wake_at);
-        self.decider.wake_at().min(self.partner.wake_at()).min(bequest)
+        self.decider.wake_at().min(self.partner.wake_at()).min(bequest).min(self.expiry.wake_at())
     }
 }

@@ -1,10 +1,11 @@
 //! The true lineage, gathered from the nodes' maps, and the rules that every listing of it must obey.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::Description;
-use tidelog_protocol::{FastMap, HashRange, KeyHash, NodeId, Partition, PartitionId, StreamId};
+use tidelog_protocol::{FastMap, HashRange, Instant, KeyHash, NodeId, Partition, PartitionId, StreamId};
 
 use super::Checked;
 use crate::require;
@@ -26,6 +27,8 @@ pub(crate) struct Known {
     pub fate: Fate,
     /// Its Raft group. The map forgets that once the file moves.
     pub group: Vec<NodeId>,
+    /// When retention deleted it, and its stream's limit then, if that was an age alone.
+    pub aged_out: Option<(Instant, Duration)>,
 }
 
 /// Unlike a map, it forgets nothing.
@@ -45,7 +48,7 @@ pub(crate) struct Lineage {
 
 impl Lineage {
     /// Some node's map has changed.
-    pub fn observe(&mut self, map: &Map) -> Checked {
+    pub fn observe(&mut self, now: Instant, map: &Map) -> Checked {
         // Most often it has just caught up, and comparing is cheaper than encoding.
         if map.index() > 0 && *map == self.map {
             return Ok(());
@@ -58,34 +61,40 @@ impl Lineage {
             self.have_voters_changed |= !are_same && self.map.founding().is_some();
             self.map = map.clone();
             let ids = (1..).map(PartitionId).take_while(|id| map.standing(*id) != Standing::Unborn);
-            ids.into_iter().try_for_each(|id| self.update(id, map))?;
+            ids.into_iter().try_for_each(|id| self.update(now, id, map))?;
         }
         Ok(())
     }
 
-    fn update(&mut self, id: PartitionId, map: &Map) -> Checked {
+    fn update(&mut self, now: Instant, id: PartitionId, map: &Map) -> Checked {
         let (partition, fate) = match map.standing(id) {
             Standing::Reserved(intent, _) => {
                 (intent.offspring(0).find(|child| child.id == id).expect("it is reserved"), Fate::Reserved)
             }
             Standing::Open(partition) | Standing::Sealed(partition) => (partition.clone(), Fate::Opened),
-            Standing::Unborn | Standing::Gone => return self.bury(id, map),
+            Standing::Unborn | Standing::Gone => return self.bury(now, id, map),
         };
         let group = partition.replicas.clone();
-        let known =
-            self.partitions.entry(id).or_insert_with(|| Known { partition: partition.clone(), fate, group });
+        let known = self.partitions.entry(id).or_insert_with(|| Known {
+            partition: partition.clone(),
+            fate,
+            group,
+            aged_out: None,
+        });
         (known.partition, known.fate) = (partition, fate);
         Ok(())
     }
 
-    fn bury(&mut self, id: PartitionId, map: &Map) -> Checked {
+    fn bury(&mut self, now: Instant, id: PartitionId, map: &Map) -> Checked {
         let Some(known) = self.partitions.get_mut(&id) else { return Ok(()) };
         known.fate = match (known.fate, map.stream(known.partition.stream)) {
             (Fate::Reserved | Fate::Opened, None) => Fate::Deleted,
             (Fate::Reserved, Some(_)) => Fate::Aborted,
             (Fate::Opened, Some(stream)) => {
-                let has_retention = stream.settings.retention != Default::default();
+                let retention = stream.settings.retention;
+                let has_retention = retention != Default::default();
                 require!(Saved, has_retention, "p{id} was deleted from a stream that keeps everything");
+                known.aged_out = retention.age.filter(|_| retention.bytes.is_none()).map(|age| (now, age));
                 Fate::Expired
             }
             (fate, _) => fate,

@@ -2,14 +2,15 @@
 //!
 //! | promise | module | rests on |
 //! |---|---|---|
-//! | P1 Saved | [`saved`] | answers and deliveries |
+//! | P1 Saved | [`saved`], [`ages`] | answers and deliveries, and the true time |
 //! | P2 Order | [`order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
 //! | P5 Checkpoints | [`checkpoints`], [`groups`] | deliveries and checkpoints |
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
-//! | P7 Resent readings | [`resent`] | answers and deliveries |
+//! | P7 Resent readings | [`resent`], [`ages`] | the same as P1 |
 
+mod ages;
 mod agreement;
 mod checkpoints;
 mod groups;
@@ -96,6 +97,7 @@ macro_rules! require {
 #[derive(Default)]
 pub(crate) struct Checker {
     pub history: History,
+    pub clocks: ages::Clocks,
     pub lineage: lineage::Lineage,
     pub uptime: majority::Uptime,
     pub agreement: agreement::Agreement,
@@ -115,6 +117,7 @@ impl Checker {
         self.check_outcomes()?;
         self.check_places_are_in_bounds()?;
         self.check_order_of_writes()?;
+        self.check_retention_was_due()?;
         self.check_key_seqs()
     }
 }

@@ -11,13 +11,15 @@ impl Checker {
     pub(super) fn check_key_seqs(&self) -> Checked {
         for ((stream, van), log) in self.logs_by_van() {
             let is_whole = stream.is_some_and(|stream| self.lineage.is_fully_read(stream));
-            let numbered =
-                log.iter().filter_map(|(place, id)| Some((place, self.history[*id].reading.key_seq?)));
-            for [(earlier, first), (later, second)] in numbered.collect::<Vec<_>>().array_windows() {
+            let writes = log.iter().map(|(place, id)| (place, &self.history[*id]));
+            let numbered = writes.filter_map(|(place, write)| Some((place, write.reading.key_seq?, write)));
+            for [(earlier, first, old), (later, second, new)] in numbered.collect::<Vec<_>>().array_windows()
+            {
+                let stored_by = new.saved_in().map_or(Instant::NEVER, |_| new.answered_at);
                 let follows = if is_whole { *second == first + 1 } else { second > first };
                 require!(
                     Resent,
-                    follows,
+                    follows || self.clocks.may_have_forgotten(old.sent_at, stored_by),
                     "{van} has number {first} at {earlier}, and then {second} at {later}"
                 );
             }
@@ -33,7 +35,10 @@ impl Checker {
         let saved = own.iter().filter(|write| write.saved_in().is_some() && write.answered_at < asked_at);
         let saved = saved.filter_map(|write| write.reading.key_seq).max();
         let was_sent = last.is_none() || own.iter().any(|write| write.reading.key_seq == last);
-        let is_current = last >= saved || self.lineage.has_deleted_any();
+        let mut copies = own.iter().filter(|write| write.reading.key_seq == saved);
+        let is_current = last >= saved
+            || self.lineage.has_deleted_any()
+            || copies.any(|write| self.clocks.may_have_forgotten(write.sent_at, self.clocks.now));
         let key = key.escape_ascii();
         require!(
             Resent,

@@ -63,6 +63,8 @@ pub(crate) struct Net {
     pub fingerprint: u64,
     /// What is added to the journey of all that a host sends.
     pub handicaps: BTreeMap<Host, Duration>,
+    /// Something between two nodes has been blocked, held back or long queued, so news may be stale.
+    pub has_held_up: bool,
     now: Instant,
     random: Random,
     pipes: Vec<Pipe>,
@@ -77,8 +79,22 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(weather: Weather, random: Random) -> Self {
-        let (fingerprint, handicaps, now, pipes, ports, cuts, snares, agenda, to_wake) = Default::default();
-        Self { weather, fingerprint, handicaps, now, random, pipes, ports, cuts, snares, agenda, to_wake }
+        let (fingerprint, handicaps, has_held_up, now, pipes, ports, cuts, snares, agenda, to_wake) =
+            Default::default();
+        Self {
+            weather,
+            fingerprint,
+            handicaps,
+            has_held_up,
+            now,
+            random,
+            pipes,
+            ports,
+            cuts,
+            snares,
+            agenda,
+            to_wake,
+        }
     }
 
     pub fn set_time(&mut self, now: Instant) {

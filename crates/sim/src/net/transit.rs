@@ -16,6 +16,8 @@ const HANDSHAKE_FRAMES: u64 = 3;
 const FIRST_BACKOFF: Duration = ms(200);
 /// A sender whose waits have grown to this gives the connection up.
 const LAST_BACKOFF: Duration = secs(30);
+/// A frame that will take longer than this counts as held up.
+const LONG_QUEUE: Duration = ms(100);
 
 pub(super) enum Transit {
     /// The first segment of the pipe is due.
@@ -46,7 +48,7 @@ impl Net {
 
     /// Takes as much of the outbox as the window allows.
     pub(super) fn flush(&mut self, id: PipeId) {
-        let between_nodes = self.pipes[id.0].from.is_node() && self.pipes[id.reverse().0].from.is_node();
+        let between_nodes = self.is_between_nodes(id);
         while let Some(frame) = self.pipes[id.0].take_frame(self.weather.window_bytes) {
             let header = &frame[..frame::HEADER_BYTES];
             self.fingerprint = XxHash3_64::oneshot_with_seed(self.fingerprint ^ self.now.0, header);
@@ -58,6 +60,13 @@ impl Net {
                 self.send(id, Segment::Frame(frame));
             }
         }
+        let pipe = &self.pipes[id.0];
+        let has_long_queue = pipe.in_flight.back().is_some_and(|(due, _)| *due > self.now + LONG_QUEUE);
+        self.has_held_up |= between_nodes && (has_long_queue || !pipe.outbox.is_empty());
+    }
+
+    fn is_between_nodes(&self, id: PipeId) -> bool {
+        self.pipes[id.0].from.is_node() && self.pipes[id.reverse().0].from.is_node()
     }
 
     /// The receiver has read this much.
@@ -102,6 +111,7 @@ impl Net {
 
     fn hold_back(&mut self, id: PipeId, frame: Vec<u8>) {
         let at = self.now + self.random.span(ms(1), self.weather.lateness);
+        self.has_held_up = true;
         self.agenda.add(at, Transit::Straggler(id, frame));
     }
 
@@ -140,6 +150,7 @@ impl Net {
     }
 
     fn back_off(&mut self, id: PipeId) {
+        self.has_held_up |= self.is_between_nodes(id);
         let pipe = &mut self.pipes[id.0];
         pipe.backoff = FIRST_BACKOFF.max(pipe.backoff * 2);
         if pipe.backoff < LAST_BACKOFF {

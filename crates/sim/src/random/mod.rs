@@ -55,7 +55,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     world.found(nodes, founders)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
-    let mut nemesis = Nemesis::new(&world, bad_disks, random.fork());
+    let mut nemesis = Nemesis::new(&mut world, bad_disks, random.fork());
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
     let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
     while world.now() < storm_ends_at {

@@ -27,7 +27,10 @@ enum Fault {
     Cut(Cut),
     ResetConnection,
     StallConnection,
+    /// Any node's.
     JumpClock,
+    /// Always the same node's, by far, and from the start. Most runs in which something ages have it.
+    JumpBadClock,
     StallDisk,
     FailSync,
     FillDisk,
@@ -91,25 +94,32 @@ pub(super) struct Nemesis {
     longest_pause: Duration,
     longest_fault: Duration,
     ambush_chance: f64,
+    bad_clock: Host,
     pub bad_disks: BadDisks,
     pub faults: u64,
 }
 
 impl Nemesis {
-    pub fn new(world: &World, bad_disks: BadDisks, mut random: Random) -> Self {
+    pub fn new(world: &mut World, bad_disks: BadDisks, mut random: Random) -> Self {
         let kinds = FAULTS.iter().filter(|(_, share)| random.chance(*share)).map(|(kind, _)| *kind).collect();
         let mut agenda = Agenda::default();
         agenda.add(world.now() + random.up_to(secs(1)), Event::Strike);
-        Self {
+        let mut nemesis = Self {
             agenda,
             kinds,
             longest_pause: random.span(ms(300), secs(5)),
             longest_fault: random.span(ms(300), secs(10)),
             ambush_chance: random.one_of([0.0, 0.01, 0.03, 0.1]),
+            bad_clock: Host::Node(random.one_of(world.nodes())),
             bad_disks,
             faults: 0,
             random,
+        };
+        if has_age_limit(world) && nemesis.random.chance(0.7) {
+            nemesis.kinds.push(Fault::JumpBadClock);
+            nemesis.jump_bad_clock(world);
         }
+        nemesis
     }
 
     pub fn next_at(&self) -> Instant {
@@ -165,9 +175,8 @@ impl Nemesis {
             Fault::Cut(cut) => undo = Some(self.cut(world, cut, host, client)),
             Fault::ResetConnection => world.reset_connection(host),
             Fault::StallConnection => world.stall_connection(host, duration),
-            Fault::JumpClock => {
-                world.skew_clock(host, self.random.one_of([-1, 1]) * self.random.magnitude(1, 1 << 36) as i64)
-            }
+            Fault::JumpClock => world.skew_clock(host, self.skew_ms(1)),
+            Fault::JumpBadClock => self.jump_bad_clock(world),
             Fault::StallDisk => world.stall_disk(node, duration),
             Fault::FailSync => world.fail_sync(node),
             Fault::FillDisk => world.fill_disk(node, self.random.magnitude(1, 256 << 10)),
@@ -182,6 +191,14 @@ impl Nemesis {
         }
         undo.into_iter().for_each(|undo| self.agenda.add(world.now() + duration, undo));
         Ok(())
+    }
+
+    fn jump_bad_clock(&mut self, world: &mut World) {
+        world.skew_clock(self.bad_clock, self.skew_ms(1 << 20));
+    }
+
+    fn skew_ms(&mut self, least: u64) -> i64 {
+        self.random.one_of([-1, 1]) * self.random.magnitude(least, 1 << 36) as i64
     }
 
     fn betray(&mut self, world: &mut World, laggard: usize) -> Checked {
@@ -228,4 +245,8 @@ impl Nemesis {
         }
         world.start(node)
     }
+}
+
+fn has_age_limit(world: &World) -> bool {
+    world.map().streams().any(|it| it.settings.retention.age.or(it.settings.key_expiry).is_some())
 }

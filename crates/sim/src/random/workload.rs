@@ -21,6 +21,8 @@ const MAX_WORKERS: usize = 3;
 /// Vans from this one on number their readings.
 const FIRST_NUMBERED_VAN: u32 = 1000;
 const MAX_PARTITIONS: usize = 8;
+/// No run lasts this long, so only a wrong clock could make it seem to have passed.
+const LONG_LIFE: Duration = secs(3600);
 
 #[derive(Clone, Copy, Debug)]
 enum Deed {
@@ -51,6 +53,7 @@ pub(super) struct Workload {
     consumers: usize,
     workers: usize,
     pub replicas: u8,
+    key_expiry: Option<Duration>,
     deadline_share: f64,
     longest_padding_bytes: u64,
     longest_burst: u64,
@@ -75,11 +78,13 @@ impl Workload {
             consumers: 0,
             workers: 0,
             replicas,
+            key_expiry: random.chance(0.15).then(|| life(&mut random)),
             deadline_share: random.one_of([0.0, 0.0, 0.1, 0.9]),
             longest_padding_bytes: random.magnitude(2, 2048),
             longest_burst: random.magnitude(1, 8),
             random,
         };
+        workload.key_expiry.into_iter().for_each(|life| world.let_keys_expire(life));
         for name in workload.streams {
             world.create_stream(name, workload.random.random_range(1..=4), workload.settings())?;
         }
@@ -92,7 +97,7 @@ impl Workload {
     fn plan(&mut self, now: Instant) {
         for (deed, share_of_runs, shortest, longest) in [
             (Deed::Write, 1.0, ms(15), ms(300)),
-            (Deed::WriteNumbered, 0.4, ms(20), ms(300)),
+            (Deed::WriteNumbered, if self.key_expiry.is_some() { 1.0 } else { 0.4 }, ms(20), ms(300)),
             (Deed::AskLastNumber, 0.3, ms(100), secs(2)),
             (Deed::StirGroup, 0.3, ms(200), secs(3)),
             (Deed::Reshard, 0.9, ms(100), secs(3)),
@@ -158,11 +163,12 @@ impl Workload {
             bytes_per_s: None,
         });
         let retention = Retention {
-            age: random.chance(0.08).then(|| random.span(secs(1), secs(10))),
+            age: random.chance(0.16).then(|| life(random)),
             bytes: random.chance(0.08).then(|| random.magnitude(1 << 10, 64 << 10)),
         };
         let roll_bytes = if random.chance(0.2) { random.magnitude(1 << 10, 64 << 10) } else { 1 << 30 };
-        StreamSettings { replicas: self.replicas, autoscale, retention, roll_bytes, ..Default::default() }
+        let (replicas, key_expiry) = (self.replicas, self.key_expiry);
+        StreamSettings { replicas, autoscale, retention, key_expiry, roll_bytes, ..Default::default() }
     }
 
     fn add_gateway(&mut self, world: &mut World) {
@@ -299,6 +305,11 @@ impl Workload {
         };
         world.change(change);
     }
+}
+
+/// How long records or keys are kept: half the time so briefly that they go within the run.
+fn life(random: &mut Random) -> Duration {
+    if random.chance(0.5) { random.span(secs(1), secs(10)) } else { LONG_LIFE }
 }
 
 /// Lets every node take load again, so that repairs have somewhere to go.

@@ -84,6 +84,11 @@ impl World {
         Ok(())
     }
 
+    /// Tells the checks that a key may be forgotten once it has been silent for this long.
+    pub fn let_keys_expire(&mut self, life: Duration) {
+        self.checker.clocks.key_life = Some(life);
+    }
+
     /// Every node's number.
     pub fn nodes(&self) -> Range<usize> {
         0..self.servers.len()

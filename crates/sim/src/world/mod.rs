@@ -129,6 +129,10 @@ impl World {
     fn set_time(&mut self, now: Instant) {
         self.now = now;
         self.net.set_time(now);
+        if self.net.has_held_up {
+            self.checker.clocks.first_holdup_at.get_or_insert(self.checker.clocks.now);
+        }
+        self.checker.clocks.now = now;
         trace::set_scene(now, None);
     }
 

@@ -200,7 +200,7 @@ impl World {
         let Some(process) = &mut self.servers[index].process else { return Ok(()) };
         let map = process.node.map();
         if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
-            self.checker.lineage.observe(map)?;
+            self.checker.lineage.observe(self.now, map)?;
         }
         let mut earlier = process.replicas.iter();
         let is_unchanged =

@@ -1,7 +1,9 @@
 //! One wall clock is a year out: `journal/bugs/one-slow-clock-deleted-history.md`.
 
 use tidelog_control::Standing;
+use tidelog_node::Gist;
 use tidelog_protocol::StreamSettings;
+use tidelog_protocol::wire::{Request, Response};
 
 use crate::script::*;
 
@@ -83,7 +85,6 @@ fn numbered() -> Reading {
     Reading { key_seq: Some(7), ..Van(1).into() }
 }
 
-/// A leader looks for silent keys only when it has something else to do.
 fn resend_after_a_sweep(s: &mut Stage) {
     s.wait(secs(2));
     s.save(Van(2));
@@ -96,8 +97,14 @@ fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
     Scenario::of(3, 1).with_stream(remember_keys_for_a_day).needs("keys expire by the cluster's clock").play(
         |s| {
             s.save(numbered());
-            let leader = s.leader(P1);
-            s.skew_clock(Host::Node(leader), YEAR_MS);
+            s.wait(secs(2));
+            // A new leader sweeps at once. The old one would not for hours.
+            let [old, fast, _] = s.members(P1);
+            s.skew_clock(Host::Node(fast), YEAR_MS);
+            s.kill(old);
+            let successor = s.successor(P1, old);
+            s.assume(successor == fast);
+            s.start(old);
             resend_after_a_sweep(s);
         },
     );
@@ -107,7 +114,7 @@ fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
 fn a_leader_whose_clock_is_slow_saves_a_numbered_reading() {
     Scenario::of(3, 1)
         .with_stream(remember_keys_for_a_day)
-        .needs("no record is dated before the cluster's clock")
+        .needs("a key is not dated by its leader's clock")
         .play(|s| {
             let leader = s.leader(P1);
             s.skew_clock(Host::Node(leader), -YEAR_MS);
@@ -117,6 +124,68 @@ fn a_leader_whose_clock_is_slow_saves_a_numbered_reading() {
             s.successor(P1, leader);
             s.start(leader);
             resend_after_a_sweep(s);
+        });
+}
+
+#[test]
+fn a_leader_whose_clock_is_slow_has_never_heard_the_time() {
+    Scenario::of(3, 1)
+        .with_stream(remember_keys_for_a_day)
+        .needs("a key is not dated by its leader's clock")
+        .play(|s| {
+            let [old, slow, _] = s.members(P1);
+            let times = s.hold(Mail::about(|gist| matches!(gist, Gist::Time)));
+            s.skew_clock(Host::Node(slow), -YEAR_MS);
+            s.kill(slow);
+            s.start(slow);
+            s.wait(secs(3));
+            s.kill(old);
+            let (successor, controller) = (s.successor(P1, old), s.successor(METADATA, old));
+            s.assume(successor == slow && controller != slow);
+            s.save(numbered());
+            s.start(old);
+            s.rolled(P1);
+            s.lift(times);
+            resend_after_a_sweep(s);
+        });
+}
+
+/// Saves a numbered reading while one node of three is down, and its leader has this skew.
+fn save_between_two_clocks(s: &mut Stage, skew_ms: i64) {
+    let leader = s.leader(P1);
+    let absent = (leader + 1) % 3;
+    s.skew_clock(Host::Node(leader), skew_ms);
+    s.kill(absent);
+    s.wait(secs(5));
+    s.save(numbered());
+    s.wait(secs(2));
+    s.start(absent);
+}
+
+#[test]
+fn a_leader_whose_clock_is_slow_is_one_of_only_two_nodes() {
+    Scenario::of(3, 1)
+        .with_stream(|stream| stream.key_expiry = Some(secs(20)))
+        .needs("a key is not dated by its leader's clock")
+        .play(|s| {
+            save_between_two_clocks(s, -YEAR_MS);
+            s.wait(secs(4));
+            resend_after_a_sweep(s);
+        });
+}
+
+#[test]
+fn a_leader_whose_clock_is_fast_is_one_of_only_two_nodes() {
+    Scenario::of(3, 1)
+        .with_stream(|stream| stream.key_expiry = Some(secs(3)))
+        .needs("no key is dated while two clocks are far apart")
+        .play(|s| {
+            save_between_two_clocks(s, YEAR_MS);
+            s.let_keys_expire(secs(3));
+            s.wait(secs(10));
+            let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
+            let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
+            s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
         });
 }
 

@@ -94,6 +94,7 @@ impl World {
     pub fn pause(&mut self, host: Host) {
         tracing::info!("{host} is paused");
         self.cpu(host).is_paused = true;
+        self.net.has_held_up |= host.is_node();
     }
 
     /// SIGCONT.
@@ -109,6 +110,9 @@ impl World {
     pub fn skew_clock(&mut self, host: Host, skew_ms: i64) {
         tracing::info!("{host}'s wall clock is {skew_ms} ms out");
         self.cpu(host).wall_skew_ms = skew_ms;
+        if let Host::Node(node) = host {
+            self.checker.clocks.on_skew(node, self.map().voters().len());
+        }
     }
 
     /// From now on, each byte that a node receives takes this much of its time. Zero ends that.

@@ -1,0 +1,69 @@
+//! Nothing is deleted by age, and no key is forgotten, before its time has really passed.
+//!
+//! That is promised while no more than one machine's clock has been wrong, in a cluster of three or more. Nodes learn
+//! the time from each other's messages, so it may also happen sooner by as long as one of those was held up.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidelog_protocol::Instant;
+
+use super::{Checked, Checker};
+use crate::dice::secs;
+use crate::require;
+
+/// What a message may take when nothing holds it up, a fresh connection included.
+const USUAL_DELAY: Duration = secs(1);
+
+/// The true time, and all that may have misled the nodes about it.
+#[derive(Default)]
+pub(crate) struct Clocks {
+    pub now: Instant,
+    /// When a node was first paused, or something between two nodes first had to wait.
+    pub first_holdup_at: Option<Instant>,
+    /// The streams' key expiry. Without one, no key may ever be forgotten.
+    pub key_life: Option<Duration>,
+    ever_wrong: BTreeSet<usize>,
+    is_past_outvoting: bool,
+}
+
+impl Clocks {
+    /// One clock is set wrong, while the metadata group has so many `voters`.
+    pub fn on_skew(&mut self, node: usize, voters: usize) {
+        self.ever_wrong.insert(node);
+        self.is_past_outvoting |= self.ever_wrong.len() > 1 || voters < 3;
+    }
+
+    /// The most that the nodes may take for the age, `at` some time, of what was sent `since`.
+    fn apparent_age(&self, since: Instant, at: Instant) -> Duration {
+        if self.is_past_outvoting {
+            return Duration::MAX;
+        }
+        (at - since) + USUAL_DELAY + (at - self.first_holdup_at.unwrap_or(at))
+    }
+
+    /// Whether a key with a record that was sent `since` may have expired `by` then.
+    pub fn may_have_forgotten(&self, since: Instant, by: Instant) -> bool {
+        self.key_life.is_some_and(|life| self.apparent_age(since, by.min(self.now)) >= life)
+    }
+}
+
+impl Checker {
+    pub(super) fn check_retention_was_due(&self) -> Checked {
+        for (id, write) in self.history.iter() {
+            // A numbered reading may be answered by a later partition than the one that holds it.
+            let answered = write.saved_in().filter(|_| write.reading.key_seq.is_none());
+            let Some(partition) = write.place.map(|place| place.partition).or(answered) else { continue };
+            let Some((at, life)) = self.lineage.get(partition).and_then(|known| known.aged_out) else {
+                continue;
+            };
+            require!(
+                Saved,
+                self.clocks.apparent_age(write.sent_at, at) >= life,
+                "{id} was deleted with p{partition} after {:?}, from a stream that keeps {life:?}",
+                at - write.sent_at
+            );
+        }
+        Ok(())
+    }
+}
