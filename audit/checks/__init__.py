@@ -12,9 +12,7 @@ RAN_THROUGH = "the harness runs to its end"
 
 
 def judge(history):
-    findings = [
-        Finding(promise, name, list(function(history))) for name, (promise, function) in CHECKS.items()
-    ]
+    findings = [Finding(promise, name, list(function(history))) for name, (promise, function) in CHECKS.items()]
     findings += [
         Finding(
             each["promise"],
@@ -27,11 +25,7 @@ def judge(history):
     findings = [finding for finding in findings if finding.breaches]
     for control in history.of("control"):
         was_caught = history.log and any(finding.check == control["must_break"] for finding in findings)
-        findings = [
-            finding for finding in findings if finding.promise == "control" or finding.check == RAN_THROUGH
-        ]
+        findings = [finding for finding in findings if finding.promise == "control" or finding.check == RAN_THROUGH]
         if not was_caught:
-            findings.append(
-                Finding("harness", control["must_break"], ["it missed a breach that was certain"])
-            )
+            findings.append(Finding("harness", control["must_break"], ["it missed a breach that was certain"]))
     return findings

@@ -48,18 +48,12 @@ def the_group_keeps_each_key_in_order(h):
         if not _died(member):
             for key, records in by_key(member.deliveries).items():
                 yield from (
-                    f"{member.name} got {b} after {a}"
-                    for a, b in zip(records, records[1:])
-                    if b.offset < a.offset
+                    f"{member.name} got {b} after {a}" for a, b in zip(records, records[1:]) if b.offset < a.offset
                 )
 
 
 @check("G4")
 def keys_are_taken_over_within_15_s(h):
     printings = _printings(h)
-    waits = (
-        (write.answered_at, printings[write.value][0][0], None)
-        for write in h.saved
-        if write.value in printings
-    )
+    waits = ((write.answered_at, printings[write.value][0][0], None) for write in h.saved if write.value in printings)
     return (text for seconds, text in longest_waits(h, waits) if seconds > TAKEOVER_S)

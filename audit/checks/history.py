@@ -84,9 +84,7 @@ class History:
 
     def during(self, start, end):
         """The stretches between faults that overlap these times."""
-        return self.stretches[
-            bisect.bisect_right(self._starts, start) - 1 : bisect.bisect_right(self._starts, end)
-        ]
+        return self.stretches[bisect.bisect_right(self._starts, start) - 1 : bisect.bisect_right(self._starts, end)]
 
     def load_around(self, time):
         return min(self.of("load"), key=lambda event: abs(event["t"] - time), default={}).get("average")
@@ -100,14 +98,7 @@ class History:
         elif kind == "sent":
             for line in map(json.loads, event["lines"]):
                 client.writes.append(
-                    Write(
-                        client.name,
-                        len(client.writes),
-                        line["key"],
-                        line["value"],
-                        line.get("key_seq"),
-                        event["t"],
-                    )
+                    Write(client.name, len(client.writes), line["key"], line["value"], line.get("key_seq"), event["t"])
                 )
         elif kind == "received":
             for line in map(json.loads, event["lines"]):

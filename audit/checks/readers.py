@@ -117,12 +117,6 @@ def clients_wait_out_outages(h):
 
 @check("I18")
 def the_tail_reader_carries_on(h):
-    delivered_at = {
-        each.value: each.at for reader in h.chains().get("tail", []) for each in reader.deliveries
-    }
-    waits = (
-        (write.answered_at, delivered_at[write.value], None)
-        for write in h.saved
-        if write.value in delivered_at
-    )
+    delivered_at = {each.value: each.at for reader in h.chains().get("tail", []) for each in reader.deliveries}
+    waits = ((write.answered_at, delivered_at[write.value], None) for write in h.saved if write.value in delivered_at)
     return (text for seconds, text in longest_waits(h, waits) if seconds > CARRY_ON_S)

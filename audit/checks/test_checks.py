@@ -51,15 +51,7 @@ def honest():
         return {"t": t, "kind": kind, "client": client, "lines": list(objects)}
 
     def call(t, args, out):
-        return {
-            "t": t,
-            "began": t - 0.1,
-            "kind": "call",
-            "args": args.split(),
-            "via": "A",
-            "code": 0,
-            "out": out,
-        }
+        return {"t": t, "began": t - 0.1, "kind": "call", "args": args.split(), "via": "A", "code": 0, "out": out}
 
     def story(outcomes, stored):
         facts = {"stream": "fleet", "keys": 9, "may_lack_room": True, "sent": [1, 1, 2]}
@@ -85,9 +77,7 @@ def honest():
         "fault": {"t": 3.9, "kind": "fault", "what": "kill", "impaired": ["A"], "unable": ["A"]},
         "send 2": lines(4, "sent", "p", {"key": KEY, "value": "v2"}),
         "answer 2": lines(4.1, "received", "p", saved(2, 2, 2)),
-        "relay": lines(
-            5, "sent", "g", *({"key": NUMBERED, "value": f"n{n}", "key_seq": n} for n in (1, 1, 2))
-        ),
+        "relay": lines(5, "sent", "g", *({"key": NUMBERED, "value": f"n{n}", "key_seq": n} for n in (1, 1, 2))),
         "relayed": lines(5.1, "received", "g", saved(0, 2, 3), saved(1, 2, None), saved(2, 2, 4)),
         "member reads": lines(6, "received", "m", *log()),
         "idle member reads": lines(9, "received", "i"),
@@ -158,30 +148,21 @@ FLAWS = {
     "keys_are_taken_over_within_15_s": lambda e: e["member reads"].update(t=19.2),
     "writes_resume_within_5_s": lambda e: e["answer 2"].update(t=9.1),
     "no_majority_no_write": lambda e: e["fault"].update(unable=["A", "B"]),
-    "a_deadline_brings_an_answer": lambda e: (
-        e["producer"].update(has_deadline=True),
-        e["answer 2"].update(t=15),
-    ),
+    "a_deadline_brings_an_answer": lambda e: (e["producer"].update(has_deadline=True), e["answer 2"].update(t=15)),
     "records_lie_inside_their_partition": lambda e: e["lineage"]["partitions"][0].update(end_offset=1),
     "a_seal_never_changes": lambda e: e["later"]["out"]["partitions"][0].update(end_offset=3),
     "parent_and_child_never_both_take_writes": lambda e: e["answer 0"]["lines"][0].update(partition=2),
     "a_keys_offsets_only_rise": lambda e: e["log"]["lines"][2].update(offset=1),
-    "open_partitions_tile_the_hashes": lambda e: e["after"]["out"]["partitions"][1].update(
-        first_hash="0" * 15 + "1"
-    ),
+    "open_partitions_tile_the_hashes": lambda e: e["after"]["out"]["partitions"][1].update(first_hash="0" * 15 + "1"),
     "reshards_did_what_they_said": lambda e: e["roll"]["out"].update(children=[3]),
     "a_finished_reshard_shows_from_any_node": lambda e: e["after"].update(out=e["before"]["out"]),
     "healthy_means_three_equal_files": lambda e: e["files"]["copies"]["1"].update(B="y"),
     "the_tail_reader_carries_on": lambda e: e["tail reads"].update(t=19.2),
-    "replicas_never_share_a_machine": lambda e: e["after"]["out"]["partitions"][0].update(
-        replicas=["A:1", "A:2", "C"]
-    ),
+    "replicas_never_share_a_machine": lambda e: e["after"]["out"]["partitions"][0].update(replicas=["A:1", "A:2", "C"]),
     "memory_stays_under_its_limit": lambda e: e["memory"].update(peak_mib=129),
     "a_drained_node_holds_nothing": lambda e: e["drain"].update(args=["node", "drain", "C"]),
     "a_key_holds_just_its_saved_readings": lambda e: e["known key"].update(stored=[1, 1, 2]),
-    "only_a_new_key_is_refused_for_room": lambda e: e["known key"].update(
-        outcomes=["saved", "saved", "refused"]
-    ),
+    "only_a_new_key_is_refused_for_room": lambda e: e["known key"].update(outcomes=["saved", "saved", "refused"]),
 }
 
 

@@ -38,9 +38,7 @@ def longest_waits(h, waits):
 
 
 def write_waits(h):
-    return longest_waits(
-        h, ((write.sent_at, write.answered_at, write.answers[0]["partition"]) for write in h.saved)
-    )
+    return longest_waits(h, ((write.sent_at, write.answered_at, write.answers[0]["partition"]) for write in h.saved))
 
 
 @check("P4")
@@ -75,9 +73,5 @@ def a_deadline_brings_an_answer(h):
             deadline_s = float(client.facts["args"][-1])
             for write in client.writes:
                 took_s = write.answered_at - write.sent_at
-                if (
-                    took_s > deadline_s + DEADLINE_SLACK_S
-                    or write.outcome == "unknown"
-                    and took_s < deadline_s
-                ):
+                if took_s > deadline_s + DEADLINE_SLACK_S or write.outcome == "unknown" and took_s < deadline_s:
                     yield f"after {took_s:.2f} s, load average {h.load_around(write.sent_at)}: {write}"

@@ -20,18 +20,14 @@ def saved_is_never_lost(h):
 
 @check("P1")
 def stored_once(h):
-    return (
-        f"{value} is stored {n} times" for value, n in Counter(each.value for each in h.log).items() if n > 1
-    )
+    return (f"{value} is stored {n} times" for value, n in Counter(each.value for each in h.log).items() if n > 1)
 
 
 @check("P6")
 def only_what_was_sent_is_delivered(h):
     sent = {(write.key, write.value) for write in h.writes}
     for client in h.clients.values():
-        yield from (
-            f"{client.name} got {each}" for each in client.deliveries if (each.key, each.value) not in sent
-        )
+        yield from (f"{client.name} got {each}" for each in client.deliveries if (each.key, each.value) not in sent)
 
 
 @check("I4")
@@ -73,9 +69,7 @@ def a_producer_keeps_input_order(h):
     place = {each.value: n for n, each in enumerate(h.log)}
     for client in h.in_role("producer"):
         for writes in by_key(write for write in client.writes if write.value in place).values():
-            yield from (
-                f"{b} comes before {a}" for a, b in zip(writes, writes[1:]) if place[a.value] > place[b.value]
-            )
+            yield from (f"{b} comes before {a}" for a, b in zip(writes, writes[1:]) if place[a.value] > place[b.value])
 
 
 @check("P2")

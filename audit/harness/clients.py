@@ -58,9 +58,7 @@ class Cli:
         return reply
 
     def spawn(self, role, *args, on_line=None, via=None, **facts):
-        return Client(
-            self, f"{role}-{next(self._numbers)}", args, on_line, {"role": role, "via": via, **facts}
-        )
+        return Client(self, f"{role}-{next(self._numbers)}", args, on_line, {"role": role, "via": via, **facts})
 
 
 class Client:
@@ -125,6 +123,4 @@ class Client:
         code = self._process.wait()
         with self._errors as errors:
             errors.seek(0)
-            self._record.add(
-                "exit", client=self.name, code=code, err=errors.read().decode(errors="replace")[-2000:]
-            )
+            self._record.add("exit", client=self.name, code=code, err=errors.read().decode(errors="replace")[-2000:])

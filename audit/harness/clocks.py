@@ -8,9 +8,7 @@ from pathlib import Path
 def fit(nodes, folder):
     """Call it before the nodes start. Each clock begins right."""
     library = folder / "wrong_clock.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("wrong_clock.c")], check=True
-    )
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("wrong_clock.c")], check=True)
     for node in nodes:
         _error_file(node).write_bytes(bytes(8))
         node.enter = [*node.enter, "env", f"LD_PRELOAD={library}", f"CLOCK_ERROR_FILE={_error_file(node)}"]

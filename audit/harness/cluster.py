@@ -42,9 +42,7 @@ class Node:
 
     def metric(self, name):
         return next(
-            float(line.split()[1])
-            for line in self.fetch("/metrics").splitlines()
-            if line.startswith(name + " ")
+            float(line.split()[1]) for line in self.fetch("/metrics").splitlines() if line.startswith(name + " ")
         )
 
 
@@ -187,9 +185,7 @@ class Cluster:
         """What the node sends waits in a queue, and is lost if that is over half a second long."""
         self.note(f"sends {kbit_s} kbit/s", impaired=[node])
         qdisc = [*node.enter, "tc", "qdisc"]
-        subprocess.run(
-            [*qdisc, *f"add dev eth0 root tbf rate {kbit_s}kbit burst 4k latency 500ms".split()], check=True
-        )
+        subprocess.run([*qdisc, *f"add dev eth0 root tbf rate {kbit_s}kbit burst 4k latency 500ms".split()], check=True)
         yield
         subprocess.run([*qdisc, *"del dev eth0 root".split()], check=True)
         self.note("sends freely", well=[node])
@@ -206,8 +202,7 @@ class Cluster:
         others = [peer.host for peer in (self.nodes if peers is None else peers) if peer is not node]
         others += [CLIENTS] * clients
         self._network.drop(
-            [(other, node.host) for other in others if inbound]
-            + [(node.host, other) for other in others if outbound]
+            [(other, node.host) for other in others if inbound] + [(node.host, other) for other in others if outbound]
         )
         self.note("cut", impaired=[node], hosts=others, inbound=inbound, outbound=outbound)
 
@@ -231,9 +226,7 @@ class Cluster:
 
         def is_healthy():
             seen.update(self.status())
-            return seen.get("healthy") and running <= {
-                node["address"] for node in seen["nodes"] if node["up"]
-            }
+            return seen.get("healthy") and running <= {node["address"] for node in seen["nodes"] if node["up"]}
 
         if not self._record.expect(promise, within(limit_s, is_healthy), f"healthy within {limit_s} s", seen):
             # One more fault now could be more than the system promises to survive.
@@ -242,12 +235,8 @@ class Cluster:
     def note_memory(self, node):
         """The most that the process has ever had resident."""
         if node.process.poll() is None:
-            peak_kib = int(
-                re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]
-            )
-            self._record.add(
-                "memory", node=node.address, peak_mib=peak_kib // 1024, limit_mib=self._memory_mib
-            )
+            peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1])
+            self._record.add("memory", node=node.address, peak_mib=peak_kib // 1024, limit_mib=self._memory_mib)
 
     def expect_running(self, node):
         if node.process.poll() is not None:

@@ -27,9 +27,7 @@ class Crowd:
         narrow = [Follower(cli, first, end - 1) for first, end in zip(edges, edges[1:])]
         wide = [Follower(cli, 0, LAST_HASH) for _ in range(3)]
         self._followers = narrow + wide
-        self._producers = [
-            cli.spawn("producer", "produce", STREAM).with_small_pipes() for _ in range(PRODUCERS)
-        ]
+        self._producers = [cli.spawn("producer", "produce", STREAM).with_small_pipes() for _ in range(PRODUCERS)]
         self._writers = [self._begin(self._chatter), self._begin(self._send_large_values)]
         self._dawdlers = [
             self._begin(self._doze, wide[0], 600),
@@ -90,9 +88,7 @@ def surge(cli, rng, size, stop):
     """Producers that chatter and fall silent by turns. Each time, a third are killed with lines on their way."""
     producers = []
     while not stop.is_set():
-        producers += [
-            cli.spawn("producer", "produce", STREAM).with_small_pipes() for _ in range(size - len(producers))
-        ]
+        producers += [cli.spawn("producer", "produce", STREAM).with_small_pipes() for _ in range(size - len(producers))]
         for _ in range(rng.randrange(20, 50)):
             time.sleep(0.1)
             for producer in producers:

@@ -19,9 +19,7 @@ class Fleet:
 
     def relay(self, seq):
         """A new gateway sends reading `seq` of every van. Returns how often it got each outcome."""
-        lines = "".join(
-            f'{{"key": "van-{van}", "value": "{seq}", "key_seq": {seq}}}\n' for van in range(self._vans)
-        )
+        lines = "".join(f'{{"key": "van-{van}", "value": "{seq}", "key_seq": {seq}}}\n' for van in range(self._vans))
         outcomes = [None] * self._vans
         for answer in self._run("produce", self._stream, stdin=lines):
             outcomes[answer["line"]] = answer["outcome"]
@@ -36,9 +34,7 @@ class Fleet:
         sent, told = zip(*self._rounds)
         for (outcomes, numbers), keys in Counter(zip(zip(*told), stored)).items():
             story = {"sent": sent, "outcomes": outcomes, "stored": numbers}
-            self._cli.record.add(
-                "story", stream=self._stream, keys=keys, may_lack_room=may_run_out_of_room, **story
-            )
+            self._cli.record.add("story", stream=self._stream, keys=keys, may_lack_room=may_run_out_of_room, **story)
 
     def _run(self, *args, stdin=""):
         argv = ["timeout", str(PATIENCE_S), *self._cli.argv(*args, "--json")]

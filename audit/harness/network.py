@@ -28,9 +28,7 @@ class Network:
         self._router = Namespace()
         self._rules = []
         self.hosts = []
-        subprocess.run(
-            [*self._router.enter, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"], check=True
-        )
+        subprocess.run([*self._router.enter, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"], check=True)
         self._plug_in(os.getpid(), [])
 
     def add_host(self):

@@ -85,9 +85,7 @@ class Stage:
         self._look_at_files()
         for partition, copies in self._copies.items():
             are_alike = len(set(copies.values()) - {None}) <= 1
-            self.expect(
-                "I14", are_alike, "once it is healthy, the files that exist are alike", (partition, copies)
-            )
+            self.expect("I14", are_alike, "once it is healthy, the files that exist are alike", (partition, copies))
         within(HEALTHY_WITHIN_S, self._look_at_files, every_s=1)
         self.record.add("lineage", partitions=self._lineage)
         self.record.add("files", copies=self._copies)

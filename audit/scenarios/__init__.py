@@ -2,20 +2,7 @@
 
 from harness.stage import SCENARIOS
 
-from . import (
-    crashes,
-    crowds,
-    cuts,
-    disks,
-    keys,
-    kinesis,
-    misuse,
-    operations,
-    placement,
-    scaling,
-    settings,
-    slowness,
-)
+from . import crashes, crowds, cuts, disks, keys, kinesis, misuse, operations, placement, scaling, settings, slowness
 
 __all__ = [
     "SCENARIOS",

@@ -85,11 +85,7 @@ def majorities(s):
         for node in nodes:
             s.cluster.cut(node)
 
-    for strike, undo in (
-        (s.cluster.kill, s.cluster.start),
-        (s.cluster.pause, s.cluster.resume),
-        (cut, s.cluster.heal),
-    ):
+    for strike, undo in ((s.cluster.kill, s.cluster.start), (s.cluster.pause, s.cluster.resume), (cut, s.cluster.heal)):
         nodes = [s.cluster.at(address) for address in s.random.sample(s.any_partition()["replicas"], 2)]
         strike(*nodes)
         time.sleep(LONG_S)

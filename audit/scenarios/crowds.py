@@ -50,9 +50,7 @@ def _freeze_a_producer(s):
         time.sleep(seconds)
         producer.signal(signal.SIGCONT)
     drain(s.record, producer)
-    stored = [
-        line["value"] for line in s.cli.call("consume", "frozen", "--until-end").objects if "value" in line
-    ]
+    stored = [line["value"] for line in s.cli.call("consume", "frozen", "--until-end").objects if "value" in line]
     s.expect(
         "C2",
         stored == sent,
@@ -64,9 +62,7 @@ def _freeze_a_producer(s):
 @scenario(nodes=3)
 def crowd(s):
     cluster = s.cluster
-    _amid_a_crowd(
-        s, [(cluster.kill, cluster.start), (cluster.pause, cluster.resume), (cluster.cut, cluster.heal)]
-    )
+    _amid_a_crowd(s, [(cluster.kill, cluster.start), (cluster.pause, cluster.resume), (cluster.cut, cluster.heal)])
 
 
 @scenario(nodes=3)
@@ -89,9 +85,7 @@ def secured_crowd(s):
         cluster.kill(node)
         disks.wipe(node.dir)
 
-    _amid_a_crowd(
-        s, [(cut_from_peers, cluster.heal), (cluster.terminate, cluster.start), (wipe, cluster.start)]
-    )
+    _amid_a_crowd(s, [(cut_from_peers, cluster.heal), (cluster.terminate, cluster.start), (wipe, cluster.start)])
 
 
 def _deal_out_beats(s):

@@ -83,9 +83,7 @@ def cuts_in_mid_reshard(s):
     """Each falls as a reshard is asked for. Here the 5 s run only from the healing."""
     for shape in (_both_ways, _one_way) * 2:
         links, partition = shape(*_sides(s, 3)), s.any_partition()
-        asking = s.record.background(
-            s.cli.call, "partition", "split", "vans", partition["id"], "--timeout", 4
-        )
+        asking = s.record.background(s.cli.call, "partition", "split", "vans", partition["id"], "--timeout", 4)
         time.sleep(s.random.uniform(0, 0.03))
         s.cluster.sever(links, spared=())
         _heal_after(s, 3)

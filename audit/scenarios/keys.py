@@ -129,9 +129,7 @@ def expiry_despite_clocks(s):
 
 def _remembered(s, stream):
     keys = (f"van-{van}" for van in range(BRIEF_KEYS))
-    return [
-        key for key in keys if s.cli.call("stream", "last-key-seq", stream, key).json["key_seq"] is not None
-    ]
+    return [key for key in keys if s.cli.call("stream", "last-key-seq", stream, key).json["key_seq"] is not None]
 
 
 @scenario(nodes=3, memory_mib=MEMORY_MIB, is_long=True)

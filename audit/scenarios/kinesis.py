@@ -44,9 +44,7 @@ def kinesis(s):
         refused = {n for n, answer in enumerate(told) if NOT_STORED in answer.get("__type", "")}
         found = [n for key, n in stored if key == van]
         in_doubt = set(range(len(told))) - set(saved) - refused
-        is_right = (
-            saved and [n for n in found if n not in in_doubt] == saved and len(set(found)) == len(found)
-        )
+        is_right = saved and [n for n in found if n not in in_doubt] == saved and len(set(found)) == len(found)
         s.expect("K1", is_right, "each saved request is read once, in order", (van, set(saved) ^ set(found)))
 
 
@@ -54,9 +52,7 @@ def _put(s, stop, van, answers):
     rng = random.Random(van)
     while not stop.wait(0.02):
         data = base64.b64encode(str(len(answers)).encode()).decode()
-        answers.append(
-            _ask(rng.choice(s.cluster.nodes), "PutRecord", StreamName=STREAM, PartitionKey=van, Data=data)
-        )
+        answers.append(_ask(rng.choice(s.cluster.nodes), "PutRecord", StreamName=STREAM, PartitionKey=van, Data=data))
 
 
 def _roll(s, stop):
@@ -70,15 +66,11 @@ def _roll(s, stop):
 def _get_all(s):
     """A parent has a lower id than its children."""
     node, stored = s.cluster.nodes[0], []
-    for shard in sorted(
-        _ask(node, "ListShards", StreamName=STREAM)["Shards"], key=lambda each: each["ShardId"]
-    ):
+    for shard in sorted(_ask(node, "ListShards", StreamName=STREAM)["Shards"], key=lambda each: each["ShardId"]):
         start = {"StreamName": STREAM, "ShardId": shard["ShardId"], "ShardIteratorType": "TRIM_HORIZON"}
         iterator = _ask(node, "GetShardIterator", **start)["ShardIterator"]
         while iterator:
             page = _ask(node, "GetRecords", ShardIterator=iterator)
-            stored += [
-                (each["PartitionKey"], int(base64.b64decode(each["Data"]))) for each in page["Records"]
-            ]
+            stored += [(each["PartitionKey"], int(base64.b64decode(each["Data"]))) for each in page["Records"]]
             iterator = page["MillisBehindLatest"] and page.get("NextShardIterator")
     return stored

@@ -18,10 +18,7 @@ MIB = 1 << 20
 def _fails(s, what, *args, code=1, **options):
     reply = s.cli.call(*args, **options)
     s.expect(
-        "B2",
-        reply.code == code and reply.err.strip() and "panicked" not in reply.err,
-        f"{what} is an error",
-        reply,
+        "B2", reply.code == code and reply.err.strip() and "panicked" not in reply.err, f"{what} is an error", reply
     )
     return reply
 
@@ -36,9 +33,7 @@ def bad_input(s):
 def _send_garbage(s):
     """Random bytes, huge lengths, and the mangled opening of a real client's conversation."""
     with socket.create_server(("127.0.0.1", 0)) as trap:
-        s.record.background(
-            lambda: s.cli.call("status", "--timeout", 1, via=f"127.0.0.1:{trap.getsockname()[1]}")
-        )
+        s.record.background(lambda: s.cli.call("status", "--timeout", 1, via=f"127.0.0.1:{trap.getsockname()[1]}"))
         with trap.accept()[0] as caught:
             time.sleep(0.3)
             greeting = caught.recv(4096)
@@ -93,8 +88,7 @@ def _send_bad_lines(s):
     reply, answers = _outcomes(s, bad + [json.dumps(each) for each in good])
     s.expect(
         "B1",
-        reply.code == 0
-        and [each["outcome"] for each in answers] == ["refused"] * len(bad) + ["saved"] * len(good),
+        reply.code == 0 and [each["outcome"] for each in answers] == ["refused"] * len(bad) + ["saved"] * len(good),
         "bad lines are refused, and the rest go on",
         answers,
     )
@@ -109,9 +103,7 @@ def _send_bad_lines(s):
 
 def _number_readings(s):
     def send(key, *numbers):
-        return _outcomes(
-            s, [json.dumps({"key": key, "value": "v", "key_seq": number}) for number in numbers]
-        )[1]
+        return _outcomes(s, [json.dumps({"key": key, "value": "v", "key_seq": number}) for number in numbers])[1]
 
     answers = send("van", 7, 8, 8, 10, 9, 7) + send("last", 2**64 - 1, 0, 2**64 - 1)
     s.expect(
@@ -130,9 +122,9 @@ def _number_readings(s):
 def _give_bad_commands(s):
     a, b, c = open_partitions(s.cli, "scratch")
     token = s.cli.call("consume", "scratch", "--until-end", "--from", "end").json["checkpoint"]
-    half = s.cli.call(
-        "consume", "scratch", "--until-end", "--from", "end", "--range", f"{0:016x}..{2**63:016x}"
-    ).json["checkpoint"]
+    half = s.cli.call("consume", "scratch", "--until-end", "--from", "end", "--range", f"{0:016x}..{2**63:016x}").json[
+        "checkpoint"
+    ]
     read = ("consume", "scratch", "--until-end", "--checkpoint")
     for place in s.random.sample(range(len(token) - 1), 8):
         reply = s.cli.call(*read, token[:place] + ("A" if token[place] != "A" else "B") + token[place + 1 :])
@@ -171,9 +163,7 @@ def _misplace_nodes(s):
         s.expect("B2", is_refused, "beyond loopback a node needs security", exposed)
     before = s.cluster.status()["id"]
     s.expect(
-        "I15",
-        s.cli.call("init").code == 0 and s.cluster.status()["id"] == before,
-        "a second init changes nothing",
+        "I15", s.cli.call("init").code == 0 and s.cluster.status()["id"] == before, "a second init changes nothing"
     )
     loner = s.record.background(
         lambda: s.cli.call(
@@ -189,18 +179,14 @@ def _misplace_nodes(s):
 def local_cluster(s):
     folder = s.folder / "data/local"
     up = s.cli.call("cluster", "up", "--nodes", 3, "--dir", folder).json
-    s.expect(
-        "I16", s.cli.call("status", via=up["cluster"]).json["healthy"], "cluster up returns when it is ready"
-    )
+    s.expect("I16", s.cli.call("status", via=up["cluster"]).json["healthy"], "cluster up returns when it is ready")
     os.kill(up["nodes"][0]["pid"], signal.SIGKILL)
     time.sleep(0.5)
     again = s.cli.call("cluster", "up", "--nodes", 3, "--dir", folder).json
     same = [a["pid"] == b["pid"] for a, b in zip(up["nodes"], again["nodes"])]
     s.expect("I16", same == [False, True, True], "again, it restarts just the dead", again)
     s.cli.call("cluster", "down", "--dir", folder, json_flag=())
-    s.expect(
-        "I16", s.cli.call("status", "--timeout", 1, via=up["cluster"]).code == 1, "cluster down stops them"
-    )
+    s.expect("I16", s.cli.call("status", "--timeout", 1, via=up["cluster"]).code == 1, "cluster down stops them")
 
     stranger = s.record.background(
         lambda: s.cli.call(

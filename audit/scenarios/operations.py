@@ -15,8 +15,7 @@ HANDOVER_S = 3
 
 def _lines(count, tag, padding=0):
     return "".join(
-        json.dumps({"key": f"van-{n % 50:08}", "value": f"{tag}{n}" + " " * padding}) + "\n"
-        for n in range(count)
+        json.dumps({"key": f"van-{n % 50:08}", "value": f"{tag}{n}" + " " * padding}) + "\n" for n in range(count)
     )
 
 
@@ -30,11 +29,7 @@ def _read(s, stream, *flags):
     """The reply, its values and its last checkpoint."""
     reply = s.cli.call("consume", stream, "--until-end", *flags, patience_s=30)
     tokens = [line["checkpoint"] for line in reply.objects if "checkpoint" in line]
-    return (
-        reply,
-        [line["value"].strip() for line in reply.objects if "value" in line],
-        tokens[-1] if tokens else None,
-    )
+    return reply, [line["value"].strip() for line in reply.objects if "value" in line], tokens[-1] if tokens else None
 
 
 def _names(count, tag):
@@ -45,12 +40,7 @@ def _names(count, tag):
 def rolling_restart(s):
     for node in s.cluster.nodes:
         code, seconds = s.cluster.terminate(node)
-        s.expect(
-            "O4",
-            code == 0 and seconds < HANDOVER_S + 1,
-            "SIGTERM ends a node after 3 s at most",
-            (code, seconds),
-        )
+        s.expect("O4", code == 0 and seconds < HANDOVER_S + 1, "SIGTERM ends a node after 3 s at most", (code, seconds))
         s.cluster.start(node)
         s.cluster.await_healthy()
         s.expect("O4", node.fetch("/healthz") and node.fetch("/readyz"), "a node that has joined is ready")
@@ -65,10 +55,7 @@ def replace_every_node(s):
     founders, newcomers = list(s.cluster.nodes), [s.cluster.add() for _ in range(3)]
     s.cli.addresses += [node.address for node in newcomers]
     loaded = within(
-        15,
-        lambda: all(
-            any(node.address in each["replicas"] for each in open_partitions(s.cli)) for node in newcomers
-        ),
+        15, lambda: all(any(node.address in each["replicas"] for each in open_partitions(s.cli)) for node in newcomers)
     )
     s.expect("O2", loaded, "new nodes take load within seconds")
     for node in founders:
@@ -179,10 +166,7 @@ def forced_seal(s):
     s.cluster.await_healthy()
     reply, values, _ = _read(s, "doomed")
     s.expect(
-        "O5",
-        sorted(values) == _names(200, "new") + _names(200, "old"),
-        "what the survivor had is kept",
-        reply.err,
+        "O5", sorted(values) == _names(200, "new") + _names(200, "old"), "what the survivor had is kept", reply.err
     )
     reply, values, _ = _read(s, "doomed", "--checkpoint", checkpoint)
     s.expect("O5", sorted(values) == _names(200, "new"), "an earlier checkpoint skips nothing new", reply.err)

@@ -48,9 +48,7 @@ def _cut_off_a_zone(s, clients, seconds):
         return {len({zones[address] for address in each["replicas"]}) for each in open_partitions(s.cli)}
 
     s.expect("M3", within(30, lambda: _no_zone_rules(s)), "no zone has a majority of the voters", _voters(s))
-    s.expect(
-        "M2", within(60, lambda: spread() == {3}), "a partition's replicas are in different zones", spread()
-    )
+    s.expect("M2", within(60, lambda: spread() == {3}), "a partition's replicas are in different zones", spread())
     nodes = s.cluster.nodes[zones[s.victim().address] :: 3]
     s.cluster.cut_off(nodes, clients)
     time.sleep(seconds)

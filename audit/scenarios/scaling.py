@@ -53,10 +53,7 @@ def stale_maps(s):
     assert write_everywhere()
     for _ in range(30):
         assert (
-            s.cli.call(
-                "partition", "split", "stale", s.random.choice(open_partitions(s.cli, "stale"))["id"]
-            ).code
-            == 0
+            s.cli.call("partition", "split", "stale", s.random.choice(open_partitions(s.cli, "stale"))["id"]).code == 0
         )
     requests, redirects, began = _total(s, "metadata_requests"), _total(s, "redirects"), time.monotonic()
     s.expect("S2", write_everywhere(), "stale producers are answered")
@@ -66,9 +63,7 @@ def stale_maps(s):
     s.expect("S2", _total(s, "redirects") - redirects >= len(producers), "each is redirected")
     s.expect("S2", busy - idle < len(producers), "the metadata group is not flooded", (busy, idle))
     values = s.cli.call("consume", "stale", "--until-end").objects
-    s.expect(
-        "S2", sum("value" in line for line in values) == 2 * 20 * len(producers), "each record is stored once"
-    )
+    s.expect("S2", sum("value" in line for line in values) == 2 * 20 * len(producers), "each record is stored once")
 
 
 @scenario(nodes=3)
@@ -90,9 +85,7 @@ def many_numbered_keys(s):
 
 
 def _relay(s, seq):
-    lines = "".join(
-        f'{{"key": "van-{van}", "value": "{seq}", "key_seq": {seq}}}\n' for van in range(FLEET_KEYS)
-    )
+    lines = "".join(f'{{"key": "van-{van}", "value": "{seq}", "key_seq": {seq}}}\n' for van in range(FLEET_KEYS))
     saved = _run_unrecorded(s, "produce", "fleet").communicate(lines)[0].count('"outcome":"saved"')
     s.expect("P7", saved == FLEET_KEYS, "a numbered reading is saved, or was already", (seq, saved))
 
@@ -182,9 +175,7 @@ def _pour(s, flood, number):
 
     threading.Thread(target=feed, daemon=True).start()
     saved = sum(json.loads(line)["outcome"] == "saved" for line in producer.stdout)
-    s.expect(
-        "P8", saved == flood.records_per_key * flood.keys_each, "overload only slows a producer down", saved
-    )
+    s.expect("P8", saved == flood.records_per_key * flood.keys_each, "overload only slows a producer down", saved)
 
 
 def _expect_runs(s, promise, stream, runs):
@@ -193,9 +184,4 @@ def _expect_runs(s, promise, stream, runs):
     for line in map(json.loads, _run_unrecorded(s, "consume", stream, "--until-end").stdout):
         if "key" in line:
             numbers.setdefault(line["key"], []).append(int(line["value"].partition(" ")[0]))
-    s.expect(
-        promise,
-        list(numbers.values()) == runs,
-        "each record is stored once, in order",
-        f"{len(numbers)} keys",
-    )
+    s.expect(promise, list(numbers.values()) == runs, "each record is stored once, in order", f"{len(numbers)} keys")

@@ -57,16 +57,12 @@ def small_print(s):
 def _md5_places_keys(s):
     s.cli.call("stream", "create", "md5", "--partitions", 8, "--hash", "md5")
     _produce(s, "md5", *({"key": f"van-{n}", "value": ""} for n in range(100)))
-    partitions = {
-        each["id"]: each for each in s.cli.call("stream", "describe", "md5", "--lineage").json["partitions"]
-    }
+    partitions = {each["id"]: each for each in s.cli.call("stream", "describe", "md5", "--lineage").json["partitions"]}
     placed = [
         (hashlib.md5(each["key"].encode()).hexdigest()[:16], partitions[each["partition"]])
         for each in _records(s, "md5")
     ]
-    right = sum(
-        partition["first_hash"] <= key_hash <= partition["last_hash"] for key_hash, partition in placed
-    )
+    right = sum(partition["first_hash"] <= key_hash <= partition["last_hash"] for key_hash, partition in placed)
     s.expect("B3", right == 100, "with --hash md5, a key's place is the top of its MD5", right)
 
 
@@ -89,9 +85,7 @@ def _a_deleted_stream_ends_its_group(s):
     s.cli.call("stream", "delete", "brief")
     member.join()
     s.expect("G6", ends[0].code == 1 and ends[0].err, "a deleted stream's member gets an error", ends)
-    s.expect(
-        "G6", within(30, lambda: "mourners" not in s.cli.call("group", "list").out), "its group is removed"
-    )
+    s.expect("G6", within(30, lambda: "mourners" not in s.cli.call("group", "list").out), "its group is removed")
 
 
 def _produce_stops_when_told(s):
@@ -131,12 +125,7 @@ def credentials(s):
         s.expect("T1", reply.code == 1 and "lacks the right" in reply.err, "and no others", (order, reply))
     monitor = s.folder / "monitor.toml"
     s.cli.call("credential", "create", "prometheus", "--monitor", "--out", monitor)
-    orders = (
-        ("status",),
-        ("stream", "list"),
-        ("stream", "describe", STREAM),
-        ("consume", "guarded", "--until-end"),
-    )
+    orders = (("status",), ("stream", "list"), ("stream", "describe", STREAM), ("consume", "guarded", "--until-end"))
     codes = [s.cli.call(*order, "--credentials", monitor).code for order in orders]
     s.expect("T1", codes == [0, 1, 1, 1], "a monitor sees the status and nothing else", codes)
     assert s.cli.call("credential", "revoke", made.json["id"]).code == 0

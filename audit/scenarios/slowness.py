@@ -28,9 +28,7 @@ def _expect_relief(s, fault):
     assert not is_relieved()
     with fault(node):
         time.sleep(LONG_S)
-        s.expect(
-            "W1", within(RELIEVED_WITHIN_S, is_relieved), "a slow node loses its partitions", node.address
-        )
+        s.expect("W1", within(RELIEVED_WITHIN_S, is_relieved), "a slow node loses its partitions", node.address)
     s.cluster.await_healthy()
 
 
@@ -61,9 +59,7 @@ def all_disks_slow(s):
     with s.cluster.slow_syncs(*s.cluster.nodes, delay_ms=300):
         s.cluster.note("slow, but no majority is in doubt", spared="all")
         time.sleep(20)
-    s.expect(
-        "W2", _ids(s, "still") == before, "if every disk is slow, nothing moves", (before, _ids(s, "still"))
-    )
+    s.expect("W2", _ids(s, "still") == before, "if every disk is slow, nothing moves", (before, _ids(s, "still")))
 
 
 @scenario()
