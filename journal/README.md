@@ -106,6 +106,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Waves: what nine nodes do at the same moment](waves.md)
 - [Connections: relay through one node](connections.md)
 - [Finding a home when a zone is lost](finding-a-home.md)
+- [Tables, and the memory limit](tables-and-the-memory-limit.md)
 - [Overload that fed itself](overload.md)
 - [One slow node](slow-nodes.md)
 - [What an idle node does](calm-links.md)

@@ -49,8 +49,8 @@ Giving memory back at once would cost a system call and page faults for each lar
 We have not timed either.
 At the default of 512 MiB, overload.toml's highest peak had been 474 MB. In two runs since it was 163 and 239.
 
-The limit is still kept by slack, and not by measuring the process. Tables of keys and producers are outside it, since refusing
-records would not shrink them.
+The limit is still kept by slack, and not by measuring the process. Tables of keys and producers were outside it,
+[until later](tables-and-the-memory-limit.md).
 
 ## What is left
 

@@ -96,3 +96,14 @@ one was dead, so they needed its vote. It refused, as its log was longer. It cou
 leader again.
 
 A replica that has been removed now tells whoever asks it what it knows to be committed. The others apply the removal, and two of three are enough.
+
+## A start's replay left no room for writes (seed 41820539 of `da7a8f8`)
+
+The write-ahead log may hold a third of the memory budget, and leaders refuse records at a quarter. After a restart the whole log was in memory, on its way
+to the partitions' files. That took a slow disk 5 s, and every write was refused meanwhile.
+
+An idle partition may take one batch when memory is full, but only if the disk has nothing to do. We thought of dropping that condition after a start. But then
+nothing would hold a flood back, and one batch at a time is slow. Instead, what the start left counts for at most half of the leaders' share. The part that is
+excused can only fall, so it is gone once the disk has caught up. Until then the node may hold that much more.
+
+The scenario took six tries. What worked was small entries in one partition, and many restarts, so that one comes long after its file was last synced.
