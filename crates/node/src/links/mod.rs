@@ -6,9 +6,11 @@
 
 mod delay;
 mod handshake;
+mod health;
 mod link;
 mod parcels;
 mod pulse;
+mod sending;
 mod sync_timer;
 mod upkeep;
 
@@ -18,8 +20,8 @@ use std::time::Duration;
 use tidelog_consensus::Peers;
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Founding, NodeFrame, Receipt, Verdict};
-use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId, marks};
+use tidelog_protocol::wire::Founding;
+use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId};
 use tidelog_storage::Mark;
 
 use self::link::Link;
@@ -27,11 +29,6 @@ use self::pulse::Interest;
 use self::sync_timer::SyncTimer;
 use crate::budget::Budget;
 use crate::message::{Envelope, PeerMessage};
-
-/// How much may be queued for a peer, beyond the limit for records, before nothing is.
-const OTHER_MESSAGES_BYTES: usize = 24 << 20;
-/// Longer than the wait between two probes.
-const TURNING_AWAY_COUNTS_FOR: Duration = Duration::from_secs(2);
 
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
@@ -126,52 +123,6 @@ impl Links {
         self.now = now;
     }
 
-    pub fn is_reachable(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_none_or(|link| link.pulse.reachable)
-    }
-
-    /// Whether `node` has owed an answer for a while. That is too little to give up on it, but another is
-    /// the better bet.
-    pub fn is_overdue(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.pulse.is_overdue(self.now))
-    }
-
-    /// `node` could find nobody to deal with an errand. It may be cut off from those that this node needs.
-    pub fn on_turned_away(&mut self, node: NodeId) {
-        self.links.entry(node).and_modify(|link| link.turned_away_at = Some(self.now));
-    }
-
-    /// When it last did so, if that was lately.
-    pub fn turned_away_at(&self, node: NodeId) -> Option<Instant> {
-        self.links.get(&node)?.turned_away_at.filter(|at| self.now - *at < TURNING_AWAY_COUNTS_FOR)
-    }
-
-    pub fn is_connected(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(Link::is_connected)
-    }
-
-    /// Whether the map says that `node` is slow, or it says itself that its disk has stalled. One that the map
-    /// says is silent counts too, until it answers here. The map may be old, so it is still tried as a last
-    /// resort.
-    pub fn is_slow(&self, node: NodeId) -> bool {
-        self.is_presumed_dead(node) || self.shunned.contains(&node) || self.has_stalled(node)
-    }
-
-    /// The peers that are connected and answering.
-    pub fn connected(&self) -> impl Iterator<Item = NodeId> {
-        self.links.iter().filter(|(_, link)| link.is_connected()).map(|(node, _)| *node)
-    }
-
-    /// The peers that have been much slower than the others ever since the last call, and the others.
-    pub fn take_verdicts(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
-        let is_suspect = |node| self.shunned.contains(node) || self.accused.contains(node);
-        let links = self.links.iter_mut();
-        let findings = links.filter_map(|(node, link)| Some((*node, link.delay.take(is_suspect(node))?)));
-        let (slow, quick) = delay::outliers(findings.collect());
-        self.accused.clone_from(&slow);
-        (slow, quick)
-    }
-
     pub fn owns(&self, conn: ConnId) -> bool {
         self.conns.contains_key(&conn)
     }
@@ -185,70 +136,6 @@ impl Links {
         if node != self.me.id {
             self.link(node, Interest::Shared);
         }
-    }
-
-    pub fn has_room_to_relay(&self, node: NodeId) -> bool {
-        self.links.get(&node).map_or(0, Link::waiting_bytes) < self.budget.relayed_to_one_peer()
-            && self.waiting_bytes < self.budget.for_all_peers()
-    }
-
-    /// Bulky messages go to a peer one at a time, since Raft's must wait behind them.
-    pub fn admit_bulk(&mut self, node: NodeId, bytes: usize) -> bool {
-        self.links.get_mut(&node).is_none_or(|link| link.admit_bulk(bytes))
-            || !marks::rule("bulky answers are relayed one at a time")
-    }
-
-    /// The memory held by what waits to be sent.
-    pub fn waiting_bytes(&self) -> usize {
-        self.waiting_bytes
-    }
-
-    /// Queues `message` for the next flush. It is dropped if `to` cannot take it.
-    pub fn post(&mut self, to: NodeId, message: PeerMessage) {
-        if to == self.me.id {
-            return self.to_self.push_back(message);
-        }
-        let carries_records = matches!(&message, PeerMessage::Raft(_, raft) if raft.carries_records());
-        let limit =
-            self.budget.records_for_one_peer() + if carries_records { 0 } else { OTHER_MESSAGES_BYTES };
-        let interest = match &message {
-            PeerMessage::Raft(..) => Interest::Raft,
-            PeerMessage::Answer(
-                _,
-                NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }),
-            ) => Interest::Receipt,
-            _ => Interest::Message,
-        };
-        let link = self.link(to, interest);
-        if !link.pulse.reachable {
-            return;
-        }
-        if link.waiting_bytes() > limit {
-            return marks::reached("congested link dropped a message");
-        }
-        let before = link.outbox.len();
-        link.outbox.add(&message);
-        link.posted_bytes += link.outbox.len() - before;
-        self.waiting_bytes += link.outbox.len() - before;
-        if !(self.has_rounds() && matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..))) {
-            self.busy.extend((self.busy.last() != Some(&to)).then_some(to));
-        } else if before == 0 {
-            self.relaying.push(to);
-        }
-    }
-
-    /// Whether the cluster is large enough for work to be done in [rounds](crate::cadence).
-    pub fn has_rounds(&self) -> bool {
-        self.has_rounds
-    }
-
-    pub fn holds_relayed(&self) -> bool {
-        !self.relaying.is_empty()
-    }
-
-    /// Has the next flush send what was relayed since the last round.
-    pub fn release_relayed(&mut self) {
-        self.busy.append(&mut self.relaying);
     }
 
     fn link(&mut self, node: NodeId, interest: Interest) -> &mut Link {
@@ -298,49 +185,6 @@ impl Links {
     pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
         net.close(conn);
         self.on_closed(conn);
-    }
-
-    fn set_reachable(&mut self, node: NodeId, reachable: bool) {
-        let Some(link) = self.links.get_mut(&node).filter(|link| link.pulse.reachable != reachable) else {
-            return;
-        };
-        let address = link.address.as_ref().map(Address::as_str);
-        tracing::info!(peer = %node, address, reachable, "link changed");
-        link.pulse.reachable = reachable;
-        self.is_calm = false;
-        link.outbox.clear();
-        self.events.push_back(LinkEvent::Health(node));
-    }
-
-    /// Sends each peer everything that is due to it.
-    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) {
-        if std::mem::take(&mut self.spoke_raft) {
-            self.mark = mark;
-        }
-        while let Some(node) = self.busy.pop() {
-            let Some(link) = self.links.get_mut(&node) else { continue };
-            let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else {
-                self.dial_if_due(node, map, net);
-                continue;
-            };
-            let ping = link.pulse.take_ping(self.now);
-            if !(ping | std::mem::take(&mut link.owes_envelope)) && link.outbox.is_empty() {
-                continue;
-            }
-            let disk = self.syncs.times(self.now, self.shunned.contains(&self.me.id));
-            let envelope = Envelope {
-                mark: self.mark,
-                to,
-                hears_you: link.pulse.hears_it(self.now),
-                ping,
-                map_index: map.index(),
-                timing: link.delay.timing_to_send(self.now, disk),
-            };
-            self.waiting_bytes -= link.waiting_bytes();
-            link.outbox.send(envelope, conn, net);
-            (link.backlog, link.told) = (net.backlog(conn), Some((self.mark, self.now)));
-            self.waiting_bytes += link.backlog;
-        }
     }
 
     fn address_of(&self, node: NodeId, map: &Map) -> Option<Address> {

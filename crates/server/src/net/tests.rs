@@ -5,11 +5,11 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use tidelog_protocol::wire::{Greeting, Role};
+use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
 use tidelog_protocol::{codec, frame};
 use tidelog_security::{Authority, node_name};
 
-use super::connection::Connection;
+use super::connection::{Connection, Party};
 use super::transport::Transport;
 use super::*;
 use crate::mailbox::Mailbox;

@@ -1,18 +1,22 @@
 //! The node, and the order of things in one turn.
 
+mod chores;
+mod raft_groups;
+mod room;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use tidelog_archive::Archive;
-use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Instant, LogId, Member, Now, Random, frame, marks};
+use tidelog_protocol::{Instant, Member, Now, Random, frame, marks};
 use tidelog_replica::Feeds;
 use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
+use self::chores::TICK;
 use crate::base::Base;
-use crate::budget::{Budget, SMALL_BATCH_BYTES};
+use crate::budget::Budget;
 use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
@@ -23,18 +27,13 @@ use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
 use crate::reporting::Reporter;
-use crate::routing::{Brokers, Router};
+use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
 use crate::tables::Tables;
 use crate::{Config, Counters, founding};
 
-/// How often links are looked over, unless all are calm. Then only the chores wake the node.
-const TICK: Duration = Duration::from_millis(80);
-/// A tick this late means that the node itself was paused or starved.
-const OVERSLEPT: Duration = Duration::from_millis(250);
 /// How long a node goes on saying that it is strained. What queued up meanwhile has yet to be answered.
 const STRAIN_LASTS: Duration = Duration::from_millis(500);
-const CHORES_EVERY: Duration = Duration::from_secs(1);
 /// The map and group state change slowly, and are replayed in one go.
 const SMALL_SNAPSHOT_SHARE: u64 = 16;
 
@@ -184,82 +183,6 @@ impl Node {
         self.base.now.instant < self.strained_until
     }
 
-    /// Leaders stop taking records well before followers must, so that what is under way can finish.
-    ///
-    /// With nothing to write, what fills the memory may be stuck for good, behind a cut link. A partition that
-    /// `is_idle` then gets one batch at a time. There may be thousands of those, so in the end it must be a small one.
-    pub(crate) fn has_room_to_lead(&self, batch_bytes: usize, is_idle: bool) -> bool {
-        let (store, held_bytes) = (&self.base.store, self.buffered_bytes + self.partitions.waiting_bytes);
-        let fits = held_bytes < self.budget.to_trickle() || batch_bytes <= SMALL_BATCH_BYTES;
-        let may_trickle = || {
-            is_idle
-                && fits
-                && !store.is_writing()
-                && marks::rule("an idle partition may always take one batch")
-        };
-        !store.is_full() && (held_bytes < self.budget.to_lead() || may_trickle())
-    }
-
-    /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones
-    /// arrive, and there are no more of them than their leaders had room for.
-    pub(crate) fn has_room_to_follow(&self) -> bool {
-        let store = &self.base.store;
-        !store.is_full() && (self.stored_bytes() < self.budget.to_follow() || !store.is_writing())
-    }
-
-    /// The store's memory, as it counts against new records.
-    fn stored_bytes(&self) -> usize {
-        self.held_by_store().saturating_sub(self.excused_bytes)
-    }
-
-    fn held_by_store(&self) -> usize {
-        let store = &self.base.store;
-        store.memory_bytes().min(store.backlog_bytes() + self.budget.for_half_filled_chunks())
-    }
-
-    /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds.
-    fn excuse_replayed(&mut self) {
-        let excess_bytes = self.held_by_store().saturating_sub(self.budget.for_replayed());
-        self.excused_bytes = self.excused_bytes.min(excess_bytes);
-    }
-
-    /// Every Raft group with a replica here.
-    pub(crate) fn groups(&self) -> impl Iterator<Item = &Group> {
-        self.partitions
-            .active()
-            .map(|replica| &replica.group)
-            .chain(self.metadata.seat.group())
-            .chain(self.ledgers.groups())
-    }
-
-    /// Acts on one group, which is then advanced in the next turn.
-    pub(crate) fn with_group(&mut self, id: LogId, act: impl FnOnce(&mut Group, &mut Surroundings<'_>)) {
-        let group = match id {
-            LogId::Partition(id) => self.partitions.touch(id).map(|replica| &mut replica.group),
-            LogId::Metadata => self.metadata.seat.group_mut(),
-            LogId::Ledger(shard) => self.ledgers.group_mut(shard),
-            LogId::Map => None,
-        };
-        if let Some(group) = group {
-            act(group, &mut self.base.around());
-        }
-    }
-
-    pub(crate) fn for_each_group(
-        &mut self,
-        filter: impl Fn(&Group) -> bool,
-        mut act: impl FnMut(&mut Group),
-    ) {
-        let chosen: Vec<_> = self.groups().filter(|group| filter(group)).map(Group::id).collect();
-        chosen.into_iter().for_each(|id| self.with_group(id, |group, _| act(group)));
-    }
-
-    pub(crate) fn reconcile_seats(&mut self) {
-        let map = self.map.map();
-        self.metadata.seat.reconcile(map.voters(), map, &mut self.base);
-        self.ledgers.reconcile(map, &mut self.base);
-    }
-
     fn follow_store(&mut self, net: &mut dyn Network) {
         if std::mem::replace(&mut self.synced, self.base.store.durable()) != self.synced {
             self.partitions.on_synced();
@@ -282,46 +205,6 @@ impl Node {
             self.for_each_group(|_| true, |_| {});
             self.reporter.report_soon(self.base.now.instant);
         }
-    }
-
-    fn tick(&mut self, net: &mut dyn Network) {
-        let now = self.base.now.instant;
-        self.lateness.record(now - self.tick_at);
-        if now - self.tick_at >= OVERSLEPT {
-            self.base.links.forgive_all();
-        }
-        if now >= self.chores_at {
-            self.chores_at = now + CHORES_EVERY;
-            self.do_chores(net);
-        }
-        // Or an idle node would go on calling itself late for seconds after the busy ones had stopped.
-        self.tick_at = if self.lateness.usual() > TICK { now + TICK } else { self.chores_at };
-        self.base.links.tick(net);
-        self.announce_if_cut_off();
-        self.unpark();
-    }
-
-    fn do_chores(&mut self, net: &mut dyn Network) {
-        let mut peers: Vec<_> = self.groups().flat_map(Group::peers).collect();
-        peers.sort_unstable();
-        peers.dedup();
-        peers.into_iter().for_each(|peer| self.base.links.watch(peer));
-        self.base.links.check_calm();
-        self.base.links.stay_under_observation();
-        self.base.links.show_old_marks(self.map.map());
-        self.clients.should_be_warned = true;
-        if !self.clients.greeted.is_empty() {
-            self.router.brokers =
-                Brokers::new(self.base.me, self.map.map(), self.config.brokers_beyond_nodes);
-        }
-        if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
-            self.base.links.witnessed.retain(|node, _| self.map.map().node(*node).is_some());
-        }
-        suspicion::save_marks(&self.base.links.witnessed, &mut self.base.store);
-        self.base.store.tick();
-        self.weigh_tables();
-        self.drop_mute_newcomers(net);
-        self.announce_members();
     }
 }
 
