@@ -23,9 +23,9 @@ when a node is strained. For 5 s after one does, a home gets three times as long
 a frame of 1 MB cannot answer the ping behind it. So the client left, and began the megabyte again elsewhere. Now a node says every 200 ms that it is still
 reading a frame, and that time is not held against it.
 
-| one run each, but where two are given | before | after |
+| each figure is one run | before | after |
 |---|---|---|
-| `secured-crowd`: the longest write, against 5 s | 28.9 and 21.2 s | 4.0 s |
+| `secured-crowd`: the longest write, against 5 s | 28.9 and 21.2 s | 4.0, 3.7 and 3.6 s |
 | dials in the 7 s after the cut | 2,272 and 1,967 | 250 |
 | `overload-by-many`: clients that left a silent home | 9,205 | 0 |
 | large entries written, over all nodes | 72, and the producers were stopped at 120 s | 656, and all were saved |
@@ -37,6 +37,10 @@ reading a frame, and that time is not held against it.
 
 ## What is left
 
+- **With sixteen busy loops on the two cores it still fails.** There the nodes took each other for dead, 87 times, and nothing was saved for 30 s after one was stopped.
+  The longest write took 78 s, where one run before had 172 s. Group members repeated records. We suspect that a node's handshake with a peer waits among its
+  clients', since the two cannot be told apart until it is over. We have not shown that. The audit gave up while the crowd still wrote, and so reported 32,690 records as
+  lost. Every one was saved after its last reader had begun.
 - A client that is greeted slowly may have three handshakes under way, of which two are wasted.
 - In a strained cluster, a home that is useless but does not know it is left after 3 s, and not 1.
 - A reader's connections to holders still give up after 0.65 s. They were about one in seventy of the connections given up.

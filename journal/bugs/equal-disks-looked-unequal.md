@@ -40,6 +40,8 @@ With the change made on all three at once, neither had any in 36 runs. The trace
 - **Growing the log ahead of need** would take the four syncs off the path of writes altogether. It is the better cure, and changes how the log recovers. Not built.
 - **Telling peers only the time for one sync** was our first try. A handover then got too little time, and a scenario failed. Peers are now told both.
 
+The audit's scenario then passed on both seeds, on one core beside six busy loops too. It had seldom failed before, so that shows little.
+
 **The price.** A disk that stalls just as the log grows is found after 2 s, and one that stalls under a large entry after 1 s. Otherwise it is still 0.5 s.
 
 **Not shown.** Seed 732 lost its leaders 23 s into the flood, when all disks had long been slow. The first three points can explain that, and each has a

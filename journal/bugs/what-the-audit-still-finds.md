@@ -10,7 +10,8 @@ These runs had eight cores of a machine whose load average was 105 to 240. None 
 
 With the machine to itself, `854a256` passed all 61 on seed 8301. That did not explain the failures. Each has since been given a cause.
 
-**A secured crowd loses a node.** [Clients moved faster than nodes could greet them](clients-moved-faster-than-nodes-could-greet-them.md). Fixed.
+**A secured crowd loses a node.** [Clients moved faster than nodes could greet them](clients-moved-faster-than-nodes-could-greet-them.md). Fixed, but with twice the competition for the processor
+[it still fails](clients-moved-faster-than-nodes-could-greet-them.md#what-is-left).
 
 **Elections under overload.** [Equal disks looked unequal](equal-disks-looked-unequal.md). Fixed, though an earlier case, seed 732, was not seen again.
 
