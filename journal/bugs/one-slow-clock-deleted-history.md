@@ -36,6 +36,13 @@ cannot expire. The next sweep dates it by the late end of the range. There is no
 range is wider than a key's life. The price is that a key is remembered for up to one more sweep, an eighth of its life.
 
 **The search.** It now [checks ages against the true time](../../crates/sim/src/check/ages.rs), and 15% of its seeds set key expiry.
+With any of the four rules against early expiry switched off, it fails within 340 seeds. At first it missed two of them in
+50 s of searching, until one clock was wrong from the start of most runs in which something ages.
+
+With the rules on it found something else, in seeds 103618 and 107004, where keys lived for a second. A producer missed a verdict, and
+asked again by sending the record under a new number. The key had expired by then, so one write was stored twice. **That is not fixed.**
+It needs a write to stay unanswered for longer than its key's life, and closing it needs a way to ask without storing. It is now a
+documented limit, and the check of P1 excuses just such writes.
 
 **What is left.** While only two nodes are up and their clocks differ, history and keys are kept longer. Two wrong clocks can outvote
 the rest, and a report that was held up looks like a slow clock: [the limits](../../docs/operations.md#what-cannot-be-detected).
