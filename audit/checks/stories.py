@@ -15,7 +15,7 @@ def a_key_holds_just_its_saved_readings(h):
             yield _told(story)
 
 
-@check("P9")
+@check("P8")
 def only_a_new_key_is_refused_for_room(h):
     """No story leaves a gap in its numbers, except by a refusal. A key whose first number was 2 has no place for 1."""
     for story in h.of("story"):

@@ -18,7 +18,7 @@ YEAR_S = 366 * 24 * 3600
 LASTING = ("--retention", "10m", "--key-expiry", "10m")
 # Enough partitions that every node leads one, and enough keys that each has one.
 BRIEF, BRIEF_KEYS = ("--key-expiry", "3s", "--partitions", 10), 60
-TOO_MANY_KEYS = 1_000_000
+TOO_MANY_KEYS, ROOM_FOR_KEYS = 1_000_000, 270_000
 
 
 def _fit_clocks(s):
@@ -139,11 +139,14 @@ def too_many_keys(s):
     fleet = Fleet(s.cli, "fleet", TOO_MANY_KEYS, "--partitions", 2)
     told = fleet.relay(1)
     s.expect("harness", told["saved"] and told["refused"], "the tables fill, and new keys are refused", told)
+    s.expect("P8", told["saved"] >= ROOM_FOR_KEYS, "it has room for as many keys as the sizing table says", told)
+    says_so = within(5, lambda: any(node.metric("tidelog_refusing_new_keys") for node in s.cluster.nodes))
+    s.expect("P8", says_so, "a node says that it refuses new keys")
     resending = s.record.background(lambda: [fleet.relay(seq) for seq in (1, 2)])
     for order, count in (("merge", 2), ("roll", 1), ("split", 1)):
         ids = [each["id"] for each in open_partitions(s.cli, "fleet")[:count]]
         reply = s.cli.call("partition", order, "fleet", *ids)
-        s.expect("P9", reply.json.get("outcome") != "unknown", "a reshard of full tables ends", reply)
+        s.expect("P8", reply.json.get("outcome") != "unknown", "a reshard of full tables ends", reply)
         _restart(s, s.victim())
     resending.join()
     fleet.record_stories(may_run_out_of_room=True)
