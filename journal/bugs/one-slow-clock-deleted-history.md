@@ -40,9 +40,13 @@ With any of the four rules against early expiry switched off, it fails within 34
 50 s of searching, until one clock was wrong from the start of most runs in which something ages.
 
 With the rules on it found something else, in seeds 103618 and 107004, where keys lived for a second. A producer missed a verdict, and
-asked again by sending the record under a new number. The key had expired by then, so one write was stored twice. **That is not fixed.**
-It needs a write to stay unanswered for longer than its key's life, and closing it needs a way to ask without storing. It is now a
-documented limit, and the check of P1 excuses just such writes.
+asked again by sending the record under a new number. The key had expired by then, so one write was stored twice.
+In a large search that was one seed in 4,000, and others were called refused although they were stored.
+
+We first wrote that down as a limit, and had the check of P1 excuse such writes (`f6a7e11`). A review objected that the check was right and the system wrong, and the
+excuse was taken out again. A deadline on asking again would not do, since the question itself can be held up for any time. So a record that is sent again under a new number
+now says so. Where keys can expire, such a record is never stored. It is answered "saved" if the table shows it, and otherwise "unknown". The price is an "unknown" in place
+of a refusal, when the verdict that was lost was one. A table can still be fooled if expiry is switched off during such a wait, all its keys have expired, and it then reshards.
 
 **What is left.** While only two nodes are up and their clocks differ, history and keys are kept longer. Two wrong clocks can outvote
 the rest, and a report that was held up looks like a slow clock: [the limits](../../docs/operations.md#what-cannot-be-detected).

@@ -102,6 +102,10 @@ pub enum Reason {
         "a node has no memory for another key with a key_seq: raise --memory, add nodes, or let keys expire"
     )]
     NoRoomForKey,
+    /// The answer to a record with a `key_seq` was lost, on a stream whose keys expire, and the key table does not
+    /// show it as saved. Unless it waited for as long as a key lives, it is not stored, and can be sent again.
+    #[error("its answer was lost, and its key may have expired since")]
+    KeyMayHaveExpired,
     /// The key is over the limit.
     #[error("the key is longer than {MAX_KEY_BYTES} bytes")]
     KeyTooLong,

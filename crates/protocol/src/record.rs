@@ -15,6 +15,7 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 const HAS_KEY_SEQ: u8 = 1;
 const EXPLICIT_HASH: u8 = 2;
 const FILLER: u8 = 4;
+const MAY_BE_STORED: u8 = 8;
 
 /// A view of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,8 @@ pub struct Record<'a> {
     pub explicit_hash: bool,
     /// It stands in for a record that the producer gave up on. It uses a number and is not stored.
     pub filler: bool,
+    /// It has a `key_seq`, and was sent before under another number, whose verdict the producer never heard.
+    pub may_be_stored: bool,
 }
 
 impl<'a> Record<'a> {
@@ -39,7 +42,7 @@ impl<'a> Record<'a> {
 
     /// An ordinary record.
     pub const fn new(hash: KeyHash, key: &'a [u8], value: &'a [u8]) -> Self {
-        Self { hash, key, value, key_seq: None, explicit_hash: false, filler: false }
+        Self { hash, key, value, key_seq: None, explicit_hash: false, filler: false, may_be_stored: false }
     }
 
     /// Appends the record to `out`.
@@ -47,7 +50,8 @@ impl<'a> Record<'a> {
         let flag = |bit, set| if set { bit } else { 0 };
         let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
             | flag(EXPLICIT_HASH, self.explicit_hash)
-            | flag(FILLER, self.filler);
+            | flag(FILLER, self.filler)
+            | flag(MAY_BE_STORED, self.may_be_stored);
         codec::encode_into(&(self.hash, flags), out);
         if let Some(key_seq) = self.key_seq {
             codec::encode_into(&key_seq, out);
@@ -67,7 +71,7 @@ impl<'a> Record<'a> {
         let (&flags, mut rest) = rest.split_first().ok_or(Malformed)?;
         let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
-        let known_flags = flags & !(HAS_KEY_SEQ | EXPLICIT_HASH | FILLER) == 0;
+        let known_flags = flags & !(HAS_KEY_SEQ | EXPLICIT_HASH | FILLER | MAY_BE_STORED) == 0;
         if !known_flags || key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
             return Err(Malformed);
         }
@@ -79,6 +83,7 @@ impl<'a> Record<'a> {
             key_seq,
             explicit_hash: flags & EXPLICIT_HASH != 0,
             filler: flags & FILLER != 0,
+            may_be_stored: flags & MAY_BE_STORED != 0,
         };
         Ok((record, &start[..start.len() - rest.len()]))
     }

@@ -11,6 +11,7 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{Batch, Caller, NodeFrame, Receipt, Skip, Verdict};
 use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Records, codec, marks};
 
+use crate::Outlook;
 use crate::keys::Span;
 use crate::state::{Command, State};
 use crate::{Effect, Load, Spec};
@@ -41,18 +42,20 @@ pub(crate) struct Draft {
     sessions: Vec<(ProducerId, u64)>,
     has_key_seqs: bool,
     refuses_new_keys: bool,
+    may_forget_keys: bool,
     receipts: Vec<(Caller, Receipt)>,
 }
 
 impl Appender {
     /// Begins an entry with room for `bytes` of records.
-    pub fn draft(&mut self, state: &State, bytes: usize, refuses_new_keys: bool) -> Draft {
+    pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
         self.next_offset = self.next_offset.max(state.next_offset);
         Draft {
             block: BlockWriter::new(self.next_offset, bytes),
             sessions: Vec::new(),
             has_key_seqs: false,
-            refuses_new_keys,
+            refuses_new_keys: outlook.refuses_new_keys,
+            may_forget_keys: outlook.key_expiry.is_some() || state.keys.has_been_swept(),
             receipts: Vec::new(),
         }
     }
@@ -85,7 +88,13 @@ impl Appender {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
             } else if let Some(key_seq) = record.key_seq
-                && let Err(skip) = self.admit(batch.records.slice_ref(record.key), key_seq, draft, state)
+                && let Err(skip) = self.admit(
+                    batch.records.slice_ref(record.key),
+                    key_seq,
+                    record.may_be_stored,
+                    draft,
+                    state,
+                )
             {
                 marks::reached("key table turned a record away");
                 skipped.push((seq, skip));
@@ -112,13 +121,29 @@ impl Appender {
     }
 
     /// Judges a `key_seq` that would be the draft's next record.
-    fn admit(&mut self, key: Bytes, key_seq: u64, draft: &mut Draft, state: &State) -> Result<(), Skip> {
+    fn admit(
+        &mut self,
+        key: Bytes,
+        key_seq: u64,
+        may_be_stored: bool,
+        draft: &mut Draft,
+        state: &State,
+    ) -> Result<(), Skip> {
         let known = self.keys_ahead.get(&key).map(|(span, _)| *span).or_else(|| state.keys.get(&key));
+        let verdict = Span::admit(known, key_seq);
+        // However long ago it was first sent, it must not be stored twice, nor called refused.
+        if may_be_stored
+            && draft.may_forget_keys
+            && verdict != Err(Skip::AlreadySaved)
+            && marks::rule("a table that may have forgotten does not judge a record in doubt")
+        {
+            return Err(Skip::MayBeForgotten);
+        }
         if known.is_none() && draft.refuses_new_keys {
             marks::reached("new key refused for want of memory");
             return Err(Skip::NoRoomForKey);
         }
-        self.keys_ahead.insert(key, (Span::admit(known, key_seq)?, draft.block.next_offset()));
+        self.keys_ahead.insert(key, (verdict?, draft.block.next_offset()));
         draft.has_key_seqs = true;
         Ok(())
     }

@@ -162,6 +162,11 @@ impl KeyTable {
         }
     }
 
+    /// Whether it, or a table that it has rows from, may have forgotten a key.
+    pub fn has_been_swept(&self) -> bool {
+        self.clock > 0
+    }
+
     pub fn needs_sweep(&self, silent_since: Timestamp) -> bool {
         rows(&self.rows).any(|row| row.is_undated || row.is_older_than(silent_since))
     }

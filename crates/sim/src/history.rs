@@ -109,8 +109,6 @@ pub(crate) struct Write {
     /// Writes from this one on started after the answer.
     pub answered_before: WriteId,
     pub place: Option<Place>,
-    /// It was never sent, and stands for a second copy of that write, stored after its key had expired.
-    pub copy_of: Option<WriteId>,
 }
 
 impl Write {
@@ -150,19 +148,7 @@ impl History {
             answered_at: Instant::NEVER,
             answered_before: WriteId(usize::MAX),
             place: None,
-            copy_of: None,
         });
-    }
-
-    /// What stands for the further copy of a write that is at `place`.
-    pub fn copy_at(&mut self, id: WriteId, place: Place) -> WriteId {
-        if let Some(&known) = self.places.get(&place).filter(|known| self[**known].copy_of == Some(id)) {
-            return known;
-        }
-        let (copy, Write { sent_at, producer, reading, .. }) = (self.next_id(), self[id].clone());
-        self.start(sent_at, producer, reading, None);
-        self.writes[copy.0].copy_of = Some(id);
-        copy
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WriteId, &Write)> {

@@ -154,7 +154,7 @@ impl Model {
     }
 
     fn store(&mut self, id: PartitionId, record: Record<'_>) -> Result<(), Skip> {
-        let Record { hash, key, value, key_seq, explicit_hash, filler } = record;
+        let Record { hash, key, value, key_seq, explicit_hash, filler, .. } = record;
         if filler {
             return Err(Skip::Filler);
         }

@@ -129,6 +129,8 @@ pub enum Skip {
     },
     /// It has a `key_seq` and its key is new, and a replica has no memory for more keys.
     NoRoomForKey,
+    /// It may have been stored before. The key table does not say so, but may have forgotten.
+    MayBeForgotten,
 }
 
 /// Partitions that have been opened, or are certain to be. A child's id is above its parents', so for

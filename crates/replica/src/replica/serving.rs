@@ -173,7 +173,7 @@ impl Replica {
         }
         self.waiting_bytes -= bytes;
         let record_bytes = bytes - count * size_of::<Errand>();
-        let mut draft = lead.appender.draft(&self.state, record_bytes, outlook.refuses_new_keys);
+        let mut draft = lead.appender.draft(&self.state, record_bytes, &outlook);
         for (_, errand) in self.waiting.drain(..count) {
             let Task::Write(batch) = &errand.task else {
                 lead.confirming.push_back((self.group.confirm_leadership(), errand));

@@ -42,6 +42,10 @@ impl Clocks {
         (at - since) + USUAL_DELAY + (at - self.first_holdup_at.unwrap_or(at))
     }
 
+    pub fn do_keys_expire(&self) -> bool {
+        self.key_life.is_some()
+    }
+
     /// Whether a key with a record that was sent `since` may have expired `by` then.
     pub fn may_have_forgotten(&self, since: Instant, by: Instant) -> bool {
         self.key_life.is_some_and(|life| self.apparent_age(since, by.min(self.now)) >= life)

@@ -42,7 +42,7 @@ impl Checker {
                     write.saved_in().is_none() || youngest < write.answered_before,
                     "{id} of {van} was saved before {youngest} began, but comes after it, at {place}"
                 );
-                youngest = youngest.max(write.copy_of.unwrap_or(id));
+                youngest = youngest.max(id);
                 // A numbered reading is put in order by its number, whichever copy of it is stored.
                 if let Some(last) =
                     last_of_producer.insert(write.producer, id).filter(|_| write.reading.key_seq.is_none())

@@ -32,32 +32,23 @@ impl Checker {
             && record.key_seq == sent.key_seq
             && record.value == id.value(sent.padding_bytes);
         require!(Saved, is_intact, "{id} was delivered from {place} with other bytes than were sent");
-        let id = self.on_placed(id, place)?;
+        self.on_placed(id, place)?;
         self.check_answer_is_true(id)?;
         Ok(id)
     }
 
-    /// A producer that has missed the verdict on a numbered reading sends it again, and only the key table knows it.
-    fn has_outlived_its_key(&self, id: WriteId) -> bool {
-        let write = &self.history[id];
-        write.reading.key_seq.is_some() && self.clocks.may_have_forgotten(write.sent_at, write.answered_at)
-    }
-
-    fn on_placed(&mut self, mut id: WriteId, place: Place) -> Checked<WriteId> {
-        if self.history[id].place.is_some_and(|first| first != place) && self.has_outlived_its_key(id) {
-            id = self.history.copy_at(id, place);
-        }
+    fn on_placed(&mut self, id: WriteId, place: Place) -> Checked {
         let first_place = *self.history.writes[id.0].place.get_or_insert(place);
         require!(Saved, first_place == place, "{id} is at {first_place} and also at {place}");
         let first_write = *self.history.places.entry(place).or_insert(id);
         require!(Saved, first_write == id, "{place} held {first_write}, and now holds {id}");
-        Ok(id)
+        Ok(())
     }
 
     fn check_answer_is_true(&self, id: WriteId) -> Checked {
         let write = &self.history[id];
         match (&write.answer, write.place) {
-            (Some(Answer::Refused(why)), Some(place)) if !self.has_outlived_its_key(id) => {
+            (Some(Answer::Refused(why)), Some(place)) => {
                 broken!(Saved, "{id} was refused ({why}), but is at {place}");
             }
             (Some(Answer::Saved(said, _)), Some(place)) if write.reading.key_seq.is_none() => {

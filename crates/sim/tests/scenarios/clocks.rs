@@ -190,6 +190,24 @@ fn a_leader_whose_clock_is_fast_is_one_of_only_two_nodes() {
 }
 
 #[test]
+fn a_verdict_is_lost_and_the_key_expires_before_the_producer_can_ask_again() {
+    Scenario::of(3, 1)
+        .with_stream(|stream| stream.key_expiry = Some(secs(2)))
+        .needs("a table that may have forgotten does not judge a record in doubt")
+        .play(|s| {
+            s.let_keys_expire(secs(2));
+            let [_, home, _] = s.members(P1);
+            s.write_through(home);
+            s.save(Van(2));
+            let verdicts = s.hold(answers());
+            let write = s.send(numbered());
+            s.wait(secs(8));
+            s.lift(verdicts);
+            s.answer_to(write);
+        });
+}
+
+#[test]
 fn a_key_that_has_really_been_silent_for_too_long_is_forgotten() {
     Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3))).play_and_break(
         Promise::Resent,

@@ -66,7 +66,9 @@ fn any_batch(random: &mut Random) -> ClientFrame {
             if random.random_bool(0.9) { HashFunction::Xxh3.hash(&key) } else { KeyHash(edge(random)) };
         let key_seq = random.random_bool(0.5).then(|| edge(random));
         let (explicit_hash, filler) = (random.random_bool(0.1), random.random_bool(0.1));
-        Record { hash, key: &key, value: b"v", key_seq, explicit_hash, filler }.encode_into(&mut records);
+        let may_be_stored = random.random_bool(0.1);
+        Record { hash, key: &key, value: b"v", key_seq, explicit_hash, filler, may_be_stored }
+            .encode_into(&mut records);
     }
     records.truncate(records.len().saturating_sub(random.random_bool(0.05).into()));
     let (partition, producer) =

@@ -302,6 +302,7 @@ impl<T> Lane<T> {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
+            Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),
             Some(Err(Skip::Filler)) => return self.ask_again(record),
             None if record.has_key_seq && marks::rule("a count does not say that a key_seq was saved") => {
                 return self.ask_again(record);
@@ -314,7 +315,7 @@ impl<T> Lane<T> {
     /// The record's number is used up and its verdict lost. Under a new number, the key table answers.
     fn ask_again(&mut self, mut record: Pending<T>) {
         marks::reached("producer asked again for a key_seq verdict");
-        record.may_be_stored = true;
+        record.lose_verdict();
         let earlier =
             self.queue.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
         self.queue.insert(self.numbered + earlier, record);
@@ -392,7 +393,7 @@ impl<T> Lane<T> {
     /// Nobody can say any more what became of the records in doubt, except the key table.
     pub fn give_up_all_in_doubt(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
         for record in self.queue.range_mut(..self.numbered) {
-            record.may_be_stored = true;
+            record.lose_verdict();
             if !record.has_key_seq {
                 buffer.give_up(record, true, reason.clone());
                 record.become_filler();

@@ -25,7 +25,7 @@ pub(super) struct Pending<T> {
     pub weight: usize,
     pub has_key_seq: bool,
     /// It has a `key_seq`, and an earlier attempt got a verdict that we never heard.
-    pub may_be_stored: bool,
+    may_be_stored: bool,
 }
 
 impl<T> Pending<T> {
@@ -51,6 +51,13 @@ impl<T> Pending<T> {
             Record { hash, ..record }.encode_into(&mut encoded);
             (self.hash, self.encoded) = (hash, encoded);
         }
+    }
+
+    /// Its verdict is lost. If it is sent again, the partition must know that it may have been stored.
+    pub fn lose_verdict(&mut self) {
+        let mut encoded = Vec::with_capacity(self.encoded.len());
+        Record { may_be_stored: true, ..self.record() }.encode_into(&mut encoded);
+        (self.may_be_stored, self.encoded) = (true, encoded);
     }
 
     /// It keeps its hash, because the original may yet be stored and its key must wait for that.
