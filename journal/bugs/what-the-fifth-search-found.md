@@ -108,6 +108,13 @@ excused can only fall, so it is gone once the disk has caught up. Until then the
 
 The scenario took six tries. What worked was small entries in one partition, and many restarts, so that one comes long after its file was last synced.
 
+## Calls that had piled up crowded out an election (seed 52216695 of `f3e847b`)
+
+After a long outage an operator had over a thousand calls open, and repeated each twice a second. Its home relayed them all over the one link that was left, of about
+64 kB/s, and the votes waited behind them. A client now has at most 128 repeats awaiting answers, and they take turns. A first asking is never held back.
+
+That also cured the scenario of 400 small answers above, so the earlier rule has a new witness, with 120 large ones.
+
 ## The scenarios, on 25 seeds each
 
 Each scenario normally runs on three seeds. With `TAKES=25`, on `7128f86`, two of 208 failed. Neither is fixed.

@@ -11,6 +11,8 @@ use super::Backoff;
 
 /// The time allowed for an answer, on top of the backoff. Relayed calls can be lost.
 const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+/// How many repeats may await answers. Calls pile up in an outage, and would crowd out the election that ends it.
+const MAX_REPEATS: usize = 128;
 
 /// The last word on a call. It is never a refusal that asking again could cure.
 pub type Answer = Result<Response, Refusal>;
@@ -102,12 +104,29 @@ impl Calls {
 
     /// Asks whatever is due, and says when something next is.
     pub fn ask(&mut self, now: Instant, conn: ConnId, random: &mut Random, net: &mut dyn Network) -> Instant {
-        for (id, call) in self.open.iter_mut().filter(|(_, call)| call.due <= now) {
+        let awaited =
+            self.open.values().filter(|call| call.askings() > 1 && call.is_awaited && call.due > now);
+        let is_limited = marks::rule("only so many calls are repeated at a time");
+        let mut room = if is_limited { MAX_REPEATS.saturating_sub(awaited.count()) } else { usize::MAX };
+        let mut due: Vec<_> = self.open.iter_mut().filter(|(_, call)| call.due <= now).collect();
+        due.sort_by_key(|(_, call)| call.due);
+        for (id, call) in due {
+            if call.askings() > 0 {
+                let Some(rest) = room.checked_sub(1) else { continue };
+                room = rest;
+            }
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
             call.is_awaited = true;
             call.due = now + ANSWER_WITHIN + call.backoff.next(random);
         }
-        self.open.values().map(|call| call.due).min().unwrap_or(Instant::NEVER)
+        // Those that found no room get it when an answer comes, or when another is due.
+        self.open.values().map(|call| call.due).filter(|due| *due > now).min().unwrap_or(Instant::NEVER)
+    }
+}
+
+impl OpenCall {
+    fn askings(&self) -> u8 {
+        self.backoff.failures()
     }
 }

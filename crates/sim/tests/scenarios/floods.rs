@@ -56,6 +56,26 @@ fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
 }
 
 #[test]
+fn calls_pile_up_in_an_outage() {
+    Scenario::of(4, 1).needs("only so many calls are repeated at a time").play(|s| {
+        let home = s.outsider(P1);
+        s.seat_operator(Some(home));
+        let (relayed, outage) = (s.count(errands(P1).from(home)), s.hold(answers()));
+        let calls: Vec<_> = (0..600).map(|_| s.call(Request::End(P1))).collect();
+        s.wait(secs(1));
+        let repeats = relayed.get() - calls.len();
+        s.expect(
+            Promise::Majority,
+            repeats < 600,
+            format_args!("{repeats} repeats crowd the link in a second"),
+        );
+        s.lift(outage);
+        let all = s.comes_true(secs(2), |world| calls.iter().all(|call| world.reply(*call).is_some()));
+        s.expect(Promise::Majority, all, "some calls never get their turn");
+    });
+}
+
+#[test]
 fn a_leaders_memory_is_full_of_another_groups_entries() {
     Scenario::of(3, 2)
         .with_nodes(|node| node.memory_bytes = 256 << 10)

@@ -84,14 +84,23 @@ fn a_reader_catches_up_over_a_slow_link() {
 
 #[test]
 fn an_operator_asks_for_more_than_a_slow_link_can_carry_at_once() {
-    Scenario::of(3, 64).needs("a call is not repeated while earlier ones are being answered").play(|s| {
-        s.set_weather(Weather { bytes_per_ms: 500, ..Weather::FAIR });
-        let describe = Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true });
-        let calls: Vec<_> = (0..400).map(|_| s.call(describe.clone())).collect();
-        let all = s.comes_true(secs(20), |world| calls.iter().all(|call| world.reply(*call).is_some()));
-        s.expect(Promise::Recovery, all, "the answers do not come");
-        s.demand(Request::Admin(AdminRequest::Status));
-    });
+    Scenario::of(3, 64).play(|s| describe_over_a_slow_link(s, 400));
+}
+
+#[test]
+fn the_same_with_fewer_and_larger_answers() {
+    Scenario::of(3, 256)
+        .needs("a call is not repeated while earlier ones are being answered")
+        .play(|s| describe_over_a_slow_link(s, 120));
+}
+
+fn describe_over_a_slow_link(s: &mut Stage, times: usize) {
+    s.set_weather(Weather { bytes_per_ms: 500, ..Weather::FAIR });
+    let describe = Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true });
+    let calls: Vec<_> = (0..times).map(|_| s.call(describe.clone())).collect();
+    let all = s.comes_true(secs(20), |world| calls.iter().all(|call| world.reply(*call).is_some()));
+    s.expect(Promise::Recovery, all, "the answers do not come");
+    s.demand(Request::Admin(AdminRequest::Status));
 }
 
 #[test]
