@@ -46,7 +46,7 @@ In a large search that was one seed in 4,000, and others were called refused alt
 We first wrote that down as a limit, and had the check of P1 excuse such writes (`f6a7e11`). A review objected that the check was right and the system wrong, and the
 excuse was taken out again. A deadline on asking again would not do, since the question itself can be held up for any time. So a record that is sent again under a new number
 now says so. Where keys can expire, such a record is never stored. It is answered "saved" if the table shows it, and otherwise "unknown". The price is an "unknown" in place
-of a refusal, when the verdict that was lost was one. A table can still be fooled if expiry is switched off during such a wait, all its keys have expired, and it then reshards.
+of a refusal, when the verdict that was lost was one. It stays so once expiry is switched off, since a child whose parent had forgotten every key would not know it.
 
 **What is left.** While only two nodes are up and their clocks differ, history and keys are kept longer. Two wrong clocks can outvote
 the rest, and a report that was held up looks like a slow clock: [the limits](../../docs/operations.md#what-cannot-be-detected).

@@ -20,6 +20,8 @@ pub struct Stream {
     pub created_at: Timestamp,
     /// What may be changed later.
     pub settings: StreamSettings,
+    /// Whether earlier settings let keys expire, so that some may have been forgotten.
+    pub had_key_expiry: bool,
 }
 
 impl Stream {

@@ -55,7 +55,10 @@ impl Appender {
             sessions: Vec::new(),
             has_key_seqs: false,
             refuses_new_keys: outlook.refuses_new_keys,
-            may_forget_keys: outlook.key_expiry.is_some() || state.keys.has_been_swept(),
+            // The map may be older than the table.
+            may_forget_keys: outlook.key_expiry.is_some()
+                || outlook.had_key_expiry
+                || state.keys.has_been_swept(),
             receipts: Vec::new(),
         }
     }

@@ -51,6 +51,8 @@ pub struct Outlook<'a> {
     pub is_published: bool,
     /// How long its stream remembers the `key_seq` of a key that has no new records.
     pub key_expiry: Option<Duration>,
+    /// Its stream's keys could expire once, whether or not they can now.
+    pub had_key_expiry: bool,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys.

@@ -165,7 +165,7 @@ impl Cluster {
             Request::Resolve(name) | Request::ResolveAfresh(name) => {
                 let (hash, created_at, settings) = Default::default();
                 Response::Resolve(
-                    Stream { id: STREAM, name, hash, created_at, settings },
+                    Stream { id: STREAM, name, hash, created_at, settings, had_key_expiry: false },
                     self.lineage.routes(epoch),
                 )
             }

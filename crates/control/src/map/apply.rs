@@ -77,7 +77,10 @@ impl Map {
             Ok(Edit::CreateStream(new)) => self.create_stream(new, applied),
             Ok(Edit::ConfigureStream(id, settings)) => {
                 let lineage = self.streams.get_mut(id).ok_or_else(just_deleted);
-                lineage.map(|lineage| lineage.stream.settings = settings.clone())
+                lineage.map(|Lineage { stream, .. }| {
+                    stream.had_key_expiry |= stream.settings.key_expiry.is_some();
+                    stream.settings = settings.clone();
+                })
             }
             Ok(Edit::DeleteStream(id)) => self.delete_stream(*id, applied),
             Ok(Edit::Reshard(plan)) => self.begin(plan, Some(nonce), applied),
@@ -108,8 +111,10 @@ impl Map {
         self.last_stream.0 += 1;
         let stream = self.last_stream;
         self.names.insert(name.clone(), stream);
-        self.streams
-            .insert(stream, Lineage::new(Stream { id: stream, name, hash, created_at: at, settings }));
+        self.streams.insert(
+            stream,
+            Lineage::new(Stream { id: stream, name, hash, created_at: at, settings, had_key_expiry: false }),
+        );
         for (range, replicas) in HashRange::ALL.slices(replicas.len() as u32).zip(replicas) {
             let id = self.allocate(&replicas, applied);
             let (parents, children) = Default::default();

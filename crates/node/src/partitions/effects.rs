@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{Instant, Intent, NodeId, PartitionId, TimeOfDay};
+use tidelog_protocol::{Instant, Intent, NodeId, PartitionId, TimeOfDay, marks};
 use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
@@ -127,11 +127,14 @@ impl Node {
 
 fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: &Replica) -> Outlook<'a> {
     let id = replica.spec().id;
+    let stream = map.stream(replica.spec().stream);
     let is_open = || matches!(map.standing(id), Standing::Open(_));
     Outlook {
         intent: map.intent_of(id),
         void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
-        key_expiry: map.stream(replica.spec().stream).and_then(|stream| stream.settings.key_expiry),
+        key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
+        had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry)
+            && marks::rule("a stream remembers that its keys could once expire"),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
         time,
         is_published: replica.is_final() && !is_open(),

@@ -3,7 +3,7 @@
 use tidelog_control::Standing;
 use tidelog_node::Gist;
 use tidelog_protocol::StreamSettings;
-use tidelog_protocol::wire::{Request, Response};
+use tidelog_protocol::wire::{AdminChange, Request, Response};
 
 use crate::script::*;
 
@@ -203,6 +203,29 @@ fn a_verdict_is_lost_and_the_key_expires_before_the_producer_can_ask_again() {
             let write = s.send(numbered());
             s.wait(secs(8));
             s.lift(verdicts);
+            s.answer_to(write);
+        });
+}
+
+#[test]
+fn the_same_when_expiry_is_then_switched_off_and_the_partition_rolls() {
+    Scenario::of(3, 1)
+        .with_stream(|stream| stream.key_expiry = Some(secs(2)))
+        .needs("a stream remembers that its keys could once expire")
+        .play(|s| {
+            s.let_keys_expire(secs(2));
+            let [_, home, _] = s.members(P1);
+            s.write_through(home);
+            s.save(Van(2));
+            let (verdicts, gateway) = (s.hold(answers()), s.gateway());
+            let write = s.send(numbered());
+            s.wait(ms(50));
+            s.pause(gateway);
+            s.lift(verdicts);
+            s.wait(secs(8));
+            s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
+            s.rolled(P1);
+            s.resume(gateway);
             s.answer_to(write);
         });
 }
