@@ -115,6 +115,14 @@ After a long outage an operator had over a thousand calls open, and repeated eac
 
 That also cured the scenario of 400 small answers above, so the earlier rule has a new witness, with 120 large ones.
 
+## A node asked its own earlier disks for files (seed 61064435 of `2e34e27`)
+
+One machine was wiped some thirty times. Each incarnation was made a holder of the sealed files, and stays one until a copy is complete. The last one drew its sources from all
+of those, and waited half a second for each that it tried. Its 630 files were not all copied after 40 s.
+
+We first left wiped holders out. But an old disk can be put back, and may have the only good copy, and nothing would then have renewed the list. So they are asked last, and
+only after a failure.
+
 ## The scenarios, on 25 seeds each
 
 Each scenario normally runs on three seeds. With `TAKES=25`, on `7128f86`, two of 208 failed. Neither is fixed.

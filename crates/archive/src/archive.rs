@@ -67,11 +67,12 @@ impl Archive {
     /// and the file is not here, and mended if it is damaged. Calling again replaces the list of them.
     ///
     /// A copy ends with [`Event::Sealed`](tidelog_storage::Event::Sealed), and takes the place of any log that the partition has here.
-    pub fn want(&mut self, partition: &Partition) {
-        self.puller.want(
-            partition,
-            partition.replicas.iter().copied().filter(|source| *source != self.me).collect(),
-        );
+    ///
+    /// A replica that `is_wiped` is asked only when the others have failed. Its old disk may yet be put back.
+    pub fn want(&mut self, partition: &Partition, is_wiped: impl Fn(NodeId) -> bool) {
+        let others = partition.replicas.iter().copied().filter(|source| *source != self.me);
+        let (last_resorts, sources) = others.partition(|source| is_wiped(*source));
+        self.puller.want(partition, sources, last_resorts);
     }
 
     /// Stops caring for a file that this node should no longer hold.

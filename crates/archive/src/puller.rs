@@ -24,6 +24,7 @@ const SHUNNED_FOR: Duration = Duration::from_secs(10);
 struct Wish {
     ending: Option<Ending>,
     sources: Vec<NodeId>,
+    last_resorts: Vec<NodeId>,
     failures: u32,
 }
 
@@ -50,9 +51,9 @@ impl Puller {
         Self { wishes, queue, transfers, damaged, unsourced, begun, unwanted, shunned, pace, random }
     }
 
-    pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>) {
+    pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>, last_resorts: Vec<NodeId>) {
         let failures = self.wishes.get(&partition.id).map(|wish| wish.failures);
-        let wish = Wish { ending: partition.ending, sources, failures: failures.unwrap_or(0) };
+        let wish = Wish { ending: partition.ending, sources, last_resorts, failures: failures.unwrap_or(0) };
         self.wishes.insert(partition.id, wish);
         if failures.is_none() {
             self.queue.insert((Instant(0), partition.id));
@@ -182,6 +183,9 @@ impl Puller {
             let mut sources = wish.sources.clone();
             sources.shuffle(&mut self.random);
             sources.sort_by_key(|source| self.shunned.get(source).is_some_and(|until| *until > now));
+            if wish.failures > 0 {
+                sources.extend(&wish.last_resorts);
+            }
             self.transfers.insert(id, Transfer::new(repair, sources));
             self.begun.extend(is_copy.then_some(id));
             self.pace.spend(now, LEAST_BYTES_A_FILE);

@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     fn want(&mut self, node: usize) {
-        self.nodes[node].archive.want(&self.partition);
+        self.nodes[node].archive.want(&self.partition, |_| false);
         self.nodes[node].due_at = self.now;
     }
 
@@ -113,7 +113,7 @@ impl Cluster {
     fn turn(&mut self, node: usize) {
         let (Node { store, archive, due_at, .. }, mut out) = (&mut self.nodes[node], Vec::new());
         while archive.next_damaged().is_some() {
-            archive.want(&self.partition);
+            archive.want(&self.partition, |_| false);
         }
         store.tick();
         *due_at = archive.turn(self.now, store, &mut out);

@@ -24,8 +24,12 @@ impl Node {
             Standing::Unborn if marks::rule("damage is kept in mind until the map knows the file") => return,
             Standing::Unborn | Standing::Gone => None,
         };
+        let is_wiped = |node| {
+            self.map.map().node(node).is_some_and(|it| it.superseded)
+                && marks::rule("a holder that has been wiped is asked last")
+        };
         match partition {
-            Some(partition) => self.archive.want(&partition),
+            Some(partition) => self.archive.want(&partition, is_wiped),
             None => self.archive.forget(id),
         }
     }

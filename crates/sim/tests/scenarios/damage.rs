@@ -1,5 +1,6 @@
 //! Flipped bits, and files that are cut short or lost.
 
+use tidelog_control::Standing;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Damage;
 use tidelog_storage::{Disk, FileName};
@@ -19,6 +20,27 @@ fn damage_each(s: &mut Stage, node: usize, damage: Damage, picks: impl Fn(&FileN
     let files: Vec<_> = s.back_up(node).list().unwrap_or_default().into_iter().filter(picks).collect();
     s.expect(Promise::Scenario, !files.is_empty(), format_args!("n{node} has no such file"));
     files.into_iter().for_each(|file| s.damage(node, Some(file), damage));
+}
+
+#[test]
+fn a_node_is_wiped_again_and_again_before_its_files_are_copied() {
+    Scenario::of(3, 1).needs("a holder that has been wiped is asked last").play(|s| {
+        let last = (0..4).fold(P1, |parent, _| s.rolled(parent));
+        s.dissolved(P1);
+        let [_, _, node] = s.members(last);
+        for _ in 0..20 {
+            s.wipe(node);
+            s.start(node);
+            let id = s.id_of(node);
+            s.until("it is to hold a file", |world| {
+                matches!(world.map().standing(P1), Standing::Sealed(it) if it.replicas.iter().any(|it| Some(*it) == id))
+            });
+        }
+        let is_copied = s.comes_true(secs(3), |world| {
+            matches!(world.map().standing(P1), Standing::Sealed(it) if it.replicas.len() == 3)
+        });
+        s.expect(Promise::Recovery, is_copied, "it is still asking its own earlier disks");
+    });
 }
 
 #[test]
