@@ -43,3 +43,4 @@ The last two had no errors, and writes resumed within 2.6 s. The largest node pe
 To magnify any leak for each partition, we had three nodes roll 4,419 times in 15 minutes. They crept from 44 to 55 MB, which looked like one. So we counted what was
 allocated, through 7,648 rolls. From the third minute on that stayed between 12 and 14 MB, while the process crept as before. The creep is the allocator's.
 Retention in those two runs was so short that it overtook a consumer group, so they say nothing about delivery.
+One such run counted 3 duplicates. [The checker does that when members fail](bugs/duplicates-that-were-not.md#members-that-fail).

@@ -40,10 +40,36 @@ reading a frame, and that time is not held against it.
 - **With sixteen busy loops on the two cores it still fails.** There the nodes took each other for dead, 87 times, and nothing was saved for 30 s after one was stopped.
   The longest write took 78 s, where one run before had 172 s. Group members repeated records. We suspect that a node's handshake with a peer waits among its
   clients', since the two cannot be told apart until it is over. We have not shown that. The audit gave up while the crowd still wrote, and so reported 32,690 records as
-  lost. Every one was saved after its last reader had begun.
+  lost. [We made that happen again](#was-anything-lost), and none was.
 - A client that is greeted slowly may have three handshakes under way, of which two are wasted.
 - In a strained cluster, a home that is useless but does not know it is left after 3 s, and not 1.
 - A reader's connections to holders still give up after 0.65 s. They were about one in seventy of the connections given up.
 
 Scenarios: `every_node_is_slow_to_greet_a_client`, `a_starved_cluster_saves_nothing_for_two_seconds`. The simulator delivers whole frames, so the fourth has a test
 of the sockets: `a_client_hears_from_the_node_while_its_frame_trickles_in`.
+
+## Was anything lost?
+
+That the 32,690 were the audit's mistake was only an argument, and that run's data is gone. So we starved `2e34e27` until the audit gave up again, restarted
+the nodes from what they had left, and read the whole stream. The members were built to print what they gained and what was confirmed, and we sampled the
+group's commit with `group describe`. The data was in memory, so this says nothing of disks. Each column is one run on two cores.
+
+| busy loops | 16 | 26 | 48, ended after 3 minutes |
+|---|---|---|---|
+| the audit gave up | no | after the wipe | before the first fault |
+| the longest write | 7.5 s | 80 s | 177 s |
+| writes acknowledged | 116,891 | 222,967 | 155,027 |
+| "lost", by the audit | 0 | 29,473 | all: its last reader got nothing in 60 s |
+| of those, acknowledged before that reader began | | 0 | 31,466 |
+| **missing, doubled, misplaced or out of order when read back** | **0** | **0** | **0** |
+| records that the group repeated | not traced | 819 | 56 |
+| **of those, below a commit that was confirmed or sampled** | | **0** | **0** |
+
+**Nothing was lost.** The audit takes its last reader's output for the log. When a script gives up, nobody stops the crowd, so that log ends too soon. Against
+the log that we read back, no reader disagrees. Readers and the group had stopped short of its end, and had skipped nothing.
+
+**The repeats were lawful.** Each had been printed by a member that was then expelled, or that exited saying it had not left cleanly. No member began below a
+commit that we had seen, and the commit never went back in 194 samples. The audit's `only_a_death_repeats` knows only of signals and exit codes. So it
+would blame a starved member that is expelled, joins again and exits well. That is probably what it did the first time. It did not in these runs.
+
+The stall is real. With 48 loops, writes stopped with no fault at all, and went on only when we ended the loops.

@@ -41,3 +41,17 @@ confirmed commit. Each broken ledger fails 33 of its first 200 seeds.
 that is silent for 6 s loses all its members, as it must. By reading we found one needless cause: a coordinator that was too
 busy to take a heartbeat did not count it as a sign of life. Now it does. We have no sign that this happened in these runs.
 We left the 6 s alone, since a longer wait stalls the keys of every member that really is dead.
+
+## Members that fail
+
+**Seen.** A [stress run](../an-hour-of-faults.md) whose retention overtook its group counted 3 `duplicated`.
+
+**The cause.** A member that gets an error, here `Expired`, returns without handing in what it left uncommitted. To the group it has died, so its successor
+repeats those records. That is seldom seen, probably because the successor mostly meets the same gap first.
+
+**The experiment.** 3 nodes, 40 members that keep dying, and 1 to 4 MB of retention. We logged each repeat, each excuse, and each record that a failing
+member had delivered beyond `confirmed()`. Three runs of eight counted duplicates: 2, 23 and 6. All 31 were among the failing members' records. The first run's
+own records are gone, so for its 3 this is an inference.
+
+**The cure** is for a member to hand in its records however its life ends, by the same rule. Applied to those logs, it leaves no duplicate. It came too late
+for `2e34e27`, and is not merged. The flaw hides nothing, and fails no good run: a run in which a reader fails has failed already.
