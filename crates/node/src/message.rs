@@ -14,8 +14,6 @@ use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, Partit
 use tidelog_replica::{Errand, Signal, Task};
 use tidelog_storage::Mark;
 
-use crate::tables::Shortage;
-
 /// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
 
@@ -116,6 +114,14 @@ pub(crate) enum MapUpdate {
     Changes { after: u64, changes: Vec<(u64, Bytes)> },
     /// An encoded map.
     Whole(Bytes),
+}
+
+/// What a node that is short of memory asks of its partitions' leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shortage {
+    pub refuses_new_keys: bool,
+    /// Partitions with this many sessions should roll.
+    pub too_many_producers: Option<usize>,
 }
 
 /// Business for the leader of the metadata group.

@@ -6,24 +6,15 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidelog_control::Standing;
 use tidelog_protocol::{FastMap, Instant, NodeId};
 use tidelog_replica::Replica;
 
 use crate::Node;
-use crate::message::PeerMessage;
+use crate::message::{PeerMessage, Shortage};
 
 /// A shortage is told again each second. It outlasts a few lost messages, and needs no word that it is over.
 const SHORTAGE_LASTS: Duration = Duration::from_secs(5);
-
-/// What a node asks of its partitions' leaders.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Shortage {
-    refuses_new_keys: bool,
-    /// Partitions with this many sessions should roll.
-    too_many_producers: Option<usize>,
-}
 
 #[derive(Default)]
 pub(crate) struct Tables {

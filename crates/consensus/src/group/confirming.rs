@@ -4,7 +4,6 @@ use raft::ReadState;
 use tidelog_protocol::codec;
 
 use super::Group;
-use super::leading::Tenure;
 
 /// One round of asking a majority whether this replica still leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,12 +33,11 @@ impl Group {
 
     /// Whether all that was committed, by anyone, before `round` was asked for has been applied here.
     pub fn is_confirmed(&self, round: Round) -> bool {
-        let confirms = |tenure: &Tenure| {
+        self.tenure.as_ref().is_some_and(|tenure| {
             tenure.term == round.term
                 && tenure.rounds.confirmed >= round.number
                 && self.applied.index >= tenure.rounds.confirmed_index
-        };
-        self.tenure.as_ref().is_some_and(confirms)
+        })
     }
 
     pub(super) fn note_confirmations(&mut self, answers: Vec<ReadState>) {
