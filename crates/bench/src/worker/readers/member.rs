@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand_distr::Exp1;
-use tidelog_client::{GroupEvent, GroupOptions, ReaderOptions, Records, Start};
+use tidelog_client::{GroupEvent, GroupMember, GroupOptions, ReaderOptions, Records, Start};
 use tidelog_protocol::Random;
 
 use super::{Readers, Slot};
@@ -86,17 +86,23 @@ impl Member<'_> {
         Ok(())
     }
 
-    /// It dies without a word, and the group has to notice.
+    /// It dies without a word, and the group has to notice. To the group, a failure is such a death too.
     async fn live_in_group(&mut self) -> Result<()> {
         let (start, buffer_bytes) = (self.start.clone(), self.buffer_bytes);
         let options = GroupOptions { start, buffer_bytes, eager: self.slot.spec.eager, ..Default::default() };
         let group = format!("{}-{}", self.slot.spec.name, self.slot.audit.readers);
         let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
+        let life = self.serve(&mut member).await;
+        self.slot.trail.borrow_mut().die(&member.confirmed());
+        life
+    }
+
+    async fn serve(&mut self, member: &mut GroupMember) -> Result<()> {
         let (mut death, mut stocktaking) = (pin!(self.death()), tokio::time::interval(TAKE_STOCK_EVERY));
         loop {
             let event = tokio::select! {
                 biased;
-                () = &mut death => break,
+                () = &mut death => return Ok(()),
                 _ = stocktaking.tick() => {
                     self.slot.trail.borrow_mut().on_confirmed(&member.confirmed());
                     self.slot.is_in_doubt.set(!member.has_lease());
@@ -114,8 +120,6 @@ impl Member<'_> {
                 }
             }
         }
-        self.slot.trail.borrow_mut().die(&member.confirmed());
-        Ok(())
     }
 
     /// Slow members dawdle only while the phases last.
