@@ -31,7 +31,7 @@ for tidelog, and acknowledgement for the others. *Bulk* is 8 batching producers,
 | Kafka, earlier measurements | 46,300/s | 23,100/s | 344 MB/s | 109 MB/s |
 
 Kafka had a heap of 4 GB, `acks=all`, `min.insync.replicas=2` and no compression, and its clients were franz-go. The program that
-drove it and NATS is not in this repository, so their figures have no command. Tuned is four replica fetchers and ZGC. At those bulk rates every system's p99 was over half a second. Under 250 ms, the first
+drove it and NATS has since been tidied into [`peers/`](../peers/README.md). Tuned is four replica fetchers and ZGC. At those bulk rates every system's p99 was over half a second. Under 250 ms, the first
 version held 148 and 116 MB/s, which were the highest rates that we tried below its limit.
 
 ```sh

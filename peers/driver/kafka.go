@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+const groupMembers = 4
+
+var (
+	ctx   = context.Background()
+	seeds = kgo.SeedBrokers("127.0.0.1:19091", "127.0.0.1:19092", "127.0.0.1:19093")
+)
+
+// kafkaBackend has a topic of its own, idempotent producers, and one consumer group.
+type kafkaBackend struct {
+	admin     *kadm.Client
+	topic     string
+	producers []*kgo.Client
+	promises  []func(*kgo.Record, error)
+}
+
+func newKafka() *kafkaBackend {
+	k := &kafkaBackend{
+		admin:     kadm.NewClient(must(kgo.NewClient(seeds))),
+		topic:     fmt.Sprint("t", time.Now().UnixMilli()),
+		producers: make([]*kgo.Client, *clients),
+		promises:  make([]func(*kgo.Record, error), *clients),
+	}
+	k.createTopic()
+	for member := range groupMembers {
+		k.addConsumer(member)
+	}
+	var all sync.WaitGroup
+	slots := make(chan struct{}, 64)
+	for client := range *clients {
+		slots <- struct{}{}
+		all.Go(func() {
+			k.addProducer(client)
+			<-slots
+		})
+	}
+	all.Wait()
+	return k
+}
+
+// createTopic returns once every leader answers.
+func (k *kafkaBackend) createTopic() {
+	// A run that timed out has left its topic.
+	if old, err := k.admin.ListTopics(ctx); err == nil && len(old) > 0 {
+		k.admin.DeleteTopics(ctx, old.Names()...)
+	}
+	settings := map[string]*string{"min.insync.replicas": kadm.StringPtr("2")}
+	must(k.admin.CreateTopic(ctx, int32(*parts), 3, settings, k.topic))
+	for {
+		time.Sleep(200 * time.Millisecond)
+		ends, err := k.admin.ListEndOffsets(ctx, k.topic)
+		if err == nil && ends.Error() == nil && len(ends[k.topic]) == *parts {
+			return
+		}
+	}
+}
+
+func (k *kafkaBackend) addConsumer(member int) {
+	consumer := dialKafka(
+		kgo.ConsumerGroup(k.topic),
+		kgo.ConsumeTopics(k.topic),
+		kgo.Balancers(kgo.RoundRobinBalancer()),
+		kgo.HeartbeatInterval(500*time.Millisecond),
+		kgo.FetchMaxWait(500*time.Millisecond),
+	)
+	go func() {
+		for {
+			consumer.PollFetches(ctx).EachRecord(func(record *kgo.Record) { delivered(member, record.Value) })
+		}
+	}()
+}
+
+func (k *kafkaBackend) addProducer(client int) {
+	// franz-go is idempotent unless it is told otherwise.
+	k.producers[client] = dialKafka(
+		kgo.DefaultProduceTopic(k.topic),
+		kgo.RequiredAcks(kgo.AllISRAcks()),
+		kgo.ProducerLinger(*linger),
+		kgo.ProducerBatchCompression(kgo.NoCompression()),
+		kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)),
+		kgo.MaxBufferedRecords(*window),
+		kgo.DisableClientMetrics(),
+		kgo.WithHooks(batchCounter{}),
+	)
+	// Asking now keeps that wait out of the first step.
+	k.producers[client].ProducerID(ctx)
+	k.promises[client] = func(record *kgo.Record, err error) {
+		acked(client, stepOf(record.Value), intendedNsOf(record.Value), err)
+	}
+}
+
+func dialKafka(options ...kgo.Opt) *kgo.Client {
+	options = append(options, seeds, kgo.MetadataMaxAge(5*time.Minute), kgo.MetadataMinAge(250*time.Millisecond))
+	return must(kgo.NewClient(options...))
+}
+
+func (k *kafkaBackend) send(client int, key, value []byte) {
+	k.producers[client].Produce(ctx, &kgo.Record{Key: key, Value: value}, k.promises[client])
+}
+
+func (k *kafkaBackend) close() {
+	limited, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	k.admin.DeleteTopics(limited, k.topic)
+}
+
+// batchCounter counts each batch towards the latest step.
+type batchCounter struct{}
+
+func (batchCounter) OnProduceBatchWritten(_ kgo.BrokerMetadata, _ string, _ int32, batch kgo.ProduceBatchMetrics) {
+	for id := len(steps) - 1; id >= 0; id-- {
+		if s := steps[id].Load(); s != nil {
+			s.batches.Add(1)
+			s.batchRecords.Add(int64(batch.NumRecords))
+			return
+		}
+	}
+}

@@ -1,0 +1,109 @@
+// The driver offers load to Kafka or NATS JetStream. A run is a series of steps, and each prints one line.
+package main
+
+import (
+	crand "crypto/rand"
+	"flag"
+	"fmt"
+	"log"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+)
+
+var (
+	system    = flag.String("sys", "kafka", "kafka or nats")
+	parts     = flag.Int("parts", 16, "partitions, or for NATS streams")
+	clients   = flag.Int("clients", 8, "independent producers")
+	linger    = flag.Duration("linger", 0, "Kafka's linger")
+	window    = flag.Int("window", 50000, "the most unacknowledged records of one client")
+	plan      = flag.String("steps", "", "a comma-separated list of RATE, max or search:RATE. Each takes 3 s, or as in max@5s")
+	budget    = flag.Duration("budget", 41*time.Second, "start no step that would end after this")
+	maxGB     = flag.Float64("maxgb", 3.5, "a max step ends after this much payload")
+	nodePids  = numbersFlag("pids", "the nodes' process ids")
+	nodeCores = numbersFlag("nodecores", "the nodes' cores, to report others' load on them")
+)
+
+// A backend reports back through acked and delivered.
+type backend interface {
+	send(client int, key, value []byte)
+	close()
+}
+
+func main() {
+	flag.Parse()
+	// Collect rarely, so that the driver adds little to the tail.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(8 << 30)
+	crand.Read(noise)
+	keySeqs = make([]uint32, *clients*keysPerClient)
+
+	disk := probeDisk()
+	b := connect()
+	fmt.Printf("at %s, setup %.1fs, %s\n", epoch.Format(time.TimeOnly), time.Since(epoch).Seconds(), disk)
+	play(b)
+	b.close()
+}
+
+func connect() backend {
+	if *system == "nats" {
+		return newNATS()
+	}
+	return newKafka()
+}
+
+func play(b backend) {
+	for item := range strings.SplitSeq(*plan, ",") {
+		load, length := parseStep(item)
+		if !fits(length) {
+			return
+		}
+		if load == "max" {
+			runStep(b, "max", closedLoop, length)
+		} else if first, isSearch := strings.CutPrefix(load, "search:"); isSearch {
+			search(b, must(strconv.ParseFloat(first, 64)), length)
+		} else {
+			runStep(b, "fixed", must(strconv.ParseFloat(load, 64)), length)
+		}
+	}
+}
+
+func parseStep(item string) (load string, length time.Duration) {
+	if load, length, hasLength := strings.Cut(item, "@"); hasLength {
+		return load, must(time.ParseDuration(length))
+	}
+	return item, 3 * time.Second
+}
+
+func numbersFlag(name, usage string) *[]int {
+	var numbers []int
+	flag.Func(name, usage+", separated by commas", func(list string) error {
+		for item := range strings.SplitSeq(list, ",") {
+			number, err := strconv.Atoi(item)
+			if err != nil {
+				return err
+			}
+			numbers = append(numbers, number)
+		}
+		return nil
+	})
+	return &numbers
+}
+
+var epoch = time.Now()
+
+func nowNs() int64 { return int64(time.Since(epoch)) }
+
+func fits(length time.Duration) bool { return time.Since(epoch)+length < *budget }
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
