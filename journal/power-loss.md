@@ -89,6 +89,22 @@ No record was wrong, but the promise is 5 s. The direction did not matter. Both 
 [home](finding-a-home.md) reached only one side's. [That is fixed](bugs/leaders-on-both-sides-of-a-cut.md). Cutting off a whole zone cannot do it,
 and on 24 machines that held writes for about 1.3 s, one way or both.
 
+We made the same cut again on `60fa313`, four times in one run: both ways, each way alone, and the worst way again. The longest write took **1.3 s**.
+
+## Before the release
+
+Six two-core machines, and the same faults. Each row is one run.
+
+| build | saved | longest write | result |
+|---|---|---|---|
+| `1a2f674` as it is | 2,780,138 | 11.3 s | no errors |
+| `1a2f674`, buffered writes, 8 MB log, all syncs; `key_seq` on | 2,776,909 | 10.4 s | no errors |
+| `2e34e27`, one fix earlier, the same two | the same | 10.1 and 10.1 s | no errors |
+| `2e34e27`, buffered, the log not synced, write-back every 2 s; the first 36 s of faults | 2,780,138 | 71 s | **15,772 lost**, 26 duplicated, 400 undelivered |
+
+In the run whose every second we looked at, the longest writes were where two machines lost power and then the other four, and the last came back ten seconds after the first went.
+The build whose segments are not synced was not run again, nor were 24 machines.
+
 ## What it does not show
 
 These machines never tear a 4 KB block, and any sync there makes all earlier creates and renames durable. So a missing

@@ -53,5 +53,5 @@ repeats those records. That is seldom seen, probably because the successor mostl
 member had delivered beyond `confirmed()`. Three runs of eight counted duplicates: 2, 23 and 6. All 31 were among the failing members' records. The first run's
 own records are gone, so for its 3 this is an inference.
 
-**The cure** is for a member to hand in its records however its life ends, by the same rule. Applied to those logs, it leaves no duplicate. It came too late
-for `2e34e27`, and is not merged. The flaw hides nothing, and fails no good run: a run in which a reader fails has failed already.
+**The cure** is for a member to hand in its records however its life ends, by the same rule. Applied to those logs, it leaves no duplicate. It is `2cf653d`,
+and a review found it as strict. The flaw hid nothing, and failed no good run: a run in which a reader fails has failed already.
