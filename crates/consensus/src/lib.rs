@@ -35,6 +35,9 @@ pub trait Peers {
     /// Whether this node and `node` have lately heard each other, both ways.
     fn is_reachable(&self, node: NodeId) -> bool;
 
+    /// Whether `node` has been out of reach in the last few seconds.
+    fn was_lately_lost(&self, node: NodeId) -> bool;
+
     /// Whether `node`, which may be this one, answers but is too slow to lead.
     fn is_slow(&self, node: NodeId) -> bool;
 

@@ -232,6 +232,12 @@ impl Group {
                 self.raw.ping();
                 return false;
             }
+            // Over a link that flaps, its followers lose it by turns, and there is always one to stand up for it.
+            if self.leader().is_some_and(|leader| peers.was_lately_lost(leader))
+                && marks::rule("a leader that was lately lost is not defended")
+            {
+                self.forget_leader();
+            }
             // One cut-off replica must not depose a leader that the others can reach.
             if let Some(leader) = self.leader().filter(|leader| peers.is_reachable(*leader)) {
                 self.send(leader, Body::StillLeading, peers);

@@ -21,6 +21,10 @@ impl Peers for Quiet {
         false
     }
 
+    fn was_lately_lost(&self, _: NodeId) -> bool {
+        false
+    }
+
     fn has_stalled(&self, _: NodeId) -> bool {
         false
     }

@@ -9,10 +9,16 @@ use super::{Link, LinkEvent, Links, delay};
 
 /// Longer than the wait between two probes.
 const TURNING_AWAY_COUNTS_FOR: Duration = Duration::from_secs(2);
+/// Long enough for every follower of a leader behind a flapping link to have lost it once.
+const LOSS_COUNTS_FOR: Duration = Duration::from_secs(3);
 
 impl Links {
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.links.get(&node).is_none_or(|link| link.pulse.reachable)
+    }
+
+    pub fn was_lately_lost(&self, node: NodeId) -> bool {
+        self.links.get(&node).and_then(|link| link.lost_at).is_some_and(|at| self.now - at < LOSS_COUNTS_FOR)
     }
 
     /// Whether `node` has owed an answer for a while. That is too little to give up on it, but another is
@@ -64,6 +70,7 @@ impl Links {
         let address = link.address.as_ref().map(Address::as_str);
         tracing::info!(peer = %node, address, reachable, "link changed");
         link.pulse.reachable = reachable;
+        link.lost_at = link.lost_at.max((!reachable).then_some(self.now));
         self.is_calm = false;
         link.outbox.clear();
         self.events.push_back(LinkEvent::Health(node));

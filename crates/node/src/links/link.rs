@@ -35,6 +35,8 @@ pub(super) struct Link {
     bulk_ends_at: usize,
     /// When it last said that it could find nobody to deal with an errand.
     pub turned_away_at: Option<Instant>,
+    /// When it last went out of reach.
+    pub lost_at: Option<Instant>,
     pub owes_envelope: bool,
     /// The mark in the last envelope, and when that was sent.
     pub told: Option<(Mark, Instant)>,
@@ -56,6 +58,7 @@ impl Link {
             posted_bytes: 0,
             bulk_ends_at: 0,
             turned_away_at: None,
+            lost_at: None,
             owes_envelope: false,
             told: None,
             pulse: Pulse::new(now),

@@ -203,6 +203,10 @@ impl Peers for Links {
         Links::is_slow(self, node)
     }
 
+    fn was_lately_lost(&self, node: NodeId) -> bool {
+        Links::was_lately_lost(self, node)
+    }
+
     fn has_stalled(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.delay.is_stalled())
     }

@@ -99,6 +99,25 @@ fn the_link_to_the_controller_fails_just_as_the_parent_seals() {
 }
 
 #[test]
+fn followers_lose_their_leader_by_turns_and_it_commits_nothing() {
+    Scenario::of(3, 1).needs("a leader that was lately lost is not defended").play(|s| {
+        let [leader, one, other] = s.members(P1);
+        s.write_through(one);
+        s.save(Van(1));
+        s.hold(acks(P1).to(leader));
+        let write = s.send(Van(1));
+        for follower in [one, other, one, other] {
+            let ends = ([Host::Node(leader)], [Host::Node(follower)]);
+            s.cut(&ends.0, &ends.1);
+            s.wait(ms(850));
+            s.mend(&ends.0, &ends.1);
+            s.wait(ms(400));
+        }
+        s.expect(Promise::Majority, s.answer(write).is_some(), "the leader is still in the way");
+    });
+}
+
+#[test]
 fn a_leader_that_has_resigned_is_still_in_reach_of_one_follower() {
     Scenario::of(5, 1)
         .with_stream(|stream| stream.replicas = 5)
