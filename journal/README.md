@@ -147,5 +147,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [What the fifth search found](bugs/what-the-fifth-search-found.md)
   - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
   - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
+  - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)
