@@ -148,5 +148,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
   - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
   - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)
+  - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

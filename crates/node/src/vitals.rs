@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelog_consensus::Group;
 use tidelog_control::Map;
+use tidelog_control::STARVED_LATENESS;
 use tidelog_protocol::{Block, BootId, Digest, NodeId, Offset, PartitionId};
 use tidelog_replica::Phase;
 
@@ -52,7 +53,7 @@ pub struct Vitals {
     pub is_controller: bool,
     /// If it does lead that group: how many things keep the cluster from being healthy.
     pub cluster_problems: Option<usize>,
-    /// Whether it is short of processor time, and is having producers hold back.
+    /// Whether it is short of processor time: its turns take too long, or it is kept waiting between them.
     pub is_strained: bool,
     /// How far its map has got.
     pub map_index: u64,
@@ -129,7 +130,7 @@ impl Node {
             is_disk_full: self.base.store.is_full(),
             is_controller: self.metadata.is_in_office(),
             cluster_problems: self.metadata.count_problems(self.base.now),
-            is_strained: self.is_strained(),
+            is_strained: self.is_strained() || self.lateness.usual() > STARVED_LATENESS,
             map_index: self.map().index(),
             open_partitions: self.map().count_open(),
             reshards_begun: self.map().intents_begun(),

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use tidelog_protocol::{Instant, NodeId, marks};
 
-use crate::{Map, Policy, Report};
+use crate::{Map, Policy, Report, STARVED_LATENESS};
 
 /// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
 const OVERLOAD_MEMORY: u32 = 3;
 const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
-/// A node that is usually this late for its own timers is starved, unless the others are late too.
-const STARVED_LATENESS: Duration = Duration::from_millis(100);
 /// It must be this many times as late as a typical node.
 const STARVED_FACTOR: u32 = 4;
 

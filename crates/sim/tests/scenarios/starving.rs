@@ -192,7 +192,10 @@ fn every_node_runs_only_in_snatches() {
         s.start_traffic();
         let nodes: Vec<_> = s.nodes().collect();
         let after = run_in_snatches(s, &nodes, &WAITS_MS);
+        let says_so = |world: &World, node| world.node(node).is_some_and(|it| it.vitals().is_strained);
+        s.expect(Promise::Overload, s.nodes().all(|node| says_so(s, node)), "a starved node does not say so");
         s.wait(secs(3));
+        s.expect(Promise::Overload, !s.nodes().any(|node| says_so(s, node)), "a node goes on saying so");
         s.expect(Promise::Overload, after.is_none() && s.map().slow().is_empty(), "a node is shunned");
     });
 }
