@@ -97,12 +97,14 @@ Six two-core machines, and the same faults. Each row is one run.
 
 | build | saved | longest write | result |
 |---|---|---|---|
+| `cf47504` as it is; `key_seq` on | 2,780,138 | 9.6 s | no errors |
+| `cf47504`, buffered writes, 8 MB log, all syncs | 2,776,909 | 10.2 s | no errors |
 | `1a2f674` as it is | 2,780,138 | 11.3 s | no errors |
 | `1a2f674`, buffered writes, 8 MB log, all syncs; `key_seq` on | 2,776,909 | 10.4 s | no errors |
-| `2e34e27`, one fix earlier, the same two | the same | 10.1 and 10.1 s | no errors |
+| `2e34e27`, the same two | the same | 10.1 and 10.1 s | no errors |
 | `2e34e27`, buffered, the log not synced, write-back every 2 s; the first 36 s of faults | 2,780,138 | 71 s | **15,772 lost**, 26 duplicated, 400 undelivered |
 
-In the run whose every second we looked at, the longest writes were where two machines lost power and then the other four, and the last came back ten seconds after the first went.
+In the two runs whose every second we looked at, the longest writes were where two machines lost power and then the other four, and the last came back ten seconds after the first went.
 The build whose segments are not synced was not run again, nor were 24 machines.
 
 ## What it does not show
