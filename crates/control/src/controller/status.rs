@@ -1,8 +1,11 @@
 //! Whether the cluster is healthy, and how each node is.
 
-use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
-use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
+use std::collections::BTreeSet;
 
+use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
+use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, marks};
+
+use super::census::Fitness;
 use super::survey::Survey;
 use crate::{Map, NodeInfo};
 
@@ -76,7 +79,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
     }
 }
 
-/// Whatever keeps some data from having its full count of good replicas.
+/// Whatever keeps some data from having its full count of good replicas, in as many zones as it could.
 pub(super) fn problems(survey: &Survey) -> Vec<String> {
     let Survey { now, map, census, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
@@ -92,6 +95,15 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
             None => problems.push(format!("{name} has no leader")),
         }
     }
+    let is_fit = |node: &NodeId| survey.fitness(*node) == Fitness::Fit;
+    let zones =
+        map.nodes().filter(|it| is_fit(&it.member.id)).map(|it| &it.zone).collect::<BTreeSet<_>>().len();
+    // It was placed while a zone was away, and rolls once that zone's nodes are steady.
+    let is_crowded = |replicas: &[NodeId]| {
+        survey.spread(replicas) < replicas.len().min(zones)
+            && replicas.iter().all(is_fit)
+            && marks::rule("a cluster is not healthy while replicas share a zone for no reason")
+    };
     for lineage in map.lineages() {
         let stream = &lineage.stream;
         for open in map.open_partitions(stream.id) {
@@ -100,6 +112,8 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
                 problems.push(format!("partition {id} of `{name}` has no leader"));
             } else if open.replicas.len() < stream.settings.replicas.into() {
                 problems.push(format!("partition {id} of `{name}` has too few replicas"));
+            } else if is_crowded(&open.replicas) {
+                problems.push(format!("partition {id} of `{name}` has replicas that share a zone"));
             }
         }
     }

@@ -43,6 +43,23 @@ fn a_zone_is_cut_off_with_its_clients_in_it() {
 }
 
 #[test]
+fn a_second_zone_is_lost_as_soon_as_the_first_is_back_and_the_cluster_is_healthy() {
+    let scenario = Scenario::of(6, 1).in_zones(ZONES).with_nodes(|node| node.control.rest = secs(5));
+    scenario.needs("a cluster is not healthy while replicas share a zone for no reason").play(|s| {
+        let away = [1, 4];
+        away.into_iter().for_each(|node| s.kill(node));
+        s.wait(secs(4));
+        let child = s.rolled(P1);
+        let members: [_; 3] = s.members(child);
+        let crowded = if members.contains(&0) && members.contains(&3) { [0, 3] } else { [2, 5] };
+        away.into_iter().for_each(|node| s.start(node));
+        s.until_healthy();
+        crowded.into_iter().for_each(|node| s.kill(node));
+        s.save_everywhere();
+    });
+}
+
+#[test]
 fn a_rack_is_cut_off_where_no_zones_are_named() {
     Scenario::of(36, 1).in_zones(1).play(|s| {
         let mut fleet = Fleet::start(s, 48, 0);
