@@ -135,6 +135,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [The simulator](simulator.md)
 - [Checking every record](checking-every-record.md)
 - [Power loss on separate machines](power-loss.md)
+- [An hour of faults](soaks.md)
 - [An hour of faults](an-hour-of-faults.md)
 - Bugs:
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
