@@ -7,6 +7,7 @@ pub mod inbox;
 pub mod marks;
 pub mod net;
 pub mod parcel;
+pub mod timing;
 pub mod wire;
 
 mod access;
