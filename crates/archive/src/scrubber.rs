@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, Pace, PartitionId, marks};
+use tidelog_protocol::{Instant, Pace, PartitionId};
 use tidelog_storage::{Glance, SLOW_SYNC, Scrubbed, Store};
 
 use crate::Options;
@@ -79,8 +79,7 @@ impl Scrubber {
     }
 
     pub fn on_sync_time(&mut self, sync_time: Duration) {
-        self.are_syncs_slow =
-            sync_time >= SLOW_SYNC && marks::rule("the check after a start gives way to slow syncs");
+        self.are_syncs_slow = sync_time >= SLOW_SYNC;
     }
 
     /// Clears the files that look untouched, but for as many of the newest as a start has time for.

@@ -119,8 +119,8 @@ impl Inquiry {
         }
         // One that has no vote has no promises to forget.
         if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
-            let must_hear_all = self.doubted && marks::rule("a doubted replica hears every member");
-            if must_hear_all || now - self.began < PATIENCE {
+            // A doubted replica must hear them all, however long that takes.
+            if self.doubted || now - self.began < PATIENCE {
                 return None;
             }
             marks::reached("inquiry settled for a majority");
@@ -139,14 +139,9 @@ impl Inquiry {
         let could_lead =
             |node, answer: &Standing| is_able(node) && self.members.1.contains(node) && !answer.is_stranded;
         let demand = |(node, answer): (&NodeId, &Standing)| {
-            if self.doubted || could_lead(*node, answer) {
-                Some(answer.last)
-            } else {
-                marks::rule("a commit counts, whoever reports it").then_some(answer.committed)
-            }
+            if self.doubted || could_lead(*node, answer) { answer.last } else { answer.committed }
         };
-        let best = self.answers.iter().filter_map(demand).max();
-        best.filter(|_| marks::rule("no vote goes to a log behind the best answer")).unwrap_or_default()
+        self.answers.iter().map(demand).max().unwrap_or_default()
     }
 
     /// The least log that doubt alone lets this replica back. Nothing will do until it has heard every member,
@@ -167,8 +162,7 @@ impl Inquiry {
             answer => answer.map(|answer| answer.lost).unwrap_or_default(),
         };
         let was_committed = self.members().any(|node| lost(node).committed > last.index);
-        (was_committed || self.members.1.has_majority(|node| lost(node).last > last))
-            && marks::rule("no vote goes to a log that lacks what damage took")
+        was_committed || self.members.1.has_majority(|node| lost(node).last > last)
     }
 
     /// Whether no member's log will do, given that this replica's ends at `own`.

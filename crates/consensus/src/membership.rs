@@ -2,7 +2,7 @@
 
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{NodeId, marks};
+use tidelog_protocol::NodeId;
 
 /// The members of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,19 +56,12 @@ impl Membership {
             voters: self.voters.iter().copied().filter(|voter| *voter != leaving).collect(),
             learner: self.learner,
         };
-        let leaves_first = |voter: &NodeId| {
-            if is_gone(*voter) {
-                // Behind a cut link, it may not have been silent for long enough to seem so.
-                !is_current(*voter) || marks::rule("a lost voter leaves first, however current it seems")
-            } else {
-                !is_current(*voter)
-                    && !marks::rule("a voter that may come back leaves after its replacement votes")
-            }
-        };
+        // A voter that is gone leaves first, however current it seems: behind a cut link, it may not have been silent
+        // for long. One that may come back leaves only once its replacement votes.
         let next = match (self.learner, wanted.iter().find(|node| !self.voters.contains(node))) {
             (Some(learner), _) if !wanted.contains(&learner) => Self::of(&self.voters),
             (Some(learner), _) if !is_current(learner) => return None,
-            (Some(_), _) => match unwanted().find(leaves_first) {
+            (Some(_), _) => match unwanted().find(|voter| is_gone(*voter)) {
                 Some(lost) => without(lost),
                 None => Self { voters: self.iter().collect(), learner: None },
             },

@@ -68,15 +68,12 @@ impl Group {
 
     /// Commits a member's progress, takes back what it has let go of, and grants what has come free.
     pub fn on_heartbeat(&mut self, heartbeat: &Heartbeat) {
-        if !marks::rule("a replaced member's commits are refused") {
-            heartbeat.progress.iter().for_each(|(range, next)| self.committed.raise(*range, *next));
-        }
         let is_member = self.has(heartbeat);
         let Some(membership) = self.memberships.get_mut(&heartbeat.member).filter(|_| is_member) else {
             return marks::reached("a replaced member's heartbeat was refused");
         };
         // A repeat must not let go of hashes that the answer to the original has granted since.
-        if heartbeat.seq > membership.last_seq || !marks::rule("a repeated heartbeat lets go of nothing") {
+        if heartbeat.seq > membership.last_seq {
             membership.last_seq = heartbeat.seq;
             for (range, next) in &heartbeat.progress {
                 membership.owned.ranges_within(*range).for_each(|owned| self.committed.raise(owned, *next));
@@ -85,10 +82,7 @@ impl Group {
             transfer(released, &mut membership.owned, &mut self.unowned);
         }
         let Some(share) = self.shares.of(heartbeat.member) else { return };
-        let mut granted: Vec<_> = self.unowned.ranges_within(share).collect();
-        if !marks::rule("the old owner lets go before the new one starts") {
-            granted = vec![share];
-        }
+        let granted = self.unowned.ranges_within(share).collect();
         transfer(granted, &mut self.unowned, &mut membership.owned);
     }
 

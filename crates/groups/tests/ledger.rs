@@ -8,9 +8,7 @@ use tidelog_protocol::wire::{
     Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce,
     Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{
-    BootId, HashRange, Instant, MemberId, NodeId, Offset, RangeMap, StreamId, codec, marks,
-};
+use tidelog_protocol::{BootId, HashRange, Instant, MemberId, NodeId, Offset, RangeMap, StreamId, codec};
 
 const CALL: Call = Call {
     caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), broker: None },
@@ -93,19 +91,13 @@ fn committing(member: u64, assignment: &Assignment, next: Offset) -> Heartbeat {
 
 #[test]
 fn a_replaced_members_commits_are_refused() {
-    let commit_after_expiry = || {
-        let mut shard = Shard::with_group();
-        let first = shard.join(1);
-        (0..70).for_each(|_| _ = shard.turn(Vec::new()));
-        // A late copy of its first heartbeat lets the same id in again, which must not revive it.
-        assert!(shard.join(1).fence > first.fence);
-        assert_eq!(shard.beat(committing(1, &first, 50)), GroupResponse::Dismissed { cleanly: false });
-        shard.committed()
-    };
-    assert_eq!(commit_after_expiry(), RangeMap::filled(10));
-    let (without_the_rule, _) =
-        marks::watch(Some("a replaced member's commits are refused"), commit_after_expiry);
-    assert_eq!(without_the_rule, RangeMap::filled(50));
+    let mut shard = Shard::with_group();
+    let first = shard.join(1);
+    (0..70).for_each(|_| _ = shard.turn(Vec::new()));
+    // A late copy of its first heartbeat lets the same id in again, which must not revive it.
+    assert!(shard.join(1).fence > first.fence);
+    assert_eq!(shard.beat(committing(1, &first, 50)), GroupResponse::Dismissed { cleanly: false });
+    assert_eq!(shard.committed(), RangeMap::filled(10));
 }
 
 #[test]

@@ -119,9 +119,7 @@ impl Node {
                 base.links.post(call.caller.node, PeerMessage::Leads(log));
             }
             coordinator.on_request(base.now.instant, call, request, &mut shard.orders);
-            if coordinator.is_held_up(base.now.instant)
-                && marks::rule("a coordinator says that a call is pending")
-            {
+            if coordinator.is_held_up(base.now.instant) {
                 self.answer(call.caller, NodeFrame::Pending(call.id));
             }
             return;

@@ -54,8 +54,7 @@ impl Node {
             }
             PeerMessage::Raft(log @ (LogId::Metadata | LogId::Ledger(_)), message)
                 if let Some(answer) = message.answer_without_replica()
-                    && self.groups().all(|group| group.id() != log)
-                    && marks::rule("a leader that has given up its seat says so when asked") =>
+                    && self.groups().all(|group| group.id() != log) =>
             {
                 self.base.links.post(from, PeerMessage::Raft(log, answer))
             }

@@ -54,7 +54,7 @@ impl<M: StateMachine, Office> Seat<M, Office> {
         if self.replica.is_none() && (wanted.contains(&base.me) || may_be_needed) {
             let mut trust = base.suspicion.trust(self.id, 0, map, &mut base.store);
             // A newcomer is only a learner until it has a log. If it is told that it votes, it has forgotten one.
-            if base.store.log(self.id).last_index() == 0 && marks::rule("a seat without a log is doubted") {
+            if base.store.log(self.id).last_index() == 0 {
                 trust = Trust::Doubted;
             }
             let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut base.around());

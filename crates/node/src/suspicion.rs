@@ -41,13 +41,13 @@ impl Suspicion {
 
     /// Checks a mark that a peer holds of this node. Returns whether that has demoted every log.
     pub fn on_shown(&mut self, mark: Mark, store: &mut Store) -> bool {
-        if store.has_written(mark) || !marks::rule("a peer's mark exposes an old disk") {
+        if store.has_written(mark) {
             return false;
         }
         // A peer may show a mark long after the rollback has been made good.
         let mut lost_boots: Vec<BootId> =
             store.note(LOST_BOOTS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default();
-        if lost_boots.contains(&mark.boot) && marks::rule("one rollback demotes only once") {
+        if lost_boots.contains(&mark.boot) {
             return false;
         }
         let is_news = !self.has_demoted_all;
@@ -76,7 +76,6 @@ impl Suspicion {
     /// this disk. So none is sent until the demotions would survive a crash.
     pub fn may_speak(&self, store: &Store) -> bool {
         store.durable() >= self.demoting_write
-            || !marks::rule("an exposed disk is silent until that is on disk")
     }
 
     /// How far to trust the log `id`, of a group that was planned at that index of the map. If the log is
@@ -85,10 +84,7 @@ impl Suspicion {
         if registered_at(map, store).is_some_and(|registered_at| planned_at > registered_at) {
             return Trust::Fresh;
         }
-        if is_suspect(store)
-            && store.log(id).last_index() == 0
-            && marks::rule("a log that an old disk lacks is doubted")
-        {
+        if is_suspect(store) && store.log(id).last_index() == 0 {
             store.log(id).set_demoted(true);
         }
         if self.strict { Trust::Doubted } else { Trust::Restarted }

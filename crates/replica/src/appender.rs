@@ -74,7 +74,7 @@ impl Appender {
         let producer = batch.session.producer;
         let known = self.ahead.get(&producer).or_else(|| state.producers.get(&producer));
         let expected_seq = known.copied().unwrap_or(0);
-        if batch.first_seq > expected_seq && marks::rule("a leader refuses a gap") {
+        if batch.first_seq > expected_seq {
             marks::reached("batch left a gap");
             return Err(Verdict::Gap { expected_seq });
         }
@@ -82,7 +82,7 @@ impl Appender {
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
         for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(&batch.records).flatten()) {
-            if seq < expected_seq && marks::rule("a leader skips repeated numbers") {
+            if seq < expected_seq {
                 marks::reached("repeated record skipped");
                 continue;
             }
@@ -135,11 +135,7 @@ impl Appender {
         let known = self.keys_ahead.get(&key).map(|(span, _)| *span).or_else(|| state.keys.get(&key));
         let verdict = Span::admit(known, key_seq);
         // However long ago it was first sent, it must not be stored twice, nor called refused.
-        if may_be_stored
-            && draft.may_forget_keys
-            && verdict != Err(Skip::AlreadySaved)
-            && marks::rule("a table that may have forgotten does not judge a record in doubt")
-        {
+        if may_be_stored && draft.may_forget_keys && verdict != Err(Skip::AlreadySaved) {
             return Err(Skip::MayBeForgotten);
         }
         if known.is_none() && draft.refuses_new_keys {
@@ -160,10 +156,9 @@ impl Appender {
         let index = if has_records || !sessions.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
             group.propose(&codec::encode(&Command::Append { sessions, has_key_seqs }), block)
-        } else if marks::rule("a repeat waits for the original") {
-            self.in_flight.back().map_or(0, |last| last.index)
         } else {
-            return self.in_flight.push_front(InFlight { index: 0, since, receipts });
+            // A repeat is answered only when the original has committed.
+            self.in_flight.back().map_or(0, |last| last.index)
         };
         self.in_flight.push_back(InFlight { index, since, receipts });
     }

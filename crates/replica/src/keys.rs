@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Block, Timestamp, marks};
+use tidelog_protocol::{Block, Timestamp};
 
 const HEADER_BYTES: usize = 22;
 const UNDATED: u16 = 1 << 15;
@@ -101,8 +101,8 @@ impl KeyTable {
 
     /// Takes in a committed block, all of whose `key_seq` records the leader has admitted.
     pub fn add(&mut self, block: &Block<'_>) {
-        let is_undated = marks::rule("a key is not dated by its leader's clock");
-        let saved_in_second = if is_undated { self.clock } else { self.clock.max(second_of(block.saved_at)) };
+        // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
+        let (saved_in_second, is_undated) = (self.clock, true);
         for (key, key_seq) in block.iter().filter_map(|(_, record, _)| Some((record.key, record.key_seq?))) {
             let first = self.get(key).map_or(key_seq, |known| known.first);
             self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second, is_undated });

@@ -153,16 +153,14 @@ impl State {
     }
 
     fn inherit(&mut self, piece: &Piece) {
-        if marks::rule("children inherit the key table") {
-            self.keys.inherit(&piece.rows);
-        }
+        self.keys.inherit(&piece.rows);
         self.inherited.insert(piece.source, piece.to.max(self.inherited(piece.source)));
     }
 
     fn abort(&mut self, id: IntentId) {
         self.intent_floor = self.intent_floor.max(id);
         if let Phase::Frozen(intent, _) = &self.phase
-            && (intent.id <= id || !marks::rule("an older thaw leaves a newer freeze alone"))
+            && intent.id <= id
         {
             marks::reached("frozen parent thawed");
             self.phase = Phase::Open;
@@ -171,8 +169,7 @@ impl State {
 
     /// Whether `intent` may still freeze or seal this partition.
     pub fn may_stop_for(&self, intent: IntentId) -> bool {
-        let above_floor = intent > self.intent_floor || !marks::rule("an intent below the floor is ignored");
-        above_floor
+        intent > self.intent_floor
             && match &self.phase {
                 Phase::Open => true,
                 // A partition is in one intent at a time, so a newer one proves that the older was aborted.

@@ -28,7 +28,7 @@ pub struct Glimpse {
     pub content: (Offset, Digest),
 }
 
-/// Judged here too, so that switching the group's own rule off changes what it does and not what is seen.
+/// Judged here too, so that a mistake in the group's own judgement changes what it does and not what is seen.
 fn leading_term(group: &Group) -> Option<u64> {
     group.leading_term().filter(|term| *term == group.applied().term)
 }

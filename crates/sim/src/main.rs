@@ -34,9 +34,6 @@ struct Args {
     /// Show what happens: `info` for faults and decisions, `debug` for records too, `trace` for every frame.
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "debug", conflicts_with = "count")]
     trace: Option<String>,
-    /// Switch this safety rule off, to see a check fail without it.
-    #[arg(long, value_name = "RULE")]
-    without: Option<String>,
     /// Report how often each rare branch ran.
     #[arg(long)]
     marks: bool,
@@ -78,9 +75,9 @@ fn search(args: &Args) -> Tally {
     let work = || {
         while let Some(nth) = Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|nth| *nth < args.count) {
             let seed = args.seed.wrapping_add(nth);
-            let run = watched(args.without.as_deref(), || random::simulate(seed));
+            let run = watched(|| random::simulate(seed));
             let mut tally = tally.lock().expect("no thread panics while it counts");
-            report_failure(args, seed, &run);
+            report_failure(seed, &run);
             tally.add(run);
             if tally.failures >= args.max_failures {
                 taken.store(args.count, Ordering::Relaxed);
@@ -92,11 +89,10 @@ fn search(args: &Args) -> Tally {
     tally.into_inner().expect("no thread panics while it counts")
 }
 
-fn report_failure(args: &Args, seed: u64, run: &Run<Summary>) {
+fn report_failure(seed: u64, run: &Run<Summary>) {
     let Err(violation) = &run.verdict else { return };
-    let without = args.without.as_ref().map_or(String::new(), |rule| format!(" --without '{rule}'"));
     println!("seed {seed} fails at {:.6} s: {violation}", run.ended_at.0 as f64 / 1e6);
-    println!("  replay: {}{without}", random::replay_command(seed));
+    println!("  replay: {}", random::replay_command(seed));
 }
 
 impl Tally {

@@ -28,11 +28,11 @@ thread_local! {
     static LAST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
-/// Runs `simulation`, with at most one safety rule switched off.
-pub fn watched<T>(broken_rule: Option<&str>, simulation: impl FnOnce() -> Checked<T>) -> Run<T> {
+/// Runs `simulation`, and counts the rare branches that it reaches.
+pub fn watched<T>(simulation: impl FnOnce() -> Checked<T>) -> Run<T> {
     record_panics();
     LAST_PANIC.set(Some(String::new()));
-    let (result, marks) = marks::watch(broken_rule, || panic::catch_unwind(AssertUnwindSafe(simulation)));
+    let (result, marks) = marks::watch(|| panic::catch_unwind(AssertUnwindSafe(simulation)));
     let detail = LAST_PANIC.take().unwrap_or_default();
     let verdict = result.unwrap_or(Err(Violation { promise: Promise::Sanity, detail }));
     Run { verdict, ended_at: trace::now(), marks }

@@ -83,7 +83,7 @@ fn a_forced_seal_in_mid_reshard_keeps_all_that_survived() {
     let mut reached = Marks::new();
     for (reshard, victim) in [(split, 1), (split, 3), (merge, 1), (merge, 2), (merge, 3)] {
         for (seed, after_ms) in (victim * 100..).zip((0..20).map(Some).chain([None; 4])) {
-            let run = watched(None, || lose_a_majority(seed, reshard, PartitionId(victim), after_ms));
+            let run = watched(|| lose_a_majority(seed, reshard, PartitionId(victim), after_ms));
             assert_eq!(run.verdict, Ok(()), "{reshard:?}, losing p{victim} after {after_ms:?} ms");
             run.marks.into_iter().for_each(|(mark, count)| *reached.entry(mark).or_default() += count);
         }

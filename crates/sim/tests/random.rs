@@ -6,7 +6,7 @@ use tidelog_sim::watched;
 #[test]
 fn the_first_seeds_keep_every_promise() {
     for seed in 0..40 {
-        if let Err(violation) = watched(None, || simulate(seed)).verdict {
+        if let Err(violation) = watched(|| simulate(seed)).verdict {
             panic!("seed {seed}: {violation}\nreplay: {}", replay_command(seed));
         }
     }
@@ -15,7 +15,7 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn a_seed_replays_exactly() {
     let run = |seed| {
-        let run = watched(None, || simulate(seed));
+        let run = watched(|| simulate(seed));
         (run.verdict, run.ended_at, run.marks)
     };
     for seed in 40..50 {
@@ -27,7 +27,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_panic_is_reported_like_any_other_failure() {
-    let violation = watched::<()>(None, || panic!("out of range")).verdict.unwrap_err();
+    let violation = watched::<()>(|| panic!("out of range")).verdict.unwrap_err();
     assert!(
         violation.detail.contains("random.rs") && violation.detail.contains("out of range"),
         "{violation}"

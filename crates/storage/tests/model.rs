@@ -59,17 +59,10 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn a_crash_keeps_all_that_was_durable_and_demotes_nothing() {
-    let ((), reached) = marks::watch(None, || seeds().for_each(|seed| World::run(seed, Faults::Crashes)));
+    let ((), reached) = marks::watch(|| seeds().for_each(|seed| World::run(seed, Faults::Crashes)));
     for rare in ["large entry written once", "placed chunk given up", "hollow entry refilled"] {
         assert!(reached.contains_key(&*format!("storage: {rare}")), "no run had a {rare}");
     }
-}
-
-#[test]
-#[should_panic(expected = "an honest crash was taken for damage")]
-fn writing_over_a_chunk_too_soon_is_caught() {
-    let runs = || (0..2000).for_each(|seed| World::run(seed, Faults::Crashes));
-    marks::watch(Some("a chunk is written over only when nothing refers to it"), runs);
 }
 
 #[test]

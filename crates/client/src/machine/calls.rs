@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{CallId, ClientFrame, Refusal, Request, Response};
-use tidelog_protocol::{Instant, Random, marks};
+use tidelog_protocol::{Instant, Random};
 
 use super::Backoff;
 
@@ -83,10 +83,8 @@ impl Calls {
     /// The answers to later calls may be queued behind this one. Asking again, here or of another
     /// node, would only lengthen the queue.
     pub fn on_answer(&mut self, now: Instant, id: CallId) {
-        if marks::rule("a call is not repeated while earlier ones are being answered") {
-            for (_, call) in self.open.range_mut(id..).filter(|(_, call)| call.is_awaited) {
-                (call.due, call.asked_at) = (call.due.max(now + ANSWER_WITHIN), Some(now));
-            }
+        for (_, call) in self.open.range_mut(id..).filter(|(_, call)| call.is_awaited) {
+            (call.due, call.asked_at) = (call.due.max(now + ANSWER_WITHIN), Some(now));
         }
     }
 
@@ -106,8 +104,7 @@ impl Calls {
     pub fn ask(&mut self, now: Instant, conn: ConnId, random: &mut Random, net: &mut dyn Network) -> Instant {
         let awaited =
             self.open.values().filter(|call| call.askings() > 1 && call.is_awaited && call.due > now);
-        let is_limited = marks::rule("only so many calls are repeated at a time");
-        let mut room = if is_limited { MAX_REPEATS.saturating_sub(awaited.count()) } else { usize::MAX };
+        let mut room = MAX_REPEATS.saturating_sub(awaited.count());
         let mut due: Vec<_> = self.open.iter_mut().filter(|(_, call)| call.due <= now).collect();
         due.sort_by_key(|(_, call)| call.due);
         for (id, call) in due {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{Founding, Identity, Refusal};
-use tidelog_protocol::{ClusterId, Digest, codec, marks};
+use tidelog_protocol::{ClusterId, Digest, codec};
 
 /// The most voters that a metadata group starts with.
 const MAX_VOTERS: usize = 5;
@@ -34,9 +34,6 @@ fn founders(nodes: &[Identity]) -> Vec<&Identity> {
     let mut left: Vec<_> = nodes.iter().collect();
     left.sort_by_key(|node| (&node.member.address, node.member.id));
     left.dedup();
-    if !marks::rule("founders are chosen far apart") {
-        return left.into_iter().take(MAX_VOTERS).collect();
-    }
     let mut chosen = Vec::new();
     while chosen.len() < MAX_VOTERS {
         let crowding = |n: &usize| PLACES.map(|place| neighbours(place, left[*n], &chosen));

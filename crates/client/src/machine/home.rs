@@ -289,7 +289,7 @@ impl Home {
     fn on_verdict(&mut self, now: Instant, verdict: &Verdict) {
         let Verdict::Committed { is_strained, .. } = verdict else { return };
         self.useful_at = Some(now);
-        if *is_strained && marks::rule("a client is slow to move in a strained cluster") {
+        if *is_strained {
             self.strained_until = now + STRAIN_REMEMBERED;
         }
     }
@@ -380,8 +380,7 @@ impl Home {
 
     /// Moves on from a node that is silent. If it has yet to speak at all, it still may.
     fn pass_over(&mut self, net: &mut dyn Network) {
-        let is_kept = !self.has_spoken && marks::rule("a dial that is late is left open");
-        match self.link.take_if(|_| is_kept) {
+        match self.link.take_if(|_| !self.has_spoken) {
             Some(link) => self.latecomers.keep(link, self.opened_at, net),
             None => self.hang_up(net),
         }

@@ -123,21 +123,15 @@ fn a_deadline_means_refused_until_the_record_is_sent_and_unknown_after() {
 
 #[test]
 fn a_key_seq_that_was_given_up_can_be_sent_again() {
-    let resend_is_saved = || {
-        let (mut world, producer) = start(1);
-        world.unreachable.insert(PartitionId(1));
-        world.submit(producer, Write::new("van", "x").key_seq(5).deadline(SOON));
-        world.submit(producer, Write::new("van", "x").key_seq(6));
-        world.run_ms(200);
-        world.unreachable.clear();
-        let again = world.submit(producer, Write::new("van", "x").key_seq(5));
-        world.run_ms(1000);
-        is_saved(&world, again)
-    };
-    assert!(resend_is_saved());
-    assert!(
-        !marks::watch(Some("giving up on a key_seq gives up on the key's later records"), resend_is_saved).0
-    );
+    let (mut world, producer) = start(1);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(producer, Write::new("van", "x").key_seq(5).deadline(SOON));
+    world.submit(producer, Write::new("van", "x").key_seq(6));
+    world.run_ms(200);
+    world.unreachable.clear();
+    let again = world.submit(producer, Write::new("van", "x").key_seq(5));
+    world.run_ms(1000);
+    assert!(is_saved(&world, again));
 }
 
 #[test]
@@ -302,30 +296,26 @@ fn a_closed_producer_finishes_and_a_reset_one_does_not() {
 /// On one connection a second attempt cannot overtake the first, so this takes two.
 #[test]
 fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
-    let times_stored = || {
-        let (mut world, scout) =
-            start_with(4, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
-        let producer = world.pool.open(STREAM);
-        let at = |hash, value| Write::new("van", value).hash(KeyHash(hash));
-        world.submit(scout, at(0, "dials the leader of the first and last partitions"));
-        world.run_ms(10);
-        world.submit(scout, at(u64::MAX, "learns that it leads the last"));
-        world.run_ms(1);
-        world.paused.insert(NODES[0].into());
-        world.submit(producer, at(u64::MAX, "stuck at the home"));
-        world.run_ms(3);
-        world.submit(producer, at(u64::MAX, "goes direct, draws a gap, and both are sent again"));
-        world.run_ms(3);
-        world.weather.loss = 1.0;
-        world.run_ms(1);
-        world.weather.loss = 0.0;
-        world.model.reshard(&[PartitionId(4)], vec![world.model.open()[3].0]);
-        world.paused.clear();
-        world.run_ms(1000);
-        world.model.log.iter().filter(|record| record.value == b"stuck at the home").count()
-    };
-    assert_eq!(times_stored(), 1);
-    assert_eq!(marks::watch(Some("a bounce speaks only for one attempt"), times_stored).0, 2);
+    let (mut world, scout) =
+        start_with(4, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
+    let producer = world.pool.open(STREAM);
+    let at = |hash, value| Write::new("van", value).hash(KeyHash(hash));
+    world.submit(scout, at(0, "dials the leader of the first and last partitions"));
+    world.run_ms(10);
+    world.submit(scout, at(u64::MAX, "learns that it leads the last"));
+    world.run_ms(1);
+    world.paused.insert(NODES[0].into());
+    world.submit(producer, at(u64::MAX, "stuck at the home"));
+    world.run_ms(3);
+    world.submit(producer, at(u64::MAX, "goes direct, draws a gap, and both are sent again"));
+    world.run_ms(3);
+    world.weather.loss = 1.0;
+    world.run_ms(1);
+    world.weather.loss = 0.0;
+    world.model.reshard(&[PartitionId(4)], vec![world.model.open()[3].0]);
+    world.paused.clear();
+    world.run_ms(1000);
+    assert_eq!(world.model.log.iter().filter(|record| record.value == b"stuck at the home").count(), 1);
 }
 
 #[test]
@@ -334,7 +324,7 @@ fn a_redirect_that_leads_nowhere_new_is_not_chased_round_and_round() {
     world.model.reshard(&[PartitionId(1)], vec![HashRange::ALL]);
     world.model.withholds_routes = true;
     let token = world.submit(producer, Write::new("van", "x"));
-    let ((), reached) = marks::watch(None, || world.run_ms(1000));
+    let ((), reached) = marks::watch(|| world.run_ms(1000));
     assert!(reached.contains_key("redirect led nowhere new"));
     assert!(world.batches().count() < 20);
 

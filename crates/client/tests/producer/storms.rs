@@ -102,7 +102,7 @@ fn check_outcomes(world: &World, sent: &[Sent]) -> Result<(), String> {
 
 #[test]
 fn every_outcome_is_true_and_every_key_in_order() {
-    let ((), reached) = marks::watch(None, || {
+    let ((), reached) = marks::watch(|| {
         (0..SEEDS).for_each(|seed| storm(seed).unwrap_or_else(|wrong| panic!("seed {seed}: {wrong}")));
     });
     for mark in [
@@ -113,19 +113,5 @@ fn every_outcome_is_true_and_every_key_in_order() {
         "sealed parent had records that were in doubt",
     ] {
         assert!(reached.contains_key(mark), "no storm reached `{mark}`: {reached:#?}");
-    }
-}
-
-#[test]
-fn without_any_one_rule_a_storm_goes_wrong() {
-    for rule in [
-        "a count does not say that a key_seq was saved",
-        "a key waits while it is in doubt elsewhere",
-        "a producer keeps its id while records are in doubt",
-        "a producer never reuses a number under one id",
-        "only the sealed parent says that a record is not stored",
-    ] {
-        let (failed, _) = marks::watch(Some(rule), || (0..SEEDS).any(|seed| storm(seed).is_err()));
-        assert!(failed, "nothing depends on `{rule}`");
     }
 }

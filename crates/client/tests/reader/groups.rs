@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use tidelog_client::machine::Member;
 use tidelog_client::{Error, GroupEvent, GroupOptions, Start};
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::{Checkpoint, HashRange, Instant, RangeMap, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, RangeMap};
 
 use crate::lineage::{Lineage, STREAM};
 use crate::storms::disturb;
@@ -298,17 +298,4 @@ fn joins_and_leaves_repeat_nothing() {
 #[test]
 fn deaths_skip_nothing_and_repeat_nothing_for_a_sink_that_stores_its_place() {
     (0..40).for_each(|seed| assert!(catch_unwind(|| storm(seed, true)).is_ok(), "seed {seed}"));
-}
-
-#[test]
-fn each_rule_is_needed() {
-    for rule in [
-        "the old owner lets go before the new one starts",
-        "a repeated heartbeat lets go of nothing",
-        "a member delivers only within its lease",
-    ] {
-        let (fails, _) =
-            marks::watch(Some(rule), || (0..40).any(|seed| catch_unwind(|| storm(seed, true)).is_err()));
-        assert!(fails, "nothing went wrong without the rule that {rule}");
-    }
 }

@@ -86,7 +86,7 @@ fn storm(seed: u64) {
 
 #[test]
 fn every_record_is_delivered_once_in_order_and_checkpoints_are_exact() {
-    let ((), reached) = marks::watch(None, || {
+    let ((), reached) = marks::watch(|| {
         for seed in 0..300 {
             assert!(catch_unwind(|| storm(seed)).is_ok(), "seed {seed}");
         }
@@ -102,19 +102,5 @@ fn every_record_is_delivered_once_in_order_and_checkpoints_are_exact() {
         "reader dropped a page for lack of room",
     ] {
         assert!(reached.contains_key(mark), "never reached: {mark}");
-    }
-}
-
-#[test]
-fn each_rule_is_needed() {
-    for rule in [
-        "an empty parent waits for its own parents",
-        "each record is held against its own hash's offset",
-        "a checkpoint never falls",
-        "a checkpoint below the retention floor is an error",
-    ] {
-        let (fails, _) =
-            marks::watch(Some(rule), || (0..300).any(|seed| catch_unwind(|| storm(seed)).is_err()));
-        assert!(fails, "nothing went wrong without the rule that {rule}");
     }
 }

@@ -64,8 +64,7 @@ impl Group {
                 if around.reluctant || peers.is_slow(self.me) { RETRY.end } else { Duration::ZERO };
             self.stand_at = now.max(self.stands_aside_until) + STAGGER * ahead as u32 + courtesy + reluctance;
             // Rivals that reach different voters may have the same place in the order, and would tie for ever.
-            if self.raw.raft.state == StateRole::Candidate && marks::rule("a split vote is settled by chance")
-            {
+            if self.raw.raft.state == StateRole::Candidate {
                 self.stand_at = self.stand_at + around.random.random_range(Duration::ZERO..RETRY.start);
             }
         }
@@ -83,14 +82,12 @@ impl Group {
         let (peers, age) = (&*around.peers, around.now.instant - self.term_began.1);
         let has_had_time = |node| {
             age >= peers.sync_time(node).saturating_mul(SYNCS_AN_ELECTION)
-                && (age >= peers.round_trip(node).saturating_mul(TRIPS_AN_ELECTION)
-                    || !marks::rule("an election is given time for its messages"))
+                && age >= peers.round_trip(node).saturating_mul(TRIPS_AN_ELECTION)
         };
         let could_vote = |node| (node == self.me || peers.is_reachable(node)) && has_had_time(node);
         self.leader().is_none()
             && self.last().term < self.raw.raft.term
             && !(has_had_time(self.me) && self.members.has_majority(could_vote))
-            && marks::rule("an election is given time for its syncs")
     }
 
     pub(super) fn reaches_a_majority(&self, peers: &dyn Peers) -> bool {
@@ -110,7 +107,6 @@ impl Group {
     fn cannot_feed(&self, follower: NodeId) -> bool {
         let Some(unreadable) = self.raw.store().unreadable_from.get() else { return false };
         self.raw.raft.prs().get(follower.0).is_some_and(|progress| progress.next_idx == unreadable)
-            && marks::rule("a leader that cannot read what its majority needs resigns")
     }
 
     /// Whether it has gone without a leader for longer than an election takes. The others may well have one.
@@ -125,11 +121,7 @@ impl Group {
         let is_as_bad =
             |node| if peers.has_stalled(leader) { peers.has_stalled(node) } else { peers.is_slow(node) };
         let is_quick = |node| (node == self.me || peers.is_reachable(node)) && !is_as_bad(node);
-        peers.is_slow(leader)
-            && !around.reluctant
-            && is_quick(self.me)
-            && self.members.has_majority(is_quick)
-            && marks::rule("followers depose a slow leader")
+        peers.is_slow(leader) && !around.reluctant && is_quick(self.me) && self.members.has_majority(is_quick)
     }
 
     /// Under load, the word to take over often comes with a commit that has yet to be applied.
@@ -170,16 +162,14 @@ impl Group {
 
     /// `node` has turned work away. If this replica cannot hear its successor, nothing else would tell it.
     pub fn ask_if_still_leading(&self, node: NodeId, peers: &mut dyn Peers) {
-        if self.leader() == Some(node)
-            && marks::rule("a leader that turns work away is asked if it still leads")
-        {
+        if self.leader() == Some(node) {
             self.send(node, Body::StillLeading, peers);
         }
     }
 
     /// A leader that loses its majority resigns in silence, and may still be in reach of some followers.
     pub(super) fn on_still_leading(&self, follower: NodeId, peers: &mut dyn Peers) {
-        if !self.is_leader() && marks::rule("a leader that has resigned says so when asked") {
+        if !self.is_leader() {
             self.send(follower, Body::Resigned, peers);
         }
     }
@@ -189,9 +179,7 @@ impl Group {
         // Its own membership must be current, and the library wins a one-voter election on the spot.
         let settled = self.applied.index == log.committed && log.persisted == log.last_index();
         // A learner may have the longest log, and voters that have restarted then back no other.
-        let is_eligible = self.members.voters.contains(&self.me)
-            || (self.members.learner == Some(self.me)
-                && marks::rule("a learner with the longest log may stand"));
+        let is_eligible = self.members.voters.contains(&self.me) || self.members.learner == Some(self.me);
         is_eligible && settled && self.may_back(self.last(), peers)
     }
 
@@ -203,7 +191,6 @@ impl Group {
             && self.raw.raft.state == StateRole::PreCandidate
             && (last, rival) > (self.last(), self.me)
             && self.may_back(last, peers)
-            && marks::rule("of two whose trial votes cross, one withdraws")
         {
             self.forget_leader();
             self.stand_at = now + round_trip.min(RETRY.end) * TRIPS_AN_ELECTION;
@@ -222,10 +209,7 @@ impl Group {
         if trial {
             self.note_not_leading(candidate);
             // A heartbeat would not bring this news if the followers that it knows of have all left since.
-            if self.is_leader()
-                && last.term > self.raw.raft.term
-                && marks::rule("a candidate's later entry ends an old leader's term")
-            {
+            if self.is_leader() && last.term > self.raw.raft.term {
                 self.raw.raft.become_follower(last.term, raft::INVALID_ID);
             }
             if self.is_leader() {
@@ -233,9 +217,7 @@ impl Group {
                 return false;
             }
             // Over a link that flaps, its followers lose it by turns, and there is always one to stand up for it.
-            if self.leader().is_some_and(|leader| peers.was_lately_lost(leader))
-                && marks::rule("a leader that was lately lost is not defended")
-            {
+            if self.leader().is_some_and(|leader| peers.was_lately_lost(leader)) {
                 self.forget_leader();
             }
             // One cut-off replica must not depose a leader that the others can reach.

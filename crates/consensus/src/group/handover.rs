@@ -52,8 +52,7 @@ impl Group {
     /// while a quick voter among them may yet catch up.
     pub(super) fn hand_over_to_one_of(&mut self, heirs: &[NodeId], around: &Surroundings<'_>) -> bool {
         let is_quick = |heir: &NodeId| around.peers.is_reachable(*heir) && !around.peers.is_slow(*heir);
-        let is_choosy = heirs.iter().any(|heir| self.members.voters.contains(heir) && is_quick(heir))
-            && marks::rule("a departing leader waits for a quick successor");
+        let is_choosy = heirs.iter().any(|heir| self.members.voters.contains(heir) && is_quick(heir));
         heirs
             .iter()
             .filter(|heir| !is_choosy || is_quick(heir))
@@ -63,9 +62,6 @@ impl Group {
     /// A leader that gives up too soon lengthens its log, and so spoils the election that it has asked for.
     /// But a successor is not waited for if only its own disk is slow.
     fn handover_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
-        if !marks::rule("a handover is given time for its syncs") {
-            return HANDOVER_TIME;
-        }
         let sync_time = peers.sync_time(self.me).min(peers.sync_time(successor));
         HANDOVER_TIME + HANDOVER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_HANDOVER))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
-use tidelog_protocol::{Instant, codec, marks};
+use tidelog_protocol::{Instant, codec};
 
 use super::Group;
 use super::confirming::Rounds;
@@ -90,10 +90,7 @@ impl Group {
 
     /// Followers depose a stalled leader. It has nothing more to send them, and may not hear its successor.
     fn check_if_deposed(&mut self, now: Instant) {
-        if self.has_stalled_disk(now)
-            && now >= self.tenure().no_check_before
-            && marks::rule("a stalled leader asks whether it has been deposed")
-        {
+        if self.has_stalled_disk(now) && now >= self.tenure().no_check_before {
             self.tenure().no_check_before = now + CHECK_EVERY;
             self.raw.ping();
         }

@@ -54,9 +54,6 @@ impl Group {
     /// Whether a majority of `next` has taken an entry that was made in order to ask. A voter that has just died
     /// seems current for a while, and the one that leaves might be all that keeps the group alive.
     fn call_the_roll(&mut self, next: &Membership) -> bool {
-        if !marks::rule("a spare voter leaves only once the others have answered") {
-            return true;
-        }
         let Some(index) = self.tenure().roll_call else {
             self.propose_members(self.members.clone());
             let tenure = self.tenure();
@@ -95,11 +92,7 @@ impl Group {
 
     /// Tells a node that is looking for the group that it is no member, if that is so.
     pub(super) fn dismiss_if_removed(&self, node: NodeId, peers: &mut dyn Peers) {
-        let is_durable = || {
-            self.members_are_vouched_for
-                || !marks::rule("a removed voter keeps its log until its removal is durable")
-        };
-        if !self.members.contains(node) && is_durable() {
+        if !self.members.contains(node) && self.members_are_vouched_for {
             self.send(node, Body::Dismissed { index: self.applied.index }, peers);
         }
     }
@@ -107,9 +100,7 @@ impl Group {
     /// Tells a node that still counts this replica as a voter that its removal is committed. Nobody else may
     /// know, and if its log is the longest, it could then neither stand nor vote.
     pub(super) fn say_if_removed(&self, node: NodeId, peers: &mut dyn Peers) {
-        if !self.members.contains(self.me)
-            && marks::rule("a removed voter says what it knows to be committed")
-        {
+        if !self.members.contains(self.me) {
             self.send(node, Body::Committed(self.applied), peers);
         }
     }
@@ -126,8 +117,6 @@ impl Group {
 
     /// Whether the group has gone on without this replica, so that nobody needs to hear from it.
     pub fn is_dismissed(&self) -> bool {
-        let stands =
-            |index| index >= self.log.last_index() || !marks::rule("a later entry voids a dismissal");
-        self.dismissed_at.is_some_and(stands) && !self.is_leader()
+        self.dismissed_at.is_some_and(|index| index >= self.log.last_index()) && !self.is_leader()
     }
 }

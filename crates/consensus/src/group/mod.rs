@@ -215,7 +215,7 @@ impl Group {
     /// change what is allowed, so until then the owner must not decide anything.
     pub fn leading_term(&self) -> Option<u64> {
         let term = self.raw.raft.term;
-        let informed = self.applied.term == term || !marks::rule("a new leader applies earlier terms first");
+        let informed = self.applied.term == term;
         (self.is_leader() && informed).then_some(term)
     }
 

@@ -90,7 +90,7 @@ impl Group {
         let probed_again = &mut self.tenure().nudges.probed_again;
         let is_first = !probed_again.contains(&follower);
         probed_again.extend(is_first.then_some(follower));
-        is_first || !marks::rule("a probe is repeated once a nudge at most")
+        is_first
     }
 
     /// Messages get lost, and a heartbeat's answer makes Raft send what is missing.
@@ -102,8 +102,7 @@ impl Group {
         for (follower, progress) in self.wanting(peers) {
             let idle = nudges.count_idle(follower, progress);
             let is_due = idle.is_power_of_two() || idle.is_multiple_of(SPARSEST_NUDGES);
-            stalled |=
-                idle > 0 && (is_due || !marks::rule("a follower that stands still is nudged less and less"));
+            stalled |= idle > 0 && is_due;
             if progress.state == ProgressState::Snapshot && idle > 0 && idle.is_multiple_of(SNAPSHOT_NUDGES) {
                 lost_snapshots.push(follower);
             }

@@ -133,11 +133,7 @@ impl Group {
     }
 
     fn release_synced(&mut self, around: &mut Surroundings<'_>) {
-        let durable = if marks::rule("only what is synced is acknowledged") {
-            around.store.durable()
-        } else {
-            u64::MAX
-        };
+        let durable = around.store.durable();
         while let Some(synced) = self.unsynced.pop_front_if(|waiting| waiting.write <= durable) {
             self.raw.on_persist_ready(synced.ready);
             self.transmit(synced.messages, around.peers);

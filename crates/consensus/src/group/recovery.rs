@@ -11,7 +11,7 @@ use crate::{Membership, Peers, Surroundings, Trust};
 impl Group {
     pub(super) fn start_with(&mut self, trust: Trust, now: Instant) {
         let doubted = trust == Trust::Doubted || self.log.is_demoted();
-        if doubted || (trust == Trust::Restarted && marks::rule("a replica inquires after every start")) {
+        if doubted || trust == Trust::Restarted {
             self.inquiry =
                 Some(Inquiry::begin(self.me, doubted, self.log.lost(), self.newest_members(), now));
         }
@@ -40,9 +40,7 @@ impl Group {
     pub fn on_peer_restarted(&mut self, node: NodeId) {
         self.note_not_leading(node);
         let next_index = self.last().index + 1;
-        if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0)
-            && marks::rule("a leader forgets what an old boot acknowledged")
-        {
+        if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0) {
             // The library never lowers a match index by itself.
             *progress = raft::Progress::new(next_index, super::MAX_APPENDS_IN_FLIGHT);
         }
@@ -83,7 +81,6 @@ impl Group {
 
     fn falls_short_for(&self, member: NodeId) -> bool {
         self.demands.get(&member).is_some_and(|(demand, _)| self.last() < *demand)
-            && marks::rule("a candidate does not count on a doubted replica that will not back it")
     }
 
     /// Whether `member` takes no entries, because it is doubted and has yet to hear from everybody.
@@ -91,7 +88,6 @@ impl Group {
         self.demands
             .get(&member)
             .is_some_and(|(demand, at)| *demand == NOTHING_WILL_DO && now - *at < DEMAND_LASTS)
-            && marks::rule("a leader does not count on a doubted replica that is not listening")
     }
 
     /// Only a replica that is listening takes part in Raft.
@@ -151,10 +147,7 @@ impl Group {
         if term > raft.term {
             raft.become_follower(term, raft::INVALID_ID);
         }
-        if raft.vote == raft::INVALID_ID
-            && raft.term > 0
-            && marks::rule("the highest term counts as voted in")
-        {
+        if raft.vote == raft::INVALID_ID && raft.term > 0 {
             raft.vote = self.me.0;
         }
     }
@@ -167,7 +160,7 @@ impl Group {
                 if !inquiry.has_asked(from) {
                     self.send(from, Body::Inquire { demand: inquiry.demand() }, peers);
                 }
-                !marks::rule("a replica acknowledges nothing until it knows the term")
+                false
             }
             _ => self.replay_at == Instant::NEVER,
         }
@@ -201,5 +194,5 @@ impl Group {
 
 /// A member whose disk has stalled neither stands nor votes, and may have nothing of this group's waiting to show it.
 fn is_able(node: NodeId, peers: &dyn Peers) -> bool {
-    peers.is_reachable(node) && !(peers.has_stalled(node) && marks::rule("nobody waits for a stalled node"))
+    peers.is_reachable(node) && !peers.has_stalled(node)
 }

@@ -97,7 +97,6 @@ impl Agenda {
     pub fn has_failed_handover(&self, now: Instant, partition: PartitionId) -> bool {
         let backoff = |rest: &Rest| self.policy.rest * HANDOVER_BACKOFF.pow(rest.failed_handovers);
         self.rests.get(&partition).is_some_and(|rest| now - rest.handed_over_at < backoff(rest))
-            && marks::rule("a handover that fails is tried less and less")
     }
 
     /// Who is taking the partition over. Reports would say so only after the next few ticks, each of which
@@ -140,7 +139,7 @@ impl Agenda {
         for intent in map.intents() {
             let inherited = Watch { demand_at: now + self.policy.demand_after / 3, is_manual: false };
             let watch = self.watches.entry(intent.id).or_insert(inherited);
-            if now >= watch.demand_at && marks::rule("the controller demands a decision") {
+            if now >= watch.demand_at {
                 marks::reached("controller demanded a decision");
                 watch.demand_at = now + self.policy.demand_after / 3;
                 orders.push(Order::DemandDecision(intent.clone()));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId, marks};
+use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
 
 use super::census::Fitness;
 use super::placement::Placer;
@@ -64,7 +64,7 @@ impl Balancer {
 
 fn is_cheap_to_move(survey: &Survey, partition: &Partition) -> bool {
     let mut up = partition.replicas.iter().filter_map(|id| survey.census.latest(survey.now, survey.map, *id));
-    up.all(|heard| heard.report.sync_time <= QUICK_SYNC) || !marks::rule("balance waits for quick disks")
+    up.all(|heard| heard.report.sync_time <= QUICK_SYNC)
 }
 
 fn move_replica(

@@ -4,7 +4,7 @@
 //! its age is judged by the earliest. With three clocks both are the median. With two, there is no telling which
 //! is right, and history is kept the longer.
 
-use tidelog_protocol::{Instant, Now, TimeOfDay, Timestamp, marks};
+use tidelog_protocol::{Instant, Now, TimeOfDay, Timestamp};
 
 /// The last reading that had enough witnesses. It runs on from there by the monotonic clock.
 #[derive(Debug, Default)]
@@ -19,14 +19,12 @@ impl Clock {
         }
         times.sort_unstable();
         let (earliest, latest) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
-        let latest =
-            if marks::rule("a seal is dated by the later of two clocks") { latest } else { earliest };
         self.0 = Some((now, TimeOfDay { earliest, latest }));
     }
 
     /// Until it is, nothing may be sealed or deleted by what it says.
     pub fn is_set(&self) -> bool {
-        self.0.is_some() || !marks::rule("a seal is not dated by one clock")
+        self.0.is_some()
     }
 
     /// The controller's own clock stands in until this one [is set](Self::is_set).

@@ -3,7 +3,7 @@
 //! A partition's age counts from its seal, by the nodes' common [clock](super::clock). Records therefore live
 //! somewhat longer than was asked, and never shorter because one clock is wrong.
 
-use tidelog_protocol::{PartitionId, Retention, marks};
+use tidelog_protocol::{PartitionId, Retention};
 
 use super::survey::Survey;
 use crate::Change;
@@ -36,7 +36,7 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
         let is_misdated = entry.sealed_at > survey.time.latest;
         if is_surplus && age >= survey.policy.linger {
             newest = Some(entry.partition.id);
-        } else if !(is_misdated && marks::rule("a date in the future does not hold retention up")) {
+        } else if !is_misdated {
             break;
         }
     }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use tidelog_protocol::{LogId, NodeId, marks};
+use tidelog_protocol::{LogId, NodeId};
 
 use super::census::Fitness;
 use super::exposure::Exposure;
@@ -74,9 +74,7 @@ impl Seating<'_, '_> {
     fn replace(&self, leaver: NodeId, actual: &[NodeId]) -> Option<Vec<NodeId>> {
         let stayers = self.without(leaver);
         let voters = self.with_newcomer(&stayers).or((stayers.len() >= FEWEST_VOTERS).then_some(stayers))?;
-        let keeps_seat = self.exposure.of(&voters) > self.exposure.of(actual)
-            && self.is_awaited(leaver)
-            && marks::rule("a silent voter's seat does not go to a zone that would then be needed");
+        let keeps_seat = self.exposure.of(&voters) > self.exposure.of(actual) && self.is_awaited(leaver);
         (!keeps_seat).then_some(voters)
     }
 
@@ -107,7 +105,7 @@ impl Seating<'_, '_> {
             voters = self.with_newcomer(&voters)?;
         }
         let can_finish = voters.iter().all(|voter| survey.is_steady(*voter)) && exposure.of(&voters) == 0;
-        let next = voters.get(..=wanted.len()).filter(|_| can_finish && marks::rule("a group grows back"))?;
+        let next = voters.get(..=wanted.len()).filter(|_| can_finish)?;
         Some((next.to_vec(), "it has fewer than it was founded with"))
     }
 
@@ -121,7 +119,7 @@ impl Seating<'_, '_> {
         if wanted.len() > MOST_VOTERS {
             return Some((stayers, "it has too many"));
         }
-        let is_exposed = exposure.of(wanted) > 0 && marks::rule("votes leave a zone that a majority needs");
+        let is_exposed = exposure.of(wanted) > 0;
         if !is_exposed && survey.spread(wanted) >= wanted.len().min(exposure.zones) {
             return None;
         }
@@ -150,10 +148,7 @@ impl Seating<'_, '_> {
         };
         // A wiped voter's successor takes that voter's seat, and no other. Or the next wipe would cost two votes.
         let address = |id: &NodeId| survey.map.member(*id).map(|member| &member.address);
-        let succeeds_a_stayer = |id: &NodeId| {
-            stayers.iter().any(|stayer| address(stayer) == address(id))
-                && marks::rule("a wiped voter's successor takes no other's seat")
-        };
+        let succeeds_a_stayer = |id: &NodeId| stayers.iter().any(|stayer| address(stayer) == address(id));
         let nodes = survey.map.nodes().map(|node| node.member.id);
         let newcomer = nodes
             .filter(|id| !succeeds_a_stayer(id))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, NodeId, marks};
+use tidelog_protocol::{Instant, NodeId};
 
 use crate::{Map, Policy, Report, STARVED_LATENESS};
 
@@ -105,6 +105,5 @@ fn starved(up: &[&Report]) -> impl Iterator<Item = NodeId> {
     all.sort_unstable();
     let typical = all.get(all.len() / 2).copied().unwrap_or_default();
     let limit = STARVED_LATENESS.max(typical.saturating_mul(STARVED_FACTOR));
-    let late = up.iter().filter(move |it| it.lateness > limit);
-    late.map(|it| it.member.id).filter(|_| marks::rule("a starved node is shunned on its own word"))
+    up.iter().filter(move |it| it.lateness > limit).map(|it| it.member.id)
 }

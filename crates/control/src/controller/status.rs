@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
-use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, marks};
+use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 
 use super::census::Fitness;
 use super::survey::Survey;
@@ -100,9 +100,7 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
         map.nodes().filter(|it| is_fit(&it.member.id)).map(|it| &it.zone).collect::<BTreeSet<_>>().len();
     // It was placed while a zone was away, and rolls once that zone's nodes are steady.
     let is_crowded = |replicas: &[NodeId]| {
-        survey.spread(replicas) < replicas.len().min(zones)
-            && replicas.iter().all(is_fit)
-            && marks::rule("a cluster is not healthy while replicas share a zone for no reason")
+        survey.spread(replicas) < replicas.len().min(zones) && replicas.iter().all(is_fit)
     };
     for lineage in map.lineages() {
         let stream = &lineage.stream;

@@ -88,8 +88,7 @@ impl Map {
             None => vec![*partition],
         };
         let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();
-        let gap = if marks::rule("a forced seal leaves a gap in the offsets") { OFFSET_GAP } else { 0 };
-        let start = Ending::start_after(&endings).saturating_add(gap);
+        let start = Ending::start_after(&endings).saturating_add(OFFSET_GAP);
         let succeed = |((id, ending), replicas): ((_, _), &Vec<_>)| {
             self.succeed(id, ending, (start, replicas), *at, applied)
         };

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{Checkpoint, Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
-use tidelog_protocol::{RangeMap, Stream, marks};
+use tidelog_protocol::{RangeMap, Stream};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -116,7 +116,7 @@ impl Lineage {
         let Some(ending) = &partition.ending else { return };
         self.sealed_bytes = self.sealed_bytes.saturating_sub(ending.bytes);
         // An empty partition takes no record with it, so it must not expire anyone's checkpoint.
-        if ending.offset > partition.start && marks::rule("retention keeps a floor") {
+        if ending.offset > partition.start {
             self.floor.raise(partition.range, ending.offset);
         }
     }

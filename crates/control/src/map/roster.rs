@@ -88,7 +88,7 @@ impl Roster {
             marks::reached("node superseded");
             predecessor.superseded = true;
             // Nobody can call off its drain now, and its disk may yet be put back.
-            predecessor.draining &= !marks::rule("a drain ends when its node is superseded");
+            predecessor.draining = false;
             let predecessor = predecessor.member.id;
             self.retire(index, predecessor);
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, Contact, Members, NodeFrame, Response};
-use tidelog_protocol::{Instant, Member, marks};
+use tidelog_protocol::{Instant, Member};
 
 use crate::Node;
 use crate::base::Base;
@@ -46,10 +46,8 @@ impl Node {
         }
         (bulletin.members, bulletin.was_cut_off) = (staying().cloned().collect(), is_cut_off);
         bulletin.next_at = now + PAUSE_A_CLIENT * bulletin.askers.len() as u32;
-        if marks::rule("clients are told of new nodes") {
-            let calls: Vec<_> = bulletin.askers.values().copied().collect();
-            calls.into_iter().for_each(|call| self.name_members(call));
-        }
+        let calls: Vec<_> = bulletin.askers.values().copied().collect();
+        calls.into_iter().for_each(|call| self.name_members(call));
     }
 
     /// Clients should not have to wait for the next round of chores to hear this.
@@ -61,9 +59,7 @@ impl Node {
 
     /// A strained node is late in hearing its peers, and clients that moved would only add to the load.
     fn is_cut_off(&self) -> bool {
-        !self.base.links.reaches_most_voters()
-            && !self.is_strained()
-            && marks::rule("a node tells its clients that it is cut off")
+        !self.base.links.reaches_most_voters() && !self.is_strained()
     }
 
     fn name_members(&mut self, call: Call) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
-use tidelog_protocol::{Member, PartitionId, marks};
+use tidelog_protocol::{Member, PartitionId};
 use tidelog_replica::{Errand, Question, Task};
 
 use crate::Node;
@@ -62,7 +62,6 @@ impl Node {
     fn is_map_catching_up(&self) -> bool {
         self.base.now.instant - self.started_at < CATCHING_UP_TIME
             && registered_at(self.map.map(), &self.base.store).is_none()
-            && marks::rule("a node that has just started gives out no routes")
     }
 
     fn ask(&mut self, call: Call, partition: PartitionId, question: Question) {

@@ -21,7 +21,6 @@ impl Links {
     /// Bulky messages go to a peer one at a time, since Raft's must wait behind them.
     pub fn admit_bulk(&mut self, node: NodeId, bytes: usize) -> bool {
         self.links.get_mut(&node).is_none_or(|link| link.admit_bulk(bytes))
-            || !marks::rule("bulky answers are relayed one at a time")
     }
 
     /// The memory held by what waits to be sent.

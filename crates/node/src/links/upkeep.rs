@@ -1,8 +1,8 @@
 //! Looking over all the links, as time passes and as the map changes.
 
 use tidelog_control::Map;
+use tidelog_protocol::NodeId;
 use tidelog_protocol::net::Network;
-use tidelog_protocol::{NodeId, marks};
 
 use super::{Interest, LinkEvent, Links};
 
@@ -97,15 +97,13 @@ impl Links {
         let has_restarted = |node, boot| map.node(node).is_some_and(|it| it.boot != boot && !it.superseded);
         let due = self.witnessed.iter().filter(|(node, mark)| has_restarted(**node, mark.boot));
         let due = due.map(|(node, _)| *node).filter(|node| !self.seems_lost(*node)).take(SHOWINGS);
-        if marks::rule("a witness comes forward unasked") {
-            due.collect::<Vec<_>>().into_iter().for_each(|node| self.check(node));
-        }
+        due.collect::<Vec<_>>().into_iter().for_each(|node| self.check(node));
     }
 
     /// A shunned node has no work to be judged by. So it keeps a few peers timing it, and stays shunned for
     /// as long as it is slow.
     pub fn stay_under_observation(&mut self) {
-        if self.shunned.contains(&self.me.id) && marks::rule("a shunned node goes on being timed") {
+        if self.shunned.contains(&self.me.id) {
             let observers: Vec<_> = self.connected().take(OBSERVERS).collect();
             observers.into_iter().for_each(|node| _ = self.link(node, Interest::Raft));
         }

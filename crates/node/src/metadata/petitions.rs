@@ -42,7 +42,7 @@ impl Node {
         let is_adrift = seat.group().is_some_and(|group| group.is_adrift(self.base.now.instant));
         let detour = || {
             let voter = self.base.likely_leader(LogId::Metadata, seat.wanted());
-            voter.filter(|_| is_adrift && hops == 0 && marks::rule("a petition goes round a cut link"))
+            voter.filter(|_| is_adrift && hops == 0)
         };
         let next = seat.route(&self.base).or_else(guide).or_else(detour);
         match next.filter(|next| *next != self.base.me && hops < MAX_HOPS) {

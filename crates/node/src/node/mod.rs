@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tidelog_archive::Archive;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Instant, Member, Now, Random, frame, marks};
+use tidelog_protocol::{Instant, Member, Now, Random, frame};
 use tidelog_replica::Feeds;
 use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
@@ -115,11 +115,7 @@ impl Node {
             commit_waits: CommitWaits::new(),
             lateness: Lateness::default(),
             buffered_bytes: 0,
-            excused_bytes: if marks::rule("what a start replays leaves room for new records") {
-                usize::MAX
-            } else {
-                0
-            },
+            excused_bytes: usize::MAX,
             was_reluctant: false,
             started_at: now.instant,
             strained_until: now.instant,

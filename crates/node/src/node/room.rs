@@ -1,7 +1,5 @@
 //! Whether the node has room for more records, by its [budget](crate::budget).
 
-use tidelog_protocol::marks;
-
 use super::Node;
 use crate::budget::SMALL_BATCH_BYTES;
 
@@ -13,12 +11,7 @@ impl Node {
     pub(crate) fn has_room_to_lead(&self, batch_bytes: usize, is_idle: bool) -> bool {
         let (store, held_bytes) = (&self.base.store, self.buffered_bytes + self.partitions.waiting_bytes);
         let fits = held_bytes < self.budget.to_trickle() || batch_bytes <= SMALL_BATCH_BYTES;
-        let may_trickle = || {
-            is_idle
-                && fits
-                && !store.is_writing()
-                && marks::rule("an idle partition may always take one batch")
-        };
+        let may_trickle = || is_idle && fits && !store.is_writing();
         !store.is_full() && (held_bytes < self.budget.to_lead() || may_trickle())
     }
 

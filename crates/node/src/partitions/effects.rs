@@ -1,7 +1,7 @@
 //! Advancing replicas, and doing what they ask.
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::{Instant, Intent, NodeId, PartitionId, TimeOfDay, marks};
+use tidelog_protocol::{Instant, Intent, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
@@ -133,8 +133,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         intent: map.intent_of(id),
         void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
         key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
-        had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry)
-            && marks::rule("a stream remembers that its keys could once expire"),
+        had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
         time,
         is_published: replica.is_final() && !is_open(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_consensus::Group;
 use tidelog_control::Standing;
-use tidelog_protocol::{Instant, PartitionId, marks};
+use tidelog_protocol::{Instant, PartitionId};
 
 use crate::Node;
 use crate::message::PeerMessage;
@@ -21,13 +21,10 @@ impl Node {
             Standing::Open(partition) | Standing::Sealed(partition) => Some(partition.clone()),
             Standing::Reserved(intent, _) => intent.offspring(0).find(|child| child.id == id),
             // The damage has taken the map back too. This is called again when the map gets that far.
-            Standing::Unborn if marks::rule("damage is kept in mind until the map knows the file") => return,
-            Standing::Unborn | Standing::Gone => None,
+            Standing::Unborn => return,
+            Standing::Gone => None,
         };
-        let is_wiped = |node| {
-            self.map.map().node(node).is_some_and(|it| it.superseded)
-                && marks::rule("a holder that has been wiped is asked last")
-        };
+        let is_wiped = |node| self.map.map().node(node).is_some_and(|it| it.superseded);
         match partition {
             Some(partition) => self.archive.want(&partition, is_wiped),
             None => self.archive.forget(id),
@@ -40,8 +37,7 @@ impl Node {
         }
         let (now, limit) = (self.base.now.instant, self.started_at + RECOVERY_FIRST_FOR);
         let is_recovering = now < limit && self.groups().any(Group::is_recovering);
-        let gives_way = is_recovering && marks::rule("the check after a start gives way to recovery");
-        self.archive.put_off_checking(if gives_way { limit } else { now });
+        self.archive.put_off_checking(if is_recovering { limit } else { now });
         self.archive.on_sync_time(self.base.links.syncs.times(now, false).write);
         let mut messages = Vec::new();
         let wake_at = self.archive.turn(now, &mut self.base.store, &mut messages);
@@ -54,9 +50,6 @@ impl Node {
     /// How many files this node cannot yet speak for. Until its map is newer than its start, it cannot even
     /// tell which it should have.
     pub(crate) fn unchecked_files(&self) -> usize {
-        if !marks::rule("a node that starts is not healthy until it has checked its files") {
-            return 0;
-        }
         let is_map_old = registered_at(self.map.map(), &self.base.store).is_none();
         self.archive.unchecked().max(is_map_old.into())
     }

@@ -80,7 +80,6 @@ impl Node {
         // Left in silence for as long as slow disks take, the producer would move home, and miss its receipts.
         if let (Task::Write(batch), Some(1..)) = (&errand.task, entries_in_flight)
             && errand.is_probe()
-            && marks::rule("a leader says that a probe is pending")
         {
             let receipt = Receipt { session: batch.session, verdict: Verdict::Pending };
             self.answer(errand.caller, NodeFrame::Receipt(receipt));

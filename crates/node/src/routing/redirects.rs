@@ -40,7 +40,7 @@ impl Node {
                 Verdict::Sealed { next_seq, routes: self.routes_for(&batch) }
             }
             // Nobody else has seen this batch, so nobody need be asked whether they stored it.
-            _ if batch.fresh && (is_at_home || !marks::rule("only the home node bounces a batch")) => {
+            _ if batch.fresh && is_at_home => {
                 Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
             }
             // A forced seal may have lost records that readers saw, so its file cannot say "not stored".

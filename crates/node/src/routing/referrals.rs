@@ -7,7 +7,7 @@
 use rand::seq::IndexedRandom;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{Call, NodeFrame, Receipt, Verdict};
-use tidelog_protocol::{Address, NodeId, marks};
+use tidelog_protocol::{Address, NodeId};
 use tidelog_replica::{Errand, Task};
 
 use crate::Node;
@@ -49,7 +49,7 @@ impl Node {
 
     /// A strained node is late in hearing its peers, and clients that dialled would only add to the load.
     fn may_refer(&self) -> bool {
-        !self.is_strained() && marks::rule("a node refers clients across a cut")
+        !self.is_strained()
     }
 }
 

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{LogId, NodeId, codec, marks};
+use tidelog_protocol::{LogId, NodeId, codec};
 use tidelog_replica::Errand;
 
 use crate::base::Base;
@@ -24,7 +24,7 @@ impl Base {
     /// the likeliest way round.
     pub fn post_to_member(&mut self, to: NodeId, members: &[NodeId], message: impl Fn() -> PeerMessage) {
         self.post_or_detour(to, message());
-        if self.needs_detour(to) && marks::rule("a signal reaches a leader by way of its followers") {
+        if self.needs_detour(to) {
             for via in members {
                 if self.links.is_reachable(*via) {
                     self.links
@@ -35,7 +35,7 @@ impl Base {
     }
 
     fn needs_detour(&self, to: NodeId) -> bool {
-        !self.links.is_reachable(to) && marks::rule("signals and answers take a detour round a cut link")
+        !self.links.is_reachable(to)
     }
 
     /// The same as [`post_or_detour`](Self::post_or_detour), for a message that has been through this many others already.
@@ -82,16 +82,15 @@ impl Base {
     /// One of the other `members`, for an errand that any would pass on. It is drawn from those that look best.
     pub fn any_other(&mut self, members: &[NodeId]) -> Option<NodeId> {
         let Self { me, links, random, .. } = self;
-        let heeds_refusals = marks::rule("a node that has turned an errand away is asked last");
         members.iter().copied().filter(|node| node != me && links.is_reachable(*node)).min_by_key(|node| {
-            let turned_away_at = links.turned_away_at(*node).filter(|_| heeds_refusals);
+            let turned_away_at = links.turned_away_at(*node);
             (links.is_overdue(*node), turned_away_at, links.is_slow(*node), random.random::<u32>())
         })
     }
 
     /// A neighbour, for an errand whose home reaches no replica. Only the home's own links may be at fault.
     pub fn way_round(&mut self, errand: &Errand) -> Option<NodeId> {
-        if !errand.is_at_home() || !marks::rule("a home that reaches no replica asks a neighbour") {
+        if !errand.is_at_home() {
             return None;
         }
         self.any_other(&self.links.connected().collect::<Vec<_>>())

@@ -1,6 +1,6 @@
 //! A replica's last duties: settling records in doubt, naming its children, and becoming a file.
 
-use tidelog_protocol::{Ending, Partition, ProducerId, marks};
+use tidelog_protocol::{Ending, Partition, ProducerId};
 use tidelog_storage::Store;
 
 use super::Replica;
@@ -23,8 +23,7 @@ impl Replica {
 
     /// How many of a session's numbers are in the partition. Only a final replica may say.
     pub fn final_count(&self, producer: ProducerId) -> Option<u64> {
-        let may_say = self.is_final() || !marks::rule("only a sealed replica settles a doubt");
-        may_say.then(|| self.state.producers.get(&producer).copied().unwrap_or(0))
+        self.is_final().then(|| self.state.producers.get(&producer).copied().unwrap_or(0))
     }
 
     /// The children, as this replica's own log tells of them, which is before the map does.

@@ -93,10 +93,8 @@ impl Replica {
         self.commit(around, effects);
         if let Self { spec, tuning, state, group, lead: Some(lead), .. } = self {
             let now = around.now.instant;
-            lead.resharding.advance(
-                around.now.wall,
-                &mut Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects },
-            );
+            let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
+            lead.resharding.advance(&mut turn);
         }
         self.state.keys.note_changes(self.lead.as_ref().is_some_and(|lead| lead.resharding.is_bequeathing()));
         self.serve_waiting(outlook, around, effects);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_consensus::{Group, Round, Surroundings};
+use tidelog_consensus::Surroundings;
 use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
 use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
@@ -50,11 +50,9 @@ impl Replica {
     }
 
     pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let is_settled = |(round, _): &mut (Round, Errand), group: &Group| {
-            group.is_confirmed(*round) || !marks::rule("only a confirmed leader tells the end")
-        };
         while let Some(lead) = &mut self.lead
-            && let Some((_, errand)) = lead.confirming.pop_front_if(|asked| is_settled(asked, &self.group))
+            && let Some((_, errand)) =
+                lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
         {
             match &errand.task {
                 Task::Ask(id, _, question) if self.may_tell_end() => {
@@ -74,11 +72,7 @@ impl Replica {
 
     /// A frozen parent cannot know whether the merged child is already taking writes.
     fn may_tell_end(&self) -> bool {
-        match self.state.phase {
-            Phase::Open => true,
-            Phase::Frozen(..) => !marks::rule("a frozen parent tells no end"),
-            Phase::Reserved | Phase::Sealed(..) => false,
-        }
+        self.state.phase == Phase::Open
     }
 
     /// Whether it leads, and has proposed a step of a reshard that is not yet applied.
@@ -87,8 +81,10 @@ impl Replica {
     }
 
     fn takes_writes(&self) -> bool {
-        let is_held = self.is_in_mid_step() && marks::rule("nothing is appended behind a seal in flight");
-        self.lead.is_some() && !is_held && self.state.phase == Phase::Open && self.group.can_propose()
+        self.lead.is_some()
+            && !self.is_in_mid_step()
+            && self.state.phase == Phase::Open
+            && self.group.can_propose()
     }
 
     pub(super) fn serve_waiting(
@@ -111,7 +107,7 @@ impl Replica {
             }
         }
         self.hold_time = HOLD_TIME;
-        if self.takes_writes() && marks::rule("a queue is given time for its syncs") {
+        if self.takes_writes() {
             self.hold_time = HOLD_TIME.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
         }
         while let Some((_, errand)) = self.waiting.pop_front_if(|(since, _)| *since + self.hold_time <= now) {
@@ -138,8 +134,7 @@ impl Replica {
     fn gathering_ends(&self, around: &Surroundings<'_>) -> Option<Instant> {
         let (since, _) = self.waiting.front()?;
         let sync_time = around.peers.sync_time(around.store.node());
-        (sync_time >= SLOW_SYNC && marks::rule("records do not gather for a whole slow commit"))
-            .then(|| *since + sync_time / 2)
+        (sync_time >= SLOW_SYNC).then(|| *since + sync_time / 2)
     }
 
     fn has_room_for_an_entry(&self, around: &Surroundings<'_>) -> bool {

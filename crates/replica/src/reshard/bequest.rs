@@ -57,8 +57,7 @@ impl Heir {
         let first_at = self.in_flight.map_or(now, |(first_at, _)| first_at);
         let patience =
             (self.last_piece_took * 2).max(now - first_at).clamp(*PATIENCE.start(), *PATIENCE.end());
-        let backs_off = marks::rule("a slow heir is sent its piece less and less often");
-        self.in_flight = Some((first_at, now + if backs_off { patience } else { *PATIENCE.start() }));
+        self.in_flight = Some((first_at, now + patience));
     }
 }
 
@@ -127,8 +126,7 @@ impl Bequest {
     /// The followers must also have answered since the reshard began. Behind a one-way cut they would commit the
     /// stop under another leader, who cannot reach the other partitions.
     pub fn is_nearly_done(&self, turn: &Turn<'_>) -> bool {
-        let is_followed = turn.group.is_confirmed(self.round)
-            || !marks::rule("a parent hears from its followers before it stops writes");
+        let is_followed = turn.group.is_confirmed(self.round);
         is_followed && self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
     }
 
@@ -161,7 +159,6 @@ impl Bequest {
 
     fn piece(&self, heir: &Heir, max_bytes: usize, turn: &Turn<'_>) -> Piece {
         let (keys, (base, changes)) = (&turn.state.keys, self.left_for(heir, turn));
-        let changes = if marks::rule("the key table's changes follow its copy") { changes } else { &[] };
         let base = keys.rows_in(base).map(|row| (row, row.bytes()));
         let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), heir.reached, 0);
         for (row, length) in base.chain(changes.iter().map(|place| (keys.row_at(*place), 1))) {

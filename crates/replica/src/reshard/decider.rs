@@ -168,11 +168,7 @@ impl Attempt {
     fn step_for(&self, decision: Option<&Decision>, has_bequeathed: bool) -> Step {
         let unopened = self.children().any(|child| !self.opened.contains(&child));
         match decision {
-            Some(Decision::Sealed(_))
-                if unopened && marks::rule("children open before the seal is published") =>
-            {
-                Step::Opening
-            }
+            Some(Decision::Sealed(_)) if unopened => Step::Opening,
             Some(_) => Step::Reporting,
             None if !has_bequeathed => Step::Preparing,
             None if self.others().any(|other| !self.prepared.contains(&other)) => Step::Preparing,

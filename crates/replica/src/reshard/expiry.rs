@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, TimeOfDay, Timestamp, marks};
+use tidelog_protocol::{Instant, TimeOfDay, Timestamp};
 
 use super::Turn;
 use crate::state::{Command, Phase};
@@ -23,7 +23,7 @@ pub(super) struct Expiry {
 }
 
 impl Expiry {
-    pub fn advance(&mut self, wall: Timestamp, turn: &Turn<'_>) -> Option<Command> {
+    pub fn advance(&mut self, turn: &Turn<'_>) -> Option<Command> {
         let Some(life) = turn.outlook.key_expiry.filter(|_| !turn.state.keys.encoded().is_empty()) else {
             self.sweep_at = None;
             return None;
@@ -33,7 +33,7 @@ impl Expiry {
         }
         self.sweep_at = Some(turn.now + LEAST_PAUSE);
         let is_undisturbed = turn.outlook.intent.is_none() && turn.state.phase == Phase::Open;
-        let time = usable_time(wall, life, turn).filter(|_| is_undisturbed)?;
+        let time = usable_time(life, turn).filter(|_| is_undisturbed)?;
         self.sweep_at = Some(turn.now + LEAST_PAUSE.max(life / SWEEPS_A_LIFE));
         let silent_since = Timestamp(time.earliest.0.saturating_sub(life.as_millis() as u64));
         let sweep = Command::SweepKeys { now: time.latest, silent_since };
@@ -46,11 +46,6 @@ impl Expiry {
 }
 
 /// Dates never go back, so one from far in the future would stop the table's expiry until then.
-fn usable_time(wall: Timestamp, life: Duration, turn: &Turn<'_>) -> Option<TimeOfDay> {
-    if !marks::rule("keys expire by the cluster's clock") {
-        return Some(TimeOfDay { earliest: wall, latest: wall });
-    }
-    turn.outlook.time.filter(|time| {
-        time.latest - time.earliest <= life || !marks::rule("no key is dated while two clocks are far apart")
-    })
+fn usable_time(life: Duration, turn: &Turn<'_>) -> Option<TimeOfDay> {
+    turn.outlook.time.filter(|time| time.latest - time.earliest <= life)
 }

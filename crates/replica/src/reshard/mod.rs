@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_consensus::Group;
-use tidelog_protocol::{Instant, Intent, PartitionId, Timestamp, codec};
+use tidelog_protocol::{Instant, Intent, PartitionId, codec};
 
 use self::bequest::Bequest;
 use self::child::AsChild;
@@ -92,14 +92,14 @@ impl Resharding {
         }
     }
 
-    pub fn advance(&mut self, wall: Timestamp, turn: &mut Turn<'_>) {
+    pub fn advance(&mut self, turn: &mut Turn<'_>) {
         self.mind_bequest(turn);
         let bequest = self.bequest.as_ref();
         let wanted = [
             self.child.advance(turn),
             self.partner.advance(bequest, turn),
             self.decider.advance(bequest, turn),
-            self.expiry.advance(wall, turn),
+            self.expiry.advance(turn),
         ];
         if let Some(command) = wanted.into_iter().flatten().next()
             && turn.group.can_propose()

@@ -47,9 +47,8 @@ impl AsPartner {
         {
             turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
         }
-        let has_waited_long = self.press_for_decision(intent, turn);
-        if is_void(intent.id, turn) || (has_waited_long && !marks::rule("a frozen parent never thaws alone"))
-        {
+        self.press_for_decision(intent, turn);
+        if is_void(intent.id, turn) {
             return Some(Command::Abort(intent.id));
         }
         self.obey(Some(intent.id), turn)
@@ -76,16 +75,14 @@ impl AsPartner {
         }
     }
 
-    fn press_for_decision(&mut self, intent: &Intent, turn: &mut Turn<'_>) -> bool {
+    fn press_for_decision(&mut self, intent: &Intent, turn: &mut Turn<'_>) {
         self.press.take_if(|(id, _)| *id != intent.id);
         let (_, at) = self.press.get_or_insert((intent.id, turn.now + PATIENCE));
-        let due = turn.now >= *at;
-        if due {
+        if turn.now >= *at {
             marks::reached("frozen parent pressed for a decision");
             *at = turn.now + REPEAT_EVERY;
             turn.signal(intent, intent.decider, Signal::Decide(intent.clone()));
         }
-        due
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -95,10 +92,7 @@ impl AsPartner {
 
 /// Whether the map says that the intent which froze this partition was aborted.
 fn is_void(frozen_by: IntentId, turn: &Turn<'_>) -> bool {
-    let is_this =
-        |void| void == frozen_by || !marks::rule("the map's word voids only the freeze that it is about");
-    let is_void =
-        turn.outlook.void_freeze.is_some_and(is_this) && marks::rule("a frozen parent asks the map");
+    let is_void = turn.outlook.void_freeze == Some(frozen_by);
     if is_void {
         marks::reached("frozen parent learnt of the abort from the map");
     }

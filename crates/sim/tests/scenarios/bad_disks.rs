@@ -84,23 +84,18 @@ fn refuses_without(s: &mut Stage, a: usize, kept: Kept) {
 #[test]
 fn a_copied_folder_does_not_elect_a_laggard() {
     for kept in EVERY_KIND {
-        Scenario::of(3, 1)
-            .needs("a doubted replica hears every member")
-            .needs("a copied folder is suspected")
-            .needs("what damage touched is demoted")
-            .reaches("demoted replica caught up")
-            .play(|s| {
-                let [a, b, _] = roll_back(s, kept, Restoration::Files, Witness::None);
-                s.start(b);
-                refuses_without(s, a, kept);
-            });
+        Scenario::of(3, 1).reaches("demoted replica caught up").play(|s| {
+            let [a, b, _] = roll_back(s, kept, Restoration::Files, Witness::None);
+            s.start(b);
+            refuses_without(s, a, kept);
+        });
     }
 }
 
 #[test]
 fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
     for kept in EVERY_KIND {
-        Scenario::of(3, 1).needs("a peer's mark exposes an old disk").play(|s| {
+        Scenario::of(3, 1).play(|s| {
             let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Witness::Lagging);
             s.start(b);
             refuses_without(s, a, kept);
@@ -110,7 +105,7 @@ fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
 
 #[test]
 fn an_exposed_disk_loses_power_before_it_has_noted_that() {
-    Scenario::of(3, 1).needs("an exposed disk is silent until that is on disk").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Witness::Lagging);
         s.start(b);
         s.stall_disk(b, ms(500));
@@ -123,34 +118,31 @@ fn an_exposed_disk_loses_power_before_it_has_noted_that() {
 
 #[test]
 fn a_witness_comes_forward_after_the_rollback_has_been_made_good() {
-    Scenario::of(4, 1)
-        .with_stream(|stream| stream.replicas = 3)
-        .needs("one rollback demotes only once")
-        .play(|s| {
-            let [a, b, c] = s.members(P1);
-            let (witness, backup) = (s.outsider(P1), s.back_up(b));
-            s.save(Van(1));
-            s.create("more");
-            s.wait(secs(3));
-            s.kill(witness);
-            s.restore(b, &backup, Restoration::Blocks);
-            s.start(b);
-            s.wait(secs(1));
-            s.kill(b);
-            s.start(b);
-            s.wait(secs(1));
-            s.cut_power(a);
-            s.start(witness);
-            s.wait(secs(1));
-            s.kill(c);
-            s.start(c);
-            s.save(Van(1));
-        });
+    Scenario::of(4, 1).with_stream(|stream| stream.replicas = 3).play(|s| {
+        let [a, b, c] = s.members(P1);
+        let (witness, backup) = (s.outsider(P1), s.back_up(b));
+        s.save(Van(1));
+        s.create("more");
+        s.wait(secs(3));
+        s.kill(witness);
+        s.restore(b, &backup, Restoration::Blocks);
+        s.start(b);
+        s.wait(secs(1));
+        s.kill(b);
+        s.start(b);
+        s.wait(secs(1));
+        s.cut_power(a);
+        s.start(witness);
+        s.wait(secs(1));
+        s.kill(c);
+        s.start(c);
+        s.save(Van(1));
+    });
 }
 
 #[test]
 fn a_witness_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
-    Scenario::of(8, 1).needs("a witness comes forward unasked").play(|s| {
+    Scenario::of(8, 1).play(|s| {
         let [b, a, _] = s.members(P1);
         let (witness, backup) = (s.outsider(P1), s.back_up(b));
         s.write_through(witness);
@@ -178,7 +170,7 @@ fn a_witness_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
 #[test]
 fn a_leaders_majority_rests_on_an_old_disk_that_cannot_hear_everybody() {
     let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
-    scenario.needs("a leader does not count on a doubted replica that is not listening").play(|s| {
+    scenario.play(|s| {
         let [leader, loyal, old, c, d] = s.members(P1);
         let backup = s.back_up(old);
         s.save(Van(1));
@@ -193,7 +185,7 @@ fn a_leaders_majority_rests_on_an_old_disk_that_cannot_hear_everybody() {
 
 #[test]
 fn an_old_disk_has_never_heard_of_the_partition() {
-    Scenario::of(3, 1).needs("a log that an old disk lacks is doubted").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
         let child = s.rolled(P1);
         let [a, b, c] = s.members(child);
@@ -231,49 +223,42 @@ fn strict_recovery_survives_a_rollback_that_leaves_no_trace() {
 
 #[test]
 fn the_only_witness_restarts_and_forgets() {
-    Scenario::of(3, 1)
-        .needs("a replica inquires after every start")
-        .needs("no vote goes to a log behind the best answer")
-        .play(|s| {
-            let [a, b, c] = s.members(P1);
-            s.kill(c);
-            let backup = s.back_up(b);
-            s.save(Van(1));
-            s.cut_power(a);
-            s.restore(b, &backup, Restoration::Blocks);
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, c] = s.members(P1);
+        s.kill(c);
+        let backup = s.back_up(b);
+        s.save(Van(1));
+        s.cut_power(a);
+        s.restore(b, &backup, Restoration::Blocks);
 
-            // Only `c` gets to ask for votes.
-            let candidacies =
-                s.hold(raft_to(Purpose::Stand, P1).from(a).or(raft_to(Purpose::Stand, P1).from(b)));
-            s.cut(&[Host::Node(a)], &[Host::Node(c)]);
-            [a, b, c].into_iter().for_each(|node| s.start(node));
-            s.wait(secs(3));
-            s.lift(candidacies);
-            s.save(Van(1));
-        });
+        // Only `c` gets to ask for votes.
+        let candidacies = s.hold(raft_to(Purpose::Stand, P1).from(a).or(raft_to(Purpose::Stand, P1).from(b)));
+        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.lift(candidacies);
+        s.save(Van(1));
+    });
 }
 
 /// Its word is the only evidence, since it has restarted and forgotten `b`'s marks.
 #[test]
 fn a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("a commit counts, whoever reports it")
-        .play(|s| {
-            let [a, b, dead, c, d] = s.members(P1);
-            s.write_through(a);
-            s.kill(c);
-            s.kill(d);
-            let backup = s.back_up(b);
-            (0..2).for_each(|_| _ = s.save(Van(1)));
-            s.cut_power(a);
-            s.cut_power(dead);
-            s.restore(b, &backup, Restoration::Blocks);
-            s.cut(&[Host::Node(a)], &[Host::Node(c), Host::Node(d)]);
-            [a, b, c, d].into_iter().for_each(|node| s.start(node));
-            let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
-            s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
-        });
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [a, b, dead, c, d] = s.members(P1);
+        s.write_through(a);
+        s.kill(c);
+        s.kill(d);
+        let backup = s.back_up(b);
+        (0..2).for_each(|_| _ = s.save(Van(1)));
+        s.cut_power(a);
+        s.cut_power(dead);
+        s.restore(b, &backup, Restoration::Blocks);
+        s.cut(&[Host::Node(a)], &[Host::Node(c), Host::Node(d)]);
+        [a, b, c, d].into_iter().for_each(|node| s.start(node));
+        let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
+        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+    });
 }
 
 #[test]
@@ -308,7 +293,7 @@ fn an_acknowledgement_outlives_the_disk_that_it_spoke_for() {
 
 #[test]
 fn a_follower_goes_back_under_a_leader_that_stays() {
-    Scenario::of(3, 1).needs("a leader forgets what an old boot acknowledged").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [_, b, c] = s.members(P1);
         let backup = s.back_up(b);
         s.save_everywhere();
@@ -327,7 +312,7 @@ fn a_follower_goes_back_under_a_leader_that_stays() {
 
 #[test]
 fn an_old_disk_meets_the_leader_that_it_helped_to_depose() {
-    Scenario::of(3, 1).needs("a replica acknowledges nothing until it knows the term").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [deposed, b, c] = s.members(P1);
         let backup = s.back_up(b);
         s.isolate(deposed);
@@ -348,38 +333,33 @@ fn an_old_disk_meets_the_leader_that_it_helped_to_depose() {
 
 #[test]
 fn an_old_disk_is_asked_for_a_second_vote_in_one_term() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("the highest term counts as voted in")
-        .play(|s| {
-            let [old, a, b, c, d] = s.members(P1);
-            let stand = || raft_to(Purpose::Stand, P1);
-            s.hold(
-                stand().except(stand().from(a).to(b)).except(stand().from(a).to(d)).except(stand().from(c)),
-            );
-            s.hold(stand().from(c).to(a).or(stand().from(c).to(d)).or(appends(P1).from(c).to(a)));
-            let (second_candidacy, last_vote) =
-                (s.hold(stand().from(c)), s.hold(raft_to(Purpose::Vote, P1).from(d)));
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [old, a, b, c, d] = s.members(P1);
+        let stand = || raft_to(Purpose::Stand, P1);
+        s.hold(stand().except(stand().from(a).to(b)).except(stand().from(a).to(d)).except(stand().from(c)));
+        s.hold(stand().from(c).to(a).or(stand().from(c).to(d)).or(appends(P1).from(c).to(a)));
+        let (second_candidacy, last_vote) =
+            (s.hold(stand().from(c)), s.hold(raft_to(Purpose::Vote, P1).from(d)));
 
-            // `a` has `b`'s vote, and `d`'s is on its way.
-            let (backup, first_vote) = (s.back_up(b), s.copy(raft_to(Purpose::Vote, P1).from(b)));
-            s.kill(old);
-            s.start(old);
-            s.catch(first_vote);
-            s.catch(last_vote);
-            s.wait(ms(1));
-            s.restore(b, &backup, Restoration::Blocks);
-            s.start(b);
-            s.wait(ms(120));
-            s.hold(raft(P1).to(a));
-            s.pause(Host::Node(a));
+        // `a` has `b`'s vote, and `d`'s is on its way.
+        let (backup, first_vote) = (s.back_up(b), s.copy(raft_to(Purpose::Vote, P1).from(b)));
+        s.kill(old);
+        s.start(old);
+        s.catch(first_vote);
+        s.catch(last_vote);
+        s.wait(ms(1));
+        s.restore(b, &backup, Restoration::Blocks);
+        s.start(b);
+        s.wait(ms(120));
+        s.hold(raft(P1).to(a));
+        s.pause(Host::Node(a));
 
-            s.lift(second_candidacy);
-            s.comes_true(ms(600), |world| world.leader_of(P1.into()) == Some(c));
-            s.deliver(last_vote);
-            s.calm();
-            s.wait(ms(100));
-        });
+        s.lift(second_candidacy);
+        s.comes_true(ms(600), |world| world.leader_of(P1.into()) == Some(c));
+        s.deliver(last_vote);
+        s.calm();
+        s.wait(ms(100));
+    });
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn restart_a_leader(s: &mut Stage) -> usize {
 
 #[test]
 fn leaders_are_uneven_while_every_disk_is_slow() {
-    Scenario::of(3, 3).needs("balance waits for quick disks").play(|s| {
+    Scenario::of(3, 3).play(|s| {
         let idle = restart_a_leader(s);
         s.slow_all_disks(ms(300));
         let (votes, began) = (s.count(votes()), s.now());
@@ -40,7 +40,7 @@ fn leaders_are_uneven_while_every_disk_is_slow() {
 
 #[test]
 fn a_leader_hands_over_while_every_disk_is_slow() {
-    Scenario::of(3, 1).needs("a handover is given time for its syncs").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let leader = s.leader(P1);
         s.slow_all_disks(ms(300));
         s.start_traffic();
@@ -56,7 +56,7 @@ fn a_leader_hands_over_while_every_disk_is_slow() {
 
 #[test]
 fn every_handover_to_one_node_fails() {
-    Scenario::of(3, 3).needs("a handover that fails is tried less and less").play(|s| {
+    Scenario::of(3, 3).play(|s| {
         let idle = restart_a_leader(s);
         let acks = PARTITIONS.map(|id| s.hold(acks(id).from(idle)));
         s.save_everywhere();

@@ -24,7 +24,7 @@ fn expect_it_kept(s: &mut Stage) {
 
 #[test]
 fn a_controller_whose_clock_is_slow_is_elected_in_mid_reshard() {
-    Scenario::of(5, 1).with_stream(keep_for_a_day).needs("a seal is not dated by one clock").play(|s| {
+    Scenario::of(5, 1).with_stream(keep_for_a_day).play(|s| {
         let [old, slow, _] = s.members(METADATA);
         let decider = s.leader(P1);
         s.assume(decider != old && decider != slow);
@@ -55,26 +55,21 @@ fn seal_between_two_clocks(s: &mut Stage, skew_ms: i64) {
 
 #[test]
 fn one_of_only_two_clocks_is_slow_at_a_seal() {
-    Scenario::of(3, 1).with_stream(keep_for_a_day).needs("a seal is dated by the later of two clocks").play(
-        |s| {
-            seal_between_two_clocks(s, -YEAR_MS);
-            expect_it_kept(s);
-        },
-    );
+    Scenario::of(3, 1).with_stream(keep_for_a_day).play(|s| {
+        seal_between_two_clocks(s, -YEAR_MS);
+        expect_it_kept(s);
+    });
 }
 
 #[test]
 fn one_of_only_two_clocks_is_fast_at_a_seal() {
-    Scenario::of(3, 1)
-        .with_stream(|stream| stream.retention.age = Some(secs(40)))
-        .needs("a date in the future does not hold retention up")
-        .play(|s| {
-            seal_between_two_clocks(s, YEAR_MS);
-            s.save(Van(1));
-            expect_it_kept(s);
-            let is_deleted = s.comes_true(secs(60), has_expired);
-            s.expect(Promise::Recovery, is_deleted, "retention has stopped for a year");
-        });
+    Scenario::of(3, 1).with_stream(|stream| stream.retention.age = Some(secs(40))).play(|s| {
+        seal_between_two_clocks(s, YEAR_MS);
+        s.save(Van(1));
+        expect_it_kept(s);
+        let is_deleted = s.comes_true(secs(60), has_expired);
+        s.expect(Promise::Recovery, is_deleted, "retention has stopped for a year");
+    });
 }
 
 fn remember_keys_for_a_day(stream: &mut StreamSettings) {
@@ -94,60 +89,52 @@ fn resend_after_a_sweep(s: &mut Stage) {
 
 #[test]
 fn a_leader_whose_clock_is_fast_looks_for_silent_keys() {
-    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).needs("keys expire by the cluster's clock").play(
-        |s| {
-            s.save(numbered());
-            s.wait(secs(2));
-            // A new leader sweeps at once. The old one would not for hours.
-            let [old, fast, _] = s.members(P1);
-            s.skew_clock(Host::Node(fast), YEAR_MS);
-            s.kill(old);
-            let successor = s.successor(P1, old);
-            s.assume(successor == fast);
-            s.start(old);
-            resend_after_a_sweep(s);
-        },
-    );
+    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).play(|s| {
+        s.save(numbered());
+        s.wait(secs(2));
+        // A new leader sweeps at once. The old one would not for hours.
+        let [old, fast, _] = s.members(P1);
+        s.skew_clock(Host::Node(fast), YEAR_MS);
+        s.kill(old);
+        let successor = s.successor(P1, old);
+        s.assume(successor == fast);
+        s.start(old);
+        resend_after_a_sweep(s);
+    });
 }
 
 #[test]
 fn a_leader_whose_clock_is_slow_saves_a_numbered_reading() {
-    Scenario::of(3, 1)
-        .with_stream(remember_keys_for_a_day)
-        .needs("a key is not dated by its leader's clock")
-        .play(|s| {
-            let leader = s.leader(P1);
-            s.skew_clock(Host::Node(leader), -YEAR_MS);
-            s.wait(secs(1));
-            s.save(numbered());
-            s.kill(leader);
-            s.successor(P1, leader);
-            s.start(leader);
-            resend_after_a_sweep(s);
-        });
+    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).play(|s| {
+        let leader = s.leader(P1);
+        s.skew_clock(Host::Node(leader), -YEAR_MS);
+        s.wait(secs(1));
+        s.save(numbered());
+        s.kill(leader);
+        s.successor(P1, leader);
+        s.start(leader);
+        resend_after_a_sweep(s);
+    });
 }
 
 #[test]
 fn a_leader_whose_clock_is_slow_has_never_heard_the_time() {
-    Scenario::of(3, 1)
-        .with_stream(remember_keys_for_a_day)
-        .needs("a key is not dated by its leader's clock")
-        .play(|s| {
-            let [old, slow, _] = s.members(P1);
-            let times = s.hold(Mail::about(|gist| matches!(gist, Gist::Time)));
-            s.skew_clock(Host::Node(slow), -YEAR_MS);
-            s.kill(slow);
-            s.start(slow);
-            s.wait(secs(3));
-            s.kill(old);
-            let (successor, controller) = (s.successor(P1, old), s.successor(METADATA, old));
-            s.assume(successor == slow && controller != slow);
-            s.save(numbered());
-            s.start(old);
-            s.rolled(P1);
-            s.lift(times);
-            resend_after_a_sweep(s);
-        });
+    Scenario::of(3, 1).with_stream(remember_keys_for_a_day).play(|s| {
+        let [old, slow, _] = s.members(P1);
+        let times = s.hold(Mail::about(|gist| matches!(gist, Gist::Time)));
+        s.skew_clock(Host::Node(slow), -YEAR_MS);
+        s.kill(slow);
+        s.start(slow);
+        s.wait(secs(3));
+        s.kill(old);
+        let (successor, controller) = (s.successor(P1, old), s.successor(METADATA, old));
+        s.assume(successor == slow && controller != slow);
+        s.save(numbered());
+        s.start(old);
+        s.rolled(P1);
+        s.lift(times);
+        resend_after_a_sweep(s);
+    });
 }
 
 /// Saves a numbered reading while one node of three is down, and its leader has this skew.
@@ -164,70 +151,58 @@ fn save_between_two_clocks(s: &mut Stage, skew_ms: i64) {
 
 #[test]
 fn a_leader_whose_clock_is_slow_is_one_of_only_two_nodes() {
-    Scenario::of(3, 1)
-        .with_stream(|stream| stream.key_expiry = Some(secs(20)))
-        .needs("a key is not dated by its leader's clock")
-        .play(|s| {
-            save_between_two_clocks(s, -YEAR_MS);
-            s.wait(secs(4));
-            resend_after_a_sweep(s);
-        });
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(20))).play(|s| {
+        save_between_two_clocks(s, -YEAR_MS);
+        s.wait(secs(4));
+        resend_after_a_sweep(s);
+    });
 }
 
 #[test]
 fn a_leader_whose_clock_is_fast_is_one_of_only_two_nodes() {
-    Scenario::of(3, 1)
-        .with_stream(|stream| stream.key_expiry = Some(secs(3)))
-        .needs("no key is dated while two clocks are far apart")
-        .play(|s| {
-            save_between_two_clocks(s, YEAR_MS);
-            s.let_keys_expire(secs(3));
-            s.wait(secs(10));
-            let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
-            let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
-            s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
-        });
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3))).play(|s| {
+        save_between_two_clocks(s, YEAR_MS);
+        s.let_keys_expire(secs(3));
+        s.wait(secs(10));
+        let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
+        let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
+        s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
+    });
 }
 
 #[test]
 fn a_verdict_is_lost_and_the_key_expires_before_the_producer_can_ask_again() {
-    Scenario::of(3, 1)
-        .with_stream(|stream| stream.key_expiry = Some(secs(2)))
-        .needs("a table that may have forgotten does not judge a record in doubt")
-        .play(|s| {
-            s.let_keys_expire(secs(2));
-            let [_, home, _] = s.members(P1);
-            s.write_through(home);
-            s.save(Van(2));
-            let verdicts = s.hold(answers());
-            let write = s.send(numbered());
-            s.wait(secs(8));
-            s.lift(verdicts);
-            s.answer_to(write);
-        });
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(2))).play(|s| {
+        s.let_keys_expire(secs(2));
+        let [_, home, _] = s.members(P1);
+        s.write_through(home);
+        s.save(Van(2));
+        let verdicts = s.hold(answers());
+        let write = s.send(numbered());
+        s.wait(secs(8));
+        s.lift(verdicts);
+        s.answer_to(write);
+    });
 }
 
 #[test]
 fn the_same_when_expiry_is_then_switched_off_and_the_partition_rolls() {
-    Scenario::of(3, 1)
-        .with_stream(|stream| stream.key_expiry = Some(secs(2)))
-        .needs("a stream remembers that its keys could once expire")
-        .play(|s| {
-            s.let_keys_expire(secs(2));
-            let [_, home, _] = s.members(P1);
-            s.write_through(home);
-            s.save(Van(2));
-            let (verdicts, gateway) = (s.hold(answers()), s.gateway());
-            let write = s.send(numbered());
-            s.wait(ms(50));
-            s.pause(gateway);
-            s.lift(verdicts);
-            s.wait(secs(8));
-            s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
-            s.rolled(P1);
-            s.resume(gateway);
-            s.answer_to(write);
-        });
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(2))).play(|s| {
+        s.let_keys_expire(secs(2));
+        let [_, home, _] = s.members(P1);
+        s.write_through(home);
+        s.save(Van(2));
+        let (verdicts, gateway) = (s.hold(answers()), s.gateway());
+        let write = s.send(numbered());
+        s.wait(ms(50));
+        s.pause(gateway);
+        s.lift(verdicts);
+        s.wait(secs(8));
+        s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
+        s.rolled(P1);
+        s.resume(gateway);
+        s.answer_to(write);
+    });
 }
 
 #[test]

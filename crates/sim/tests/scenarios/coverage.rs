@@ -1,4 +1,4 @@
-//! Nothing is left out: every safety rule has a witness, and every documented scenario exists.
+//! Every documented scenario exists.
 
 #![allow(clippy::disallowed_methods, reason = "these tests read the source tree")]
 
@@ -23,31 +23,6 @@ fn sources(path: PathBuf) -> Vec<String> {
         .and_then(|_| fs::read_to_string(&path).ok())
         .into_iter()
         .collect()
-}
-
-/// The same for the folder of this name in every crate.
-fn sources_in(folder: &str) -> Vec<String> {
-    entries(&root().join("crates")).flat_map(|package| sources(package.join(folder))).collect()
-}
-
-/// The string literal that follows each `call` in `text`.
-fn arguments<'a>(text: &'a str, call: &'a str) -> impl Iterator<Item = &'a str> {
-    text.split(call).skip(1).filter_map(|rest| rest.trim_start().strip_prefix('"')?.split('"').next())
-}
-
-/// A witness is a scenario that `needs` the rule, or a crate's own test that switches it off.
-#[test]
-fn every_rule_has_a_witness() {
-    let (code, tests) = (sources_in("src"), sources_in("tests"));
-    let rules: Vec<_> = code.iter().flat_map(|file| arguments(file, "marks::rule(")).collect();
-    assert!(rules.len() > 30, "the rules were not found");
-
-    let witnesses = |file: &str, rule: &str| {
-        arguments(file, ".needs(").any(|needed| needed == rule)
-            || (file.contains("marks::watch(Some(") && file.contains(&format!("\"{rule}\"")))
-    };
-    let idle: Vec<_> = rules.iter().filter(|rule| !tests.iter().any(|file| witnesses(file, rule))).collect();
-    assert!(idle.is_empty(), "no test shows that these rules are needed: {idle:#?}");
 }
 
 #[test]

@@ -63,15 +63,13 @@ fn the_partner_cannot_reach_the_childs_leader() {
 
 #[test]
 fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
-    Scenario::of(5, 2)
-        .needs("signals and answers take a detour round a cut link")
-        .play(|s| cut_at(s, [Leader::Decider, Leader::Child], Step::Sealing));
+    Scenario::of(5, 2).play(|s| cut_at(s, [Leader::Decider, Leader::Child], Step::Sealing));
 }
 
 #[test]
 fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
     let scenario = Scenario::of(12, 1).with_nodes(|node| node.tuning.piece_bytes = 512);
-    scenario.needs("a signal reaches a leader by way of its followers").play(|s| {
+    scenario.play(|s| {
         let decider = s.leader(P1);
         for van in 0..200 {
             s.save(Reading { key_seq: Some(0), ..Van(van).into() });
@@ -93,14 +91,12 @@ fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
 
 #[test]
 fn the_link_to_the_controller_fails_just_as_the_parent_seals() {
-    Scenario::of(5, 2)
-        .needs("a petition goes round a cut link")
-        .play(|s| cut_at(s, [Leader::Decider, Leader::Controller], Step::Sealing));
+    Scenario::of(5, 2).play(|s| cut_at(s, [Leader::Decider, Leader::Controller], Step::Sealing));
 }
 
 #[test]
 fn followers_lose_their_leader_by_turns_and_it_commits_nothing() {
-    Scenario::of(3, 1).needs("a leader that was lately lost is not defended").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [leader, one, other] = s.members(P1);
         s.write_through(one);
         s.save(Van(1));
@@ -119,32 +115,26 @@ fn followers_lose_their_leader_by_turns_and_it_commits_nothing() {
 
 #[test]
 fn a_leader_that_has_resigned_is_still_in_reach_of_one_follower() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("a leader that has resigned says so when asked")
-        .play(|s| {
-            let [leader, _loyal, c, d, dead] = s.members(P1);
-            s.save(Van(1));
-            s.kill(dead);
-            s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
-            s.save(Van(1));
-        });
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [leader, _loyal, c, d, dead] = s.members(P1);
+        s.save(Van(1));
+        s.kill(dead);
+        s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
+        s.save(Van(1));
+    });
 }
 
 #[test]
 fn a_home_hears_the_leader_that_has_resigned_and_not_its_successor() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("a leader that turns work away is asked if it still leads")
-        .play(|s| {
-            let [old, home, new, a, b] = s.members(P1);
-            s.write_through(home);
-            s.save(Van(1));
-            s.hold(raft_to(Purpose::Stand, P1).except(raft(P1).from(new)));
-            s.cut(&[Host::Node(home)], &[Host::Node(new)]);
-            s.cut(&[Host::Node(old)], &[new, a, b].map(Host::Node));
-            s.save(Van(1));
-        });
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [old, home, new, a, b] = s.members(P1);
+        s.write_through(home);
+        s.save(Van(1));
+        s.hold(raft_to(Purpose::Stand, P1).except(raft(P1).from(new)));
+        s.cut(&[Host::Node(home)], &[Host::Node(new)]);
+        s.cut(&[Host::Node(old)], &[new, a, b].map(Host::Node));
+        s.save(Van(1));
+    });
 }
 
 /// Restarts a group of five so that two of its members stand at the same moment, and says which.
@@ -166,7 +156,7 @@ fn set_up_rivals(s: &mut Stage) -> [usize; 2] {
 #[test]
 fn two_candidates_each_think_that_they_are_second_in_line() {
     let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
-    scenario.needs("a split vote is settled by chance").play(|s| {
+    scenario.play(|s| {
         let rivals = set_up_rivals(s);
         // Trial votes are lost until both get theirs at once. Votes that had been held for long would make
         // the links look slow, and the wait for that would break the tie.
@@ -195,7 +185,7 @@ fn two_candidates_get_seconds_of_trial_votes_at_once() {
 
 #[test]
 fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
-    Scenario::of(3, 1).needs("a stalled leader asks whether it has been deposed").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [old, new, other] = s.members(P1);
         s.write_through(old);
         s.save(Van(1));
@@ -211,7 +201,7 @@ fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
 
 #[test]
 fn an_operators_home_is_a_voter_that_cannot_reach_the_controller() {
-    Scenario::of(3, 1).needs("a petition goes round a cut link").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [controller, home, _] = s.members(METADATA);
         s.seat_operator(Some(home));
         s.cut(&[Host::Node(home)], &[Host::Node(controller)]);
@@ -243,7 +233,7 @@ fn most_homes_are_cut_off_from_the_few_nodes_that_matter() {
 
 #[test]
 fn most_homes_are_cut_off_from_the_controller() {
-    Scenario::of(12, 1).needs("a node tells its clients that it is cut off").play(|s| {
+    Scenario::of(12, 1).play(|s| {
         cut_off_in_pairs(s);
         for stream in 0..16 {
             s.seat_operator(None);
@@ -254,7 +244,7 @@ fn most_homes_are_cut_off_from_the_controller() {
 
 #[test]
 fn a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
-    Scenario::of(4, 1).needs("a node that has turned an errand away is asked last").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let ([leader, follower, adrift], home) = (s.members(P1), s.outsider(P1));
         s.write_through(home);
         s.save(Van(1));
@@ -275,7 +265,7 @@ fn a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
 #[test]
 fn a_home_reaches_no_other_replica() {
     for is_replica in [true, false] {
-        let scenario = Scenario::of(5, 1).needs("a home that reaches no replica asks a neighbour");
+        let scenario = Scenario::of(5, 1);
         scenario.variant(format!("is a replica: {is_replica}")).play(|s| {
             let members: [_; 3] = s.members(P1);
             let home = if is_replica { members[0] } else { s.outsider(P1) };
@@ -290,15 +280,12 @@ fn a_home_reaches_no_other_replica() {
 
 #[test]
 fn votes_take_half_a_second_to_come_back() {
-    Scenario::of(4, 1)
-        .needs("an election is given time for its messages")
-        .needs("of two whose trial votes cross, one withdraws")
-        .play(|s| {
-            let ([leader, a, b], home) = (s.members(P1), s.outsider(P1));
-            s.write_through(home);
-            s.save(Van(1));
-            [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(260)));
-            s.kill(leader);
-            s.save(Van(1));
-        });
+    Scenario::of(4, 1).play(|s| {
+        let ([leader, a, b], home) = (s.members(P1), s.outsider(P1));
+        s.write_through(home);
+        s.save(Van(1));
+        [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(260)));
+        s.kill(leader);
+        s.save(Van(1));
+    });
 }

@@ -24,7 +24,7 @@ fn damage_each(s: &mut Stage, node: usize, damage: Damage, picks: impl Fn(&FileN
 
 #[test]
 fn a_node_is_wiped_again_and_again_before_its_files_are_copied() {
-    Scenario::of(3, 1).needs("a holder that has been wiped is asked last").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let last = (0..4).fold(P1, |parent, _| s.rolled(parent));
         s.dissolved(P1);
         let [_, _, node] = s.members(last);
@@ -108,7 +108,7 @@ fn each_replicas_log_is_cut_in_turn() {
 
 #[test]
 fn a_leader_can_neither_read_nor_mend_what_its_only_follower_lacks() {
-    Scenario::of(3, 1).needs("a leader that cannot read what its majority needs resigns").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [leader, good, laggard] = s.members(P1);
         s.kill(laggard);
         (0..48).for_each(|_| s.save_everywhere());
@@ -128,18 +128,15 @@ fn expect_whole_once_healthy(s: &mut Stage) {
 
 #[test]
 fn healthy_waits_for_a_restarted_node_to_read_its_files() {
-    Scenario::of(3, 1)
-        .with_nodes(|node| node.archive.check_bytes_per_s = 256 << 10)
-        .needs("a node that starts is not healthy until it has checked its files")
-        .play(|s| {
-            fill(s);
-            s.rolled(P2);
-            s.dissolved(P2);
-            s.kill(0);
-            s.damage(0, Some(FileName::Sealed(P2)), Damage::Flip);
-            s.start(0);
-            expect_whole_once_healthy(s);
-        });
+    Scenario::of(3, 1).with_nodes(|node| node.archive.check_bytes_per_s = 256 << 10).play(|s| {
+        fill(s);
+        s.rolled(P2);
+        s.dissolved(P2);
+        s.kill(0);
+        s.damage(0, Some(FileName::Sealed(P2)), Damage::Flip);
+        s.start(0);
+        expect_whole_once_healthy(s);
+    });
 }
 
 fn unchecked_files(world: &World, node: usize) -> usize {
@@ -149,7 +146,7 @@ fn unchecked_files(world: &World, node: usize) -> usize {
 /// Found on real processes, like the next: `journal/bugs/checking-files-held-up-a-restart.md`.
 #[test]
 fn a_node_recovers_before_it_checks_its_files_unless_that_takes_long() {
-    Scenario::of(3, 1).needs("the check after a start gives way to recovery").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         fill(s);
         s.nodes().for_each(|node| s.kill(node));
         // Alone, it cannot finish recovering.
@@ -170,13 +167,10 @@ fn a_node_recovers_before_it_checks_its_files_unless_that_takes_long() {
 #[test]
 fn a_node_checks_its_files_slowly_while_its_syncs_are_slow() {
     for (sync_ms, is_slowed) in [(30, false), (70, true)] {
-        let mut scenario = Scenario::of(3, 1).with_nodes(|node| {
+        let scenario = Scenario::of(3, 1).with_nodes(|node| {
             node.storage = Default::default();
             node.archive.scrub_bytes_per_s = 1 << 10;
         });
-        if is_slowed {
-            scenario = scenario.needs("the check after a start gives way to slow syncs");
-        }
         scenario.variant(format!("{sync_ms} ms")).play(|s| {
             // At eight times the usual rate, these files take 12 s.
             let mut open = P1;
@@ -202,7 +196,7 @@ fn a_node_checks_its_files_slowly_while_its_syncs_are_slow() {
 
 #[test]
 fn a_file_is_damaged_along_with_the_map_that_names_it() {
-    Scenario::of(3, 1).needs("damage is kept in mind until the map knows the file").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         fill(s);
         s.kill(0);
         damage_each(s, 0, Damage::Cut, |file| matches!(file, FileName::Sealed(_)));
@@ -254,20 +248,16 @@ fn lose_the_only_copies(s: &mut Stage) -> usize {
 
 #[test]
 fn a_partition_that_has_lost_saved_records_everywhere_takes_no_writes() {
-    Scenario::of(3, 1)
-        .losing_records()
-        .reaches("every replica has lost committed entries")
-        .needs("no vote goes to a log that lacks what damage took")
-        .play(|s| {
-            let damaged = lose_the_only_copies(s);
-            let write = s.send(Van(1));
-            s.wait(secs(10));
-            s.expect(Promise::Saved, s.answer(write).is_none(), "it goes on without saved records");
+    Scenario::of(3, 1).losing_records().reaches("every replica has lost committed entries").play(|s| {
+        let damaged = lose_the_only_copies(s);
+        let write = s.send(Van(1));
+        s.wait(secs(10));
+        s.expect(Promise::Saved, s.answer(write).is_none(), "it goes on without saved records");
 
-            s.kill(damaged);
-            s.wait(secs(14));
-            s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
-            s.answer_to(write);
-            s.save(Van(1));
-        });
+        s.kill(damaged);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.answer_to(write);
+        s.save(Van(1));
+    });
 }

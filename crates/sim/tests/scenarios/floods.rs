@@ -40,7 +40,7 @@ fn more_calls_come_at_once_than_the_controller_can_queue() {
 
 #[test]
 fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
-    Scenario::of(3, 1).needs("bulky answers are relayed one at a time").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         (0..100).fold(P1, |parent, _| s.rolled(parent));
         let [leader, home, other] = s.members(METADATA);
         s.kill(other);
@@ -57,7 +57,7 @@ fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
 
 #[test]
 fn calls_pile_up_in_an_outage() {
-    Scenario::of(4, 1).needs("only so many calls are repeated at a time").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let home = s.outsider(P1);
         s.seat_operator(Some(home));
         let (relayed, outage) = (s.count(errands(P1).from(home)), s.hold(answers()));
@@ -77,23 +77,20 @@ fn calls_pile_up_in_an_outage() {
 
 #[test]
 fn a_leaders_memory_is_full_of_another_groups_entries() {
-    Scenario::of(3, 2)
-        .with_nodes(|node| node.memory_bytes = 256 << 10)
-        .needs("an idle partition may always take one batch")
-        .play(|s| {
-            s.assume_apart(P1, P2);
-            let (stuffer, stuffed) = (s.leader(P1), s.leader(P2));
-            let [first, second] = [P1, P2].map(|partition| s.van_in(partition));
-            s.write_through(stuffer);
-            s.save(first);
-            // The entry arrives, and the news that it is committed never does.
-            let answers = s.hold(acks(P1));
-            s.send(Reading { padding_bytes: 100_000, ..first.into() });
-            s.catch(answers);
-            s.wait(ms(20));
-            s.hold(raft(P1).to(stuffed));
-            s.release(answers);
-            s.write_through(stuffed);
-            s.save(second);
-        });
+    Scenario::of(3, 2).with_nodes(|node| node.memory_bytes = 256 << 10).play(|s| {
+        s.assume_apart(P1, P2);
+        let (stuffer, stuffed) = (s.leader(P1), s.leader(P2));
+        let [first, second] = [P1, P2].map(|partition| s.van_in(partition));
+        s.write_through(stuffer);
+        s.save(first);
+        // The entry arrives, and the news that it is committed never does.
+        let answers = s.hold(acks(P1));
+        s.send(Reading { padding_bytes: 100_000, ..first.into() });
+        s.catch(answers);
+        s.wait(ms(20));
+        s.hold(raft(P1).to(stuffed));
+        s.release(answers);
+        s.write_through(stuffed);
+        s.save(second);
+    });
 }

@@ -21,7 +21,7 @@ fn abort_unheard(s: &mut Stage) -> [tidelog_sim::Trap; 2] {
 
 #[test]
 fn a_thaw_and_a_freeze_arrive_during_the_next_merge() {
-    merging().needs("an older thaw leaves a newer freeze alone").play(|s| {
+    merging().play(|s| {
         let [late_freeze, late_thaw] = abort_unheard(s);
         s.start_traffic();
         let frozen = s.hold(signals!(Frozen));
@@ -38,7 +38,7 @@ fn a_thaw_and_a_freeze_arrive_during_the_next_merge() {
 /// Found by the random search: `journal/bugs/new-freeze-taken-for-a-void-one.md`.
 #[test]
 fn a_new_leader_goes_from_a_void_freeze_to_a_live_one_in_one_turn() {
-    merging().needs("the map's word voids only the freeze that it is about").play(|s| {
+    merging().play(|s| {
         let [leader, heir, other] = s.members(P2);
         let decider = s.leader(P1);
         s.assume(heir != decider);
@@ -87,7 +87,7 @@ fn the_makings_of_a_seal_arrive_two_aborts_later() {
 
 #[test]
 fn a_freeze_arrives_after_its_thaw() {
-    merging().needs("an intent below the floor is ignored").play(|s| {
+    merging().play(|s| {
         s.assume_apart(P1, P2);
         s.assume_apart(P1, METADATA);
         s.hold(outcomes());
@@ -106,17 +106,14 @@ fn a_freeze_arrives_after_its_thaw() {
 
 #[test]
 fn a_freeze_arrives_after_its_decider_has_dissolved() {
-    merging()
-        .needs("a frozen parent asks the map")
-        .reaches("frozen parent learnt of the abort from the map")
-        .play(|s| {
-            let [late_freeze, _] = abort_unheard(s);
-            s.rolled(P1);
-            s.dissolved(P1);
-            s.deliver(late_freeze);
-            s.wait(ms(20));
-            s.save_everywhere();
-        });
+    merging().reaches("frozen parent learnt of the abort from the map").play(|s| {
+        let [late_freeze, _] = abort_unheard(s);
+        s.rolled(P1);
+        s.dissolved(P1);
+        s.deliver(late_freeze);
+        s.wait(ms(20));
+        s.save_everywhere();
+    });
 }
 
 /// No message makes a replica. Only the node's own map does, and that never goes back.

@@ -46,27 +46,24 @@ fn restarted_voters_can_hear_a_longer_log_that_cannot_be_elected() {
 
 #[test]
 fn a_lagging_follower_answers_many_heartbeats_at_once_over_a_slow_link() {
-    Scenario::of(3, 1)
-        .with_nodes(|config| config.storage = Default::default())
-        .needs("a probe is repeated once a nudge at most")
-        .play(|s| {
-            let [leader, follower, laggard] = s.members(P1);
-            s.write_through(leader);
-            s.kill(laggard);
-            (0..4).for_each(|_| _ = s.save(Reading { padding_bytes: 60_000, ..Van(1).into() }));
-            s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
-            let answers = s.hold(acks(P1).from(laggard));
-            s.start(laggard);
-            s.wait(ms(200));
-            // It rejects this entry, so the probe becomes all that it lacks. Its answers to heartbeats come after.
-            s.save(Van(1));
-            // Long enough for forty, as they thin out.
-            s.wait(secs(16));
-            s.release(answers);
-            s.wait(ms(100));
-            s.kill(follower);
-            s.save(Van(1));
-        });
+    Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
+        let [leader, follower, laggard] = s.members(P1);
+        s.write_through(leader);
+        s.kill(laggard);
+        (0..4).for_each(|_| _ = s.save(Reading { padding_bytes: 60_000, ..Van(1).into() }));
+        s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+        let answers = s.hold(acks(P1).from(laggard));
+        s.start(laggard);
+        s.wait(ms(200));
+        // It rejects this entry, so the probe becomes all that it lacks. Its answers to heartbeats come after.
+        s.save(Van(1));
+        // Long enough for forty, as they thin out.
+        s.wait(secs(16));
+        s.release(answers);
+        s.wait(ms(100));
+        s.kill(follower);
+        s.save(Van(1));
+    });
 }
 
 #[test]
@@ -89,9 +86,7 @@ fn an_operator_asks_for_more_than_a_slow_link_can_carry_at_once() {
 
 #[test]
 fn the_same_with_fewer_and_larger_answers() {
-    Scenario::of(3, 256)
-        .needs("a call is not repeated while earlier ones are being answered")
-        .play(|s| describe_over_a_slow_link(s, 120));
+    Scenario::of(3, 256).play(|s| describe_over_a_slow_link(s, 120));
 }
 
 fn describe_over_a_slow_link(s: &mut Stage, times: usize) {
@@ -123,7 +118,7 @@ fn a_reader_resumes_through_a_node_that_knows_an_older_stream_by_the_name() {
 #[test]
 fn a_producer_hears_that_its_stream_is_deleted_and_asks_a_node_that_has_not() {
     let scenario = Scenario::of(7, 2).with_stream(|stream| stream.replicas = 1);
-    scenario.needs("a producer never goes back to a deleted stream").play(|s| {
+    scenario.play(|s| {
         let (stale, informed) = (s.leader(P1), s.leader(P2));
         let voters: [_; 3] = s.members(METADATA);
         s.assume(!voters.contains(&stale) && stale != informed);

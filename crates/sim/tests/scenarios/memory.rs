@@ -100,7 +100,6 @@ fn a_start_replays_more_than_the_queues_may_hold() {
     Scenario::of(3, 1)
         .with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES)
         .with_nodes(|node| (node.storage.wal_bytes, node.storage.chunk_entries) = (8 << 20, 1))
-        .needs("what a start replays leaves room for new records")
         .play(|s| {
             // How much there is to replay depends on when the partition's file was last synced.
             for _ in 0..10 {

@@ -25,7 +25,7 @@ fn learn_routes_from_p2(s: &mut Stage) {
 
 #[test]
 fn a_write_is_stored_but_times_out_and_its_partition_ends() {
-    Scenario::of(5, 2).needs("only the sealed parent says that a record is not stored").play(|s| {
+    Scenario::of(5, 2).play(|s| {
         let van = relayed(s);
         let home = s.outsider(P1);
         let leader = s.leader(P1);
@@ -44,7 +44,7 @@ fn a_write_is_stored_but_times_out_and_its_partition_ends() {
 
 #[test]
 fn a_replica_without_the_seal_is_asked_what_is_stored() {
-    Scenario::of(5, 1).needs("only a sealed replica settles a doubt").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         let [_, laggard, _] = s.members(P1);
         s.write_through(laggard);
         s.save(Van(1));
@@ -61,7 +61,7 @@ fn a_replica_without_the_seal_is_asked_what_is_stored() {
 
 #[test]
 fn a_copy_of_a_stored_batch_reaches_a_node_that_knows_of_the_seal() {
-    Scenario::of(5, 1).needs("only the home node bounces a batch").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         let van = relayed(s);
         let (duplicate, silence) = (s.copy(errands(P1)), s.hold(answers()));
         let write = s.send(van);
@@ -82,45 +82,39 @@ fn a_copy_of_a_stored_batch_reaches_a_node_that_knows_of_the_seal() {
 
 #[test]
 fn a_record_is_in_doubt_at_the_grandparent() {
-    Scenario::of(5, 2)
-        .needs("a key waits while it is in doubt elsewhere")
-        .reaches("producer held a key that is in doubt elsewhere")
-        .play(|s| {
-            let van = relayed(s);
-            let doubt = s.hold(errands(P1));
-            s.send(van);
-            let child = s.rolled(P1);
-            s.rolled(child);
-            learn_routes_from_p2(s);
-            let next = s.send(van);
-            s.wait(ms(100));
-            s.lift(doubt);
-            s.saved(next);
-        });
+    Scenario::of(5, 2).reaches("producer held a key that is in doubt elsewhere").play(|s| {
+        let van = relayed(s);
+        let doubt = s.hold(errands(P1));
+        s.send(van);
+        let child = s.rolled(P1);
+        s.rolled(child);
+        learn_routes_from_p2(s);
+        let next = s.send(van);
+        s.wait(ms(100));
+        s.lift(doubt);
+        s.saved(next);
+    });
 }
 
 #[test]
 fn a_record_that_was_given_up_arrives_after_the_next() {
-    Scenario::of(4, 1)
-        .needs("a producer keeps its id while records are in doubt")
-        .reaches("filler took a number")
-        .play(|s| {
-            let van = relayed(s);
-            let late = s.hold(errands(P1));
-            let first = s.send_with(van, Some(ms(100)));
-            let answer = s.answer_to(first);
-            s.expect(Promise::Saved, answer == Answer::Unknown(Reason::Deadline), format_args!("{answer:?}"));
-            s.lift(late);
-            s.save(van);
-            s.deliver(late);
-            s.wait(ms(20));
-        });
+    Scenario::of(4, 1).reaches("filler took a number").play(|s| {
+        let van = relayed(s);
+        let late = s.hold(errands(P1));
+        let first = s.send_with(van, Some(ms(100)));
+        let answer = s.answer_to(first);
+        s.expect(Promise::Saved, answer == Answer::Unknown(Reason::Deadline), format_args!("{answer:?}"));
+        s.lift(late);
+        s.save(van);
+        s.deliver(late);
+        s.wait(ms(20));
+    });
 }
 
 /// Routes only rise, so old news cannot lead back to the parent. A session that rests keeps its count.
 #[test]
 fn stale_routes_lead_back_to_a_forgotten_partition() {
-    Scenario::of(5, 1).needs("a producer never reuses a number under one id").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         let stale = s.copy(answers());
         let van = relayed(s);
         let child = s.rolled(P1);
@@ -192,22 +186,19 @@ fn a_long_idle_producers_partition_has_been_deleted() {
 
 #[test]
 fn a_new_producer_meets_a_node_whose_map_is_older_than_retention() {
-    Scenario::of(4, 1)
-        .with_stream(|stream| stream.retention.age = Some(secs(2)))
-        .needs("a node that has just started gives out no routes")
-        .play(|s| {
-            let sleeper = s.outsider(METADATA);
-            s.save(Van(1));
-            s.kill(sleeper);
-            s.until("p1 expires", |world| world.map().standing(P1) == Standing::Gone);
-            let news = s.hold(map_news().to(sleeper));
-            s.start(sleeper);
-            s.write_through(sleeper);
-            let write = s.send(Van(1));
-            s.wait(ms(200));
-            s.lift(news);
-            s.saved(write);
-        });
+    Scenario::of(4, 1).with_stream(|stream| stream.retention.age = Some(secs(2))).play(|s| {
+        let sleeper = s.outsider(METADATA);
+        s.save(Van(1));
+        s.kill(sleeper);
+        s.until("p1 expires", |world| world.map().standing(P1) == Standing::Gone);
+        let news = s.hold(map_news().to(sleeper));
+        s.start(sleeper);
+        s.write_through(sleeper);
+        let write = s.send(Van(1));
+        s.wait(ms(200));
+        s.lift(news);
+        s.saved(write);
+    });
 }
 
 #[test]

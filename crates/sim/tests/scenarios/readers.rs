@@ -21,7 +21,7 @@ fn from(checkpoint: Checkpoint) -> ReaderOptions {
 
 #[test]
 fn a_frozen_parent_is_asked_for_the_end_while_its_child_takes_writes() {
-    Scenario::of(5, 2).needs("a frozen parent tells no end").play(|s| {
+    Scenario::of(5, 2).play(|s| {
         s.assume_apart(P1, P2);
         s.assume_apart(P1, METADATA);
         let ([left, right], partner) = ([P1, P2].map(|parent| s.van_in(parent)), s.leader(P2));
@@ -41,7 +41,7 @@ fn a_frozen_parent_is_asked_for_the_end_while_its_child_takes_writes() {
 
 #[test]
 fn a_deposed_leader_is_asked_for_the_end() {
-    Scenario::of(3, 1).needs("only a confirmed leader tells the end").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let old = s.leader(P1);
         s.isolate(old);
         s.pause(Host::Node(old));
@@ -56,7 +56,7 @@ fn a_deposed_leader_is_asked_for_the_end() {
 
 #[test]
 fn an_empty_parent_stands_between_a_slow_grandparent_and_its_child() {
-    Scenario::of(7, 1).needs("an empty parent waits for its own parents").play(|s| {
+    Scenario::of(7, 1).play(|s| {
         let holders = s.members::<3>(P1).map(Host::Node);
         s.save(Van(1));
         let empty = s.rolled(P1);
@@ -76,53 +76,46 @@ fn an_empty_parent_stands_between_a_slow_grandparent_and_its_child() {
 
 #[test]
 fn a_reader_resumes_with_two_offsets_in_one_merged_child() {
-    Scenario::of(3, 2)
-        .needs("each record is held against its own hash's offset")
-        .needs("a checkpoint never falls")
-        .play(|s| {
-            let ([left, right], ahead) = ([P1, P2].map(|parent| s.van_in(parent)), s.range_of(P1));
-            s.save(right);
-            let merge = s.merge(P1, P2);
-            s.succeeds(&merge);
-            for van in [left, right, left, right] {
-                s.save(van);
-            }
+    Scenario::of(3, 2).play(|s| {
+        let ([left, right], ahead) = ([P1, P2].map(|parent| s.van_in(parent)), s.range_of(P1));
+        s.save(right);
+        let merge = s.merge(P1, P2);
+        s.succeeds(&merge);
+        for van in [left, right, left, right] {
+            s.save(van);
+        }
 
-            // As if a reader of the left half had got well ahead, and then handed it over.
-            let mut checkpoint = origin(s);
-            checkpoint.next.raise(ahead, 7);
-            let consumer = s.read(from(checkpoint));
-            for van in [right, left, left, right] {
-                let write = s.send(van);
-                s.saved(write);
-                s.wait(ms(20));
-                s.resume_from_checkpoint(consumer);
-            }
-        });
+        // As if a reader of the left half had got well ahead, and then handed it over.
+        let mut checkpoint = origin(s);
+        checkpoint.next.raise(ahead, 7);
+        let consumer = s.read(from(checkpoint));
+        for van in [right, left, left, right] {
+            let write = s.send(van);
+            s.saved(write);
+            s.wait(ms(20));
+            s.resume_from_checkpoint(consumer);
+        }
+    });
 }
 
 #[test]
 fn retention_deletes_what_a_checkpoint_still_needs() {
-    Scenario::of(3, 1)
-        .with_stream(|stream| stream.retention.age = Some(secs(2)))
-        .needs("retention keeps a floor")
-        .needs("a checkpoint below the retention floor is an error")
-        .play(|s| {
-            s.save(Van(1));
-            s.until("p1 expires", |world| world.map().standing(P1) == Standing::Gone);
-            s.wait(ms(100));
-            s.save(Van(1));
-            let checkpoint = origin(s);
-            let consumer = s.read(from(checkpoint));
-            let end = s.stopped(consumer);
-            let is_told = matches!(end, Progress::Failed(Error::Expired { .. }));
-            s.expect(Promise::Checkpoints, is_told, format_args!("the reader ended with {end:?}"));
-        });
+    Scenario::of(3, 1).with_stream(|stream| stream.retention.age = Some(secs(2))).play(|s| {
+        s.save(Van(1));
+        s.until("p1 expires", |world| world.map().standing(P1) == Standing::Gone);
+        s.wait(ms(100));
+        s.save(Van(1));
+        let checkpoint = origin(s);
+        let consumer = s.read(from(checkpoint));
+        let end = s.stopped(consumer);
+        let is_told = matches!(end, Progress::Failed(Error::Expired { .. }));
+        s.expect(Promise::Checkpoints, is_told, format_args!("the reader ended with {end:?}"));
+    });
 }
 
 #[test]
 fn a_reader_has_seen_records_that_a_forced_seal_gives_up() {
-    Scenario::of(7, 1).losing_records().needs("a forced seal leaves a gap in the offsets").play(|s| {
+    Scenario::of(7, 1).losing_records().play(|s| {
         let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
         s.assume(!voters.contains(&a) || !voters.contains(&b));
         s.hold(appends(P1).to(c));
@@ -222,7 +215,7 @@ fn the_stream_is_listed_in_mid_reshard() {
 /// replaced: `journal/bugs/duplicates-in-a-stalled-cluster.md`.
 #[test]
 fn a_member_is_replaced_and_never_hears_of_it() {
-    Scenario::of(3, 1).needs("a member delivers only within its lease").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let deliver_one = |s: &mut Stage| {
             s.save(Van(1));
             s.until("the group has it", |world| world.consumer_lag().is_none());

@@ -4,18 +4,15 @@ use crate::script::*;
 
 #[test]
 fn a_frozen_parent_waits_however_long_the_decision_takes() {
-    Scenario::of(5, 2)
-        .needs("a frozen parent never thaws alone")
-        .reaches("frozen parent pressed for a decision")
-        .play(|s| {
-            s.assume_apart(P1, P2);
-            s.assume_apart(P1, METADATA);
-            s.start_traffic();
-            s.hold(signals!(Decided).or(outcomes()));
-            let merge = s.merge(P1, P2);
-            s.reach(&merge, Step::Opened);
-            s.wait(secs(2));
-        });
+    Scenario::of(5, 2).reaches("frozen parent pressed for a decision").play(|s| {
+        s.assume_apart(P1, P2);
+        s.assume_apart(P1, METADATA);
+        s.start_traffic();
+        s.hold(signals!(Decided).or(outcomes()));
+        let merge = s.merge(P1, P2);
+        s.reach(&merge, Step::Opened);
+        s.wait(secs(2));
+    });
 }
 
 /// A child has no timer. Only the map drops it, and the map drops it only for a committed `Abort`.
@@ -91,7 +88,7 @@ fn the_childrens_nodes_die_before_they_reserve() {
 
 #[test]
 fn the_decider_never_hears_of_the_intent() {
-    Scenario::of(5, 1).needs("the controller demands a decision").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         s.assume_apart(P1, METADATA);
         let decider = s.leader(P1);
         s.hold(map_news().to(decider));
@@ -102,7 +99,7 @@ fn the_decider_never_hears_of_the_intent() {
 
 #[test]
 fn the_parent_outlives_lost_opens() {
-    Scenario::of(5, 1).needs("children open before the seal is published").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         let opens = s.hold(signals!(Open));
         let roll = s.roll(P1);
         s.assume_apart(P1, roll.child());
@@ -115,7 +112,7 @@ fn the_parent_outlives_lost_opens() {
 
 #[test]
 fn writes_arrive_while_the_seal_is_in_flight() {
-    Scenario::of(5, 1).needs("nothing is appended behind a seal in flight").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         s.save(Van(1));
         let roll = s.roll(P1);
         s.reach(&roll, Step::Sealing);
@@ -130,28 +127,25 @@ fn writes_arrive_while_the_seal_is_in_flight() {
 
 #[test]
 fn a_new_leader_finds_a_seal_that_it_has_not_applied() {
-    Scenario::of(5, 1)
-        .needs("a new leader applies earlier terms first")
-        .reaches("new leader carried on a decided reshard")
-        .play(|s| {
-            let [old, follower, _] = s.members(P1);
-            s.write_through(follower);
-            s.save(Van(1));
-            let split = s.split(P1);
-            s.reach(&split, Step::Sealing);
-            // If the new leader got as far as a seal of its own, that would hold the writes.
-            let slow = s.hold(acks(P1).or(signals!(Prepared)));
-            s.wait(ms(10));
-            s.kill(old);
-            s.wait(ms(200));
+    Scenario::of(5, 1).reaches("new leader carried on a decided reshard").play(|s| {
+        let [old, follower, _] = s.members(P1);
+        s.write_through(follower);
+        s.save(Van(1));
+        let split = s.split(P1);
+        s.reach(&split, Step::Sealing);
+        // If the new leader got as far as a seal of its own, that would hold the writes.
+        let slow = s.hold(acks(P1).or(signals!(Prepared)));
+        s.wait(ms(10));
+        s.kill(old);
+        s.wait(ms(200));
 
-            // A small write would wait for the entries in flight in any case.
-            let write = s.send(Reading { padding_bytes: 300 << 10, ..Van(1).into() });
-            s.wait(ms(50));
-            s.release(slow);
-            s.succeeds(&split);
-            s.saved(write);
-        });
+        // A small write would wait for the entries in flight in any case.
+        let write = s.send(Reading { padding_bytes: 300 << 10, ..Van(1).into() });
+        s.wait(ms(50));
+        s.release(slow);
+        s.succeeds(&split);
+        s.saved(write);
+    });
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn a_voter_is_elected_with_its_own_removal_in_its_log() {
 
 #[test]
 fn only_a_removed_voter_knows_of_its_removal_and_its_log_is_the_longest() {
-    Scenario::of(4, 1).needs("a removed voter says what it knows to be committed").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, leaver, other] = s.members(METADATA);
         begin_replacing(s, leader, leaver);
         let only_to_leaver = s.hold(appends(METADATA).to(other).or(appends(METADATA).to(3)));
@@ -76,7 +76,7 @@ fn only_a_removed_voter_knows_of_its_removal_and_its_log_is_the_longest() {
 
 #[test]
 fn the_voters_forget_that_a_removal_was_committed() {
-    Scenario::of(4, 1).needs("a removed voter keeps its log until its removal is durable").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, leaver, _] = s.members(METADATA);
         begin_replacing(s, leader, leaver);
         let acknowledgements = s.hold(acks(METADATA));
@@ -94,7 +94,7 @@ fn the_voters_forget_that_a_removal_was_committed() {
 
 #[test]
 fn a_laggard_follows_a_leader_that_has_given_up_its_seat() {
-    Scenario::of(4, 1).needs("a leader that has given up its seat says so when asked").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leaver, _, laggard] = s.members(METADATA);
         let lag = s.hold(raft(METADATA).to(laggard).or(raft(METADATA).from(laggard)));
         drain(s, leaver);
@@ -118,7 +118,7 @@ fn swap(s: &mut Stage, leaver: usize, heir: usize) {
 
 #[test]
 fn a_voter_is_dismissed_just_as_it_is_wanted_again() {
-    Scenario::of(4, 1).needs("a later entry voids a dismissal").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, voter, _] = s.members(METADATA);
         let dismissal = s.hold(raft_to(Purpose::Inquiry, METADATA).to(voter));
         swap(s, voter, 3);
@@ -174,7 +174,7 @@ fn a_former_voter_returns_to_a_member_that_lags() {
 
 #[test]
 fn the_same_with_a_disk_from_before_it_ever_voted() {
-    Scenario::of(4, 1).needs("a seat without a log is doubted").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let backup = s.back_up(3);
         return_to_a_laggard(s, |s| {
             s.restore(3, &backup, Restoration::Files);
@@ -186,7 +186,7 @@ fn the_same_with_a_disk_from_before_it_ever_voted() {
 
 #[test]
 fn only_the_learner_has_the_last_entry_when_the_power_fails() {
-    Scenario::of(4, 1).needs("a learner with the longest log may stand").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, leaver, other] = s.members(METADATA);
         drain(s, leaver);
         s.until("the learner has caught up", |world| voters_on(world, 3) == 3);
@@ -218,7 +218,7 @@ fn a_former_voter_comes_back_with_its_logs_lost() {
 
 #[test]
 fn a_voter_is_wiped_while_one_that_is_down_is_being_replaced() {
-    Scenario::of(4, 1).needs("a voter that may come back leaves after its replacement votes").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, down, wiped] = s.members(METADATA);
         s.kill(down);
         s.until("the voters change", |world| voters_on(world, leader) != 3);
@@ -284,7 +284,6 @@ fn a_voter_is_wiped_while_another_waits_for_a_newcomer_that_then_dies() {
 fn the_same_until_the_dead_newcomer_is_no_longer_waited_for() {
     Scenario::of(4, 1)
         .with_nodes(|config| config.control.forget_after = secs(15))
-        .needs("a wiped voter's successor takes no other's seat")
         .play(wipe_a_voter_and_kill_anothers_heir);
 }
 
@@ -316,7 +315,7 @@ fn one_voter_is_wiped_while_another_drains() {
 #[test]
 fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
     let scenario = Scenario::of(5, 1).founded_by(5);
-    scenario.needs("a spare voter leaves only once the others have answered").play(|s| {
+    scenario.play(|s| {
         let [leader, leaver, _, one, other] = s.members(METADATA);
         s.seat_operator(Some(leader));
         [one, other].into_iter().for_each(|lost| s.isolate(lost));
@@ -328,7 +327,7 @@ fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
 
 #[test]
 fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
-    Scenario::of(4, 1).needs("a departing leader waits for a quick successor").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, slow, laggard] = s.members(METADATA);
         s.seat_operator(Some(leader));
         s.slow_disk(slow, ms(200));
@@ -347,7 +346,7 @@ fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
 
 #[test]
 fn a_drained_node_is_wiped_and_then_gets_its_old_disk_back() {
-    Scenario::of(4, 1).needs("a drain ends when its node is superseded").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let (id, backup) = (s.id_of(3).unwrap(), s.back_up(3));
         drain(s, 3);
         s.wait(secs(1));
@@ -364,7 +363,7 @@ fn a_drained_node_is_wiped_and_then_gets_its_old_disk_back() {
 
 #[test]
 fn every_node_that_a_producer_has_heard_of_is_replaced() {
-    Scenario::of(3, 1).needs("clients are told of new nodes").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         s.save_everywhere();
         let founders = s.nodes();
         (0..3).for_each(|_| s.join());
@@ -399,7 +398,7 @@ fn a_newcomer_is_unseated_before_it_has_joined() {
 
 #[test]
 fn a_deposed_leader_knows_of_no_voter_that_is_left() {
-    Scenario::of(4, 1).needs("a candidate's later entry ends an old leader's term").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [old, leaver, other] = s.members(METADATA);
         s.seat_operator(Some(other));
         let news = s.hold(raft(METADATA).to(old));
@@ -419,19 +418,15 @@ fn a_deposed_leader_knows_of_no_voter_that_is_left() {
 
 #[test]
 fn a_voter_is_wiped_and_replaced_before_its_silence_is_noticed() {
-    Scenario::of(3, 1)
-        .with_nodes(|node| node.control.tick = ms(20))
-        .needs("a lost voter leaves first, however current it seems")
-        .play(|s| {
-            let [.., wiped] = s.members::<3>(METADATA);
-            // Word that its connections have closed is held up, until after its successor has joined.
-            s.isolate(wiped);
-            s.wipe(wiped);
-            s.wait(ms(280));
-            s.mend_all();
-            s.start(wiped);
-            let has_four =
-                s.comes_true(secs(2), |world| world.nodes().any(|node| voters_on(world, node) == 4));
-            s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
-        });
+    Scenario::of(3, 1).with_nodes(|node| node.control.tick = ms(20)).play(|s| {
+        let [.., wiped] = s.members::<3>(METADATA);
+        // Word that its connections have closed is held up, until after its successor has joined.
+        s.isolate(wiped);
+        s.wipe(wiped);
+        s.wait(ms(280));
+        s.mend_all();
+        s.start(wiped);
+        let has_four = s.comes_true(secs(2), |world| world.nodes().any(|node| voters_on(world, node) == 4));
+        s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
+    });
 }

@@ -64,25 +64,21 @@ impl Load {
 }
 
 fn load_through_a_cut(scenario: Scenario, is_one_way: bool, limit: Duration) {
-    scenario
-        .in_zones(3)
-        .reaches("producer dialled across a cut")
-        .needs("a node refers clients across a cut")
-        .play(|s| {
-            let mut load = Load::start(s);
-            load.run(s, secs(2), limit);
-            let [one, other] = sides(s);
-            if is_one_way {
-                s.cut_one_way(&one, &other)
-            } else {
-                s.cut(&one, &other)
-            }
-            for parent in (1..=5).map(PartitionId) {
-                load.run(s, CUT_LASTS / 5, limit);
-                let split = Reshard::Split(parent, None);
-                s.change(AdminChange::Reshard(STREAM.into(), split));
-            }
-        });
+    scenario.in_zones(3).reaches("producer dialled across a cut").play(|s| {
+        let mut load = Load::start(s);
+        load.run(s, secs(2), limit);
+        let [one, other] = sides(s);
+        if is_one_way {
+            s.cut_one_way(&one, &other)
+        } else {
+            s.cut(&one, &other)
+        }
+        for parent in (1..=5).map(PartitionId) {
+            load.run(s, CUT_LASTS / 5, limit);
+            let split = Reshard::Split(parent, None);
+            s.change(AdminChange::Reshard(STREAM.into(), split));
+        }
+    });
 }
 
 #[test]
@@ -102,7 +98,7 @@ fn both_sides_of_a_cut_have_brokers() {
 /// It must ask every leader where its partition ends, and no one home reaches them all.
 #[test]
 fn a_reader_opens_during_such_a_cut() {
-    Scenario::of(24, 16).in_zones(3).needs("a node refers clients across a cut").play(|s| {
+    Scenario::of(24, 16).in_zones(3).play(|s| {
         let [one, other] = sides(s);
         s.save_everywhere();
         s.cut(&one, &other);
@@ -116,7 +112,7 @@ fn a_reader_opens_during_such_a_cut() {
 /// They would get the seal, and commit it under a new leader that cannot tell the child.
 #[test]
 fn nothing_gets_out_of_a_parents_followers_as_it_begins_to_roll() {
-    Scenario::of(9, 1).needs("a parent hears from its followers before it stops writes").play(|s| {
+    Scenario::of(9, 1).play(|s| {
         let [_, one, other] = s.members(P1);
         let roll = s.roll(P1);
         let child = s.nodes_of(&roll.0.children[0].replicas);

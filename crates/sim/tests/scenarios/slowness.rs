@@ -19,7 +19,7 @@ fn a_leaders_disk_stalls() {
     };
     Scenario::of(3, 1).play(stall);
     // The controller would move the leader too, if it could get its verdict into the map.
-    Scenario::of(3, 1).needs("followers depose a slow leader").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         s.hold(appends(METADATA));
         stall(s);
     });
@@ -64,7 +64,7 @@ fn a_leader_is_paused_while_its_group_is_idle() {
 
 #[test]
 fn a_leader_dies_while_every_disk_is_slow() {
-    Scenario::of(3, 1).needs("an election is given time for its syncs").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let leader = s.leader(P1);
         s.slow_all_disks(ms(600));
         s.save(Van(1));
@@ -144,7 +144,7 @@ fn every_disk_is_slow_throughout_a_reshard() {
 
 #[test]
 fn restarted_voters_can_hear_a_longer_log_on_a_stalled_disk() {
-    Scenario::of(3, 1).needs("nobody waits for a stalled node").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [ahead, b, c] = s.members(P1);
         s.write_through(ahead);
         s.save(Van(1));
@@ -168,47 +168,41 @@ fn restarted_voters_can_hear_a_longer_log_on_a_stalled_disk() {
 
 #[test]
 fn the_longest_log_reaches_a_majority_only_with_a_stalled_disk() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("nobody waits for a stalled node")
-        .play(|s| {
-            let [ahead, stalled, a, b, c] = s.members(P1);
-            s.write_through(ahead);
-            s.save(Van(1));
-            let entry = s.hold(appends(P1));
-            s.send(Van(1));
-            s.wait(ms(20));
-            s.stall_disk(stalled, secs(20));
-            [ahead, a, b, c].into_iter().for_each(|node| s.kill(node));
-            s.lift(entry);
-            s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
-            [ahead, a, b, c].into_iter().for_each(|node| s.start(node));
-            s.write_through(b);
-            s.save(Van(2));
-        });
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [ahead, stalled, a, b, c] = s.members(P1);
+        s.write_through(ahead);
+        s.save(Van(1));
+        let entry = s.hold(appends(P1));
+        s.send(Van(1));
+        s.wait(ms(20));
+        s.stall_disk(stalled, secs(20));
+        [ahead, a, b, c].into_iter().for_each(|node| s.kill(node));
+        s.lift(entry);
+        s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
+        [ahead, a, b, c].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
+        s.save(Van(2));
+    });
 }
 
 #[test]
 fn the_longest_log_reaches_a_majority_only_with_a_replica_that_may_not_vote() {
-    Scenario::of(5, 1)
-        .with_stream(|stream| stream.replicas = 5)
-        .needs("a candidate does not count on a doubted replica that will not back it")
-        .play(|s| {
-            let [ahead, doubted, a, b, c] = s.members(P1);
-            s.write_through(ahead);
-            s.save(Van(1));
-            let (entry, backup) = (s.hold(appends(P1)), s.back_up(doubted));
-            s.send(Van(1));
-            s.wait(ms(20));
-            s.nodes().for_each(|node| s.kill(node));
-            s.restore(doubted, &backup, Restoration::Files);
-            s.lift(entry);
-            s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
-            s.cut(&[Host::Node(doubted)], &[Host::Node(c)]);
-            s.nodes().for_each(|node| s.start(node));
-            s.write_through(a);
-            s.save(Van(2));
-        });
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let [ahead, doubted, a, b, c] = s.members(P1);
+        s.write_through(ahead);
+        s.save(Van(1));
+        let (entry, backup) = (s.hold(appends(P1)), s.back_up(doubted));
+        s.send(Van(1));
+        s.wait(ms(20));
+        s.nodes().for_each(|node| s.kill(node));
+        s.restore(doubted, &backup, Restoration::Files);
+        s.lift(entry);
+        s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
+        s.cut(&[Host::Node(doubted)], &[Host::Node(c)]);
+        s.nodes().for_each(|node| s.start(node));
+        s.write_through(a);
+        s.save(Van(2));
+    });
 }
 
 fn nine_nodes_with_a_short_quarantine() -> Scenario {
@@ -255,7 +249,7 @@ fn one_nodes_syncs_are_slow() {
         let scenario = scenario.variant(format!("the leader of {group:?}"));
         scenario.play(|s| is_spared_while_slow(s, group, |s, node| s.slow_disk(node, ms(200))));
     };
-    play(nine_nodes_with_a_short_quarantine().needs("a shunned node goes on being timed"), P1.into());
+    play(nine_nodes_with_a_short_quarantine(), P1.into());
     play(nine_nodes_with_a_short_quarantine(), METADATA);
 }
 
@@ -293,8 +287,6 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
 fn a_producer_sends_a_burst_while_every_disk_is_slow() {
     Scenario::of(3, 1)
         .with_nodes(|config| config.storage = Options { placing_after_bytes: 0, ..Default::default() })
-        .needs("a queue is given time for its syncs")
-        .needs("a leader says that a probe is pending")
         .play(|s| {
             s.save(Van(1));
             s.slow_all_disks(ms(700));
@@ -312,7 +304,7 @@ fn a_producer_sends_a_burst_while_every_disk_is_slow() {
 
 #[test]
 fn a_groups_member_reads_on_while_every_disk_is_slow() {
-    Scenario::of(3, 1).needs("a coordinator says that a call is pending").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         s.slow_all_disks(ms(700));
         s.add_worker(STREAM, Default::default());
         s.wait(secs(15));
@@ -343,11 +335,7 @@ fn a_reshard_on_slow_disks_costs_a_write_few_syncs() {
     const SYNC: Duration = ms(300);
     // With two partitions, a producer gets no receipt at all while they merge.
     for (is_merge, partitions, syncs) in [(true, 2, 11), (true, 4, 11), (false, 4, 9)] {
-        let mut scenario =
-            Scenario::of(5, partitions).with_nodes(|config| config.storage = Default::default());
-        if is_merge {
-            scenario = scenario.needs("records do not gather for a whole slow commit");
-        }
+        let scenario = Scenario::of(5, partitions).with_nodes(|config| config.storage = Default::default());
         scenario.variant(format!("merge: {is_merge}, of {partitions}")).on_seeds(3).play(|s| {
             let mut fleet = Fleet::start(s, 4, 0);
             s.slow_all_disks(SYNC);

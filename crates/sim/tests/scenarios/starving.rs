@@ -17,7 +17,7 @@ fn crowded_gateways(s: &mut Stage, gateways: usize, home: Option<usize>) -> Vec<
 
 #[test]
 fn a_starved_cluster_is_offered_three_times_what_it_can_take() {
-    Scenario::of(3, 8).needs("a pool heeds a strained node").reaches("pool throttled itself").play(|s| {
+    Scenario::of(3, 8).reaches("pool throttled itself").play(|s| {
         let producers = crowded_gateways(s, 4, None);
         // A new cluster evens out its leaders, and those are elections too.
         s.wait(secs(5));
@@ -47,7 +47,7 @@ fn a_starved_cluster_is_offered_three_times_what_it_can_take() {
 fn every_node_is_slow_to_greet_a_client() {
     for first_back in 0..3 {
         let scenario = Scenario::of(3, 1).variant(format!("n{first_back} answers first"));
-        scenario.needs("a dial that is late is left open").play(|s| {
+        scenario.play(|s| {
             s.nodes().for_each(|node| s.pause(Host::Node(node)));
             let producer = s.add_gateway(&[STREAM], Default::default(), None)[0];
             let (gateway, write) = (Host::Gateway(producer.gateway), s.write(producer, Van(1), None));
@@ -65,7 +65,7 @@ fn every_node_is_slow_to_greet_a_client() {
 
 #[test]
 fn a_starved_cluster_saves_nothing_for_two_seconds() {
-    Scenario::of(3, 1).needs("a client is slow to move in a strained cluster").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let producers = crowded_gateways(s, 1, None);
         let gateway = Host::Gateway(producers[0].gateway);
         s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
@@ -82,7 +82,7 @@ fn a_starved_cluster_saves_nothing_for_two_seconds() {
 
 #[test]
 fn five_hundred_producers_wait_for_one_partition() {
-    Scenario::of(4, 1).needs("one lane asks for all that wait for a partition").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let ([_, one, other], home) = (s.members(P1), s.outsider(P1));
         let producers = crowded_gateways(s, 1, Some(home));
         [one, other].into_iter().for_each(|follower| s.kill(follower));
@@ -98,7 +98,7 @@ fn five_hundred_producers_wait_for_one_partition() {
 
 #[test]
 fn five_hundred_producers_meet_full_disks() {
-    Scenario::of(4, 1).needs("one lane asks for all that wait for a partition").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let (members, home) = (s.members::<3>(P1), s.outsider(P1));
         let producers = crowded_gateways(s, 1, Some(home));
         members.into_iter().for_each(|node| s.fill_disk(node, 0));
@@ -113,7 +113,7 @@ fn five_hundred_producers_meet_full_disks() {
 
 #[test]
 fn a_follower_has_no_room_for_what_it_is_sent() {
-    Scenario::of(3, 1).needs("a follower that stands still is nudged less and less").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         let [_, full, _] = s.members(P1);
         s.fill_disk(full, 0);
         s.wait(secs(2));
@@ -126,25 +126,18 @@ fn a_follower_has_no_room_for_what_it_is_sent() {
 
 #[test]
 fn a_child_is_slow_to_take_its_key_table() {
-    Scenario::of(5, 1)
-        .with_nodes(|config| config.tuning.piece_bytes = 64)
-        .needs("a slow heir is sent its piece less and less often")
-        .play(|s| {
-            (0..4).for_each(|van| _ = s.save(Reading { key_seq: Some(1), ..Van(van).into() }));
-            let answers = s.hold(signals!(Inherited));
-            let roll = s.roll(P1);
-            s.assume_apart(P1, roll.child());
-            let heir = s.leader(roll.child());
-            let pieces = s.count(signals!(Bequeath).to(heir));
-            s.wait(secs(2));
-            s.expect(
-                Promise::Overload,
-                pieces.get() <= 5,
-                format_args!("it is sent {} pieces", pieces.get()),
-            );
-            s.release(answers);
-            s.succeeds(&roll);
-        });
+    Scenario::of(5, 1).with_nodes(|config| config.tuning.piece_bytes = 64).play(|s| {
+        (0..4).for_each(|van| _ = s.save(Reading { key_seq: Some(1), ..Van(van).into() }));
+        let answers = s.hold(signals!(Inherited));
+        let roll = s.roll(P1);
+        s.assume_apart(P1, roll.child());
+        let heir = s.leader(roll.child());
+        let pieces = s.count(signals!(Bequeath).to(heir));
+        s.wait(secs(2));
+        s.expect(Promise::Overload, pieces.get() <= 5, format_args!("it is sent {} pieces", pieces.get()));
+        s.release(answers);
+        s.succeeds(&roll);
+    });
 }
 
 /// For 10 s, `nodes` get the processor for 5 ms at a time. Says when a node was first shunned.
@@ -169,7 +162,7 @@ const WAITS_MS: [u64; 5] = [150, 380, 220, 450, 300];
 fn one_node_runs_only_in_snatches() {
     for group in [P1.into(), METADATA] {
         let scenario = Scenario::of(5, 4).variant(format!("the leader of {group:?}"));
-        scenario.needs("a starved node is shunned on its own word").play(|s| {
+        scenario.play(|s| {
             s.start_traffic();
             let starved = s.leader(group);
             let after = run_in_snatches(s, &[starved], &WAITS_MS);

@@ -40,7 +40,7 @@ fn expect_spread(s: &mut Stage, voters: usize) {
 
 #[test]
 fn a_zone_is_lost_as_soon_as_the_cluster_is_founded() {
-    three_zones(9, 9).needs("founders are chosen far apart").play(|s| {
+    three_zones(9, 9).play(|s| {
         s.expect(Promise::Majority, !needs_a_zone(s), "one zone has most of the founders");
         (0..3).for_each(|node| s.cut_power(node));
         s.create("afterwards");
@@ -49,7 +49,7 @@ fn a_zone_is_lost_as_soon_as_the_cluster_is_founded() {
 
 #[test]
 fn five_votes_are_spread_when_other_zones_join() {
-    three_zones(5, 5).in_runs_of(5).needs("votes leave a zone that a majority needs").play(|s| {
+    three_zones(5, 5).in_runs_of(5).play(|s| {
         // One seat for each new zone would leave the first with three.
         (5..12).for_each(|_| s.join());
         expect_spread(s, 5);
@@ -60,7 +60,7 @@ fn five_votes_are_spread_when_other_zones_join() {
 
 #[test]
 fn five_voters_become_three_when_a_drain_leaves_too_few_outside_one_zone() {
-    three_zones(7, 7).needs("votes leave a zone that a majority needs").play(|s| {
+    three_zones(7, 7).play(|s| {
         for node in [3, 4] {
             s.administer(AdminChange::Drain(Host::Node(node).address()));
         }
@@ -73,7 +73,7 @@ fn five_voters_that_a_long_cut_has_made_fewer_become_five_again() {
     for (nodes, zones, parted) in [(5, 1, &[0, 1][..]), (7, 1, &[0, 1, 5]), (6, 3, &[0, 3])] {
         let scenario =
             Scenario::of(nodes, 1).in_zones(zones).founded_by(nodes).variant(format!("{nodes} nodes"));
-        scenario.needs("a group grows back").play(|s| {
+        scenario.play(|s| {
             s.assume(
                 groups(s)
                     .all(|it| it.iter().filter(|id| parted.contains(&s.node_of(**id).unwrap())).count() < 3),
@@ -95,7 +95,7 @@ fn five_voters_that_a_long_cut_has_made_fewer_become_five_again() {
 fn a_zone_is_cut_off_for_long_and_another_is_lost_as_it_returns() {
     for founders in [3, 9] {
         let scenario = three_zones(9, founders).variant(format!("{founders} founders"));
-        scenario.needs("a silent voter's seat does not go to a zone that would then be needed").play(|s| {
+        scenario.play(|s| {
             expect_spread(s, founders.min(5));
             cut_off(s, &[0, 1, 2]);
             let is_exposed = s.comes_true(secs(20), needs_a_zone);

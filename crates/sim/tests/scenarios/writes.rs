@@ -12,7 +12,7 @@ fn relayed(s: &mut Stage) -> usize {
 
 #[test]
 fn every_node_loses_power_before_it_has_synced() {
-    Scenario::of(3, 1).needs("only what is synced is acknowledged").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         s.save(Van(1));
         s.nodes().for_each(|node| s.stall_disk(node, secs(1)));
         for _ in 0..5 {
@@ -25,7 +25,7 @@ fn every_node_loses_power_before_it_has_synced() {
 
 #[test]
 fn every_node_loses_power_just_after_an_acknowledgement() {
-    Scenario::of(3, 1).needs("the write-ahead log is synced").play(|s| {
+    Scenario::of(3, 1).play(|s| {
         for _ in 0..5 {
             s.save(Van(1));
             s.nodes().for_each(|node| s.cut_power(node));
@@ -36,7 +36,7 @@ fn every_node_loses_power_just_after_an_acknowledgement() {
 
 #[test]
 fn a_batch_overtakes_one_that_is_lost() {
-    Scenario::of(4, 1).needs("a leader refuses a gap").reaches("batch left a gap").play(|s| {
+    Scenario::of(4, 1).reaches("batch left a gap").play(|s| {
         relayed(s);
         let lost = s.hold(errands(P1));
         s.send(Van(1));
@@ -48,20 +48,18 @@ fn a_batch_overtakes_one_that_is_lost() {
 
 #[test]
 fn a_batch_arrives_twice() {
-    Scenario::of(4, 1).needs("a leader skips repeated numbers").reaches("repeated record skipped").play(
-        |s| {
-            relayed(s);
-            let duplicate = s.copy(errands(P1));
-            s.save(Van(1));
-            s.release(duplicate);
-            s.wait(ms(20));
-        },
-    );
+    Scenario::of(4, 1).reaches("repeated record skipped").play(|s| {
+        relayed(s);
+        let duplicate = s.copy(errands(P1));
+        s.save(Van(1));
+        s.release(duplicate);
+        s.wait(ms(20));
+    });
 }
 
 #[test]
 fn a_probe_asks_after_a_record_that_will_never_commit() {
-    Scenario::of(4, 1).needs("a repeat waits for the original").play(|s| {
+    Scenario::of(4, 1).play(|s| {
         relayed(s);
         let leader = s.leader(P1);
         s.hold(appends(P1).from(leader));
@@ -93,24 +91,21 @@ fn a_leader_is_paused_and_its_successor_killed() {
 
 #[test]
 fn a_numbered_reading_comes_again_after_a_split_and_a_merge() {
-    Scenario::of(5, 1)
-        .needs("children inherit the key table")
-        .reaches("key table turned a record away")
-        .play(|s| {
-            let reading = Reading { key_seq: Some(7), ..Van(1).into() };
-            s.save(reading);
-            let split = s.split(P1);
-            s.succeeds(&split);
-            let merge = s.merge(split.0.children[0].id, split.0.children[1].id);
-            s.succeeds(&merge);
-            s.write_through(0);
-            s.save(reading);
-        });
+    Scenario::of(5, 1).reaches("key table turned a record away").play(|s| {
+        let reading = Reading { key_seq: Some(7), ..Van(1).into() };
+        s.save(reading);
+        let split = s.split(P1);
+        s.succeeds(&split);
+        let merge = s.merge(split.0.children[0].id, split.0.children[1].id);
+        s.succeeds(&merge);
+        s.write_through(0);
+        s.save(reading);
+    });
 }
 
 #[test]
 fn a_numbered_reading_is_saved_while_the_key_table_is_being_copied() {
-    Scenario::of(5, 1).needs("the key table's changes follow its copy").play(|s| {
+    Scenario::of(5, 1).play(|s| {
         let reading = Reading { key_seq: Some(7), ..Van(1).into() };
         let prepared = s.hold(signals!(Prepared));
         let roll = s.roll(P1);

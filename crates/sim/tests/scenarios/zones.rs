@@ -45,7 +45,7 @@ fn a_zone_is_cut_off_with_its_clients_in_it() {
 #[test]
 fn a_second_zone_is_lost_as_soon_as_the_first_is_back_and_the_cluster_is_healthy() {
     let scenario = Scenario::of(6, 1).in_zones(ZONES).with_nodes(|node| node.control.rest = secs(5));
-    scenario.needs("a cluster is not healthy while replicas share a zone for no reason").play(|s| {
+    scenario.play(|s| {
         let away = [1, 4];
         away.into_iter().for_each(|node| s.kill(node));
         s.wait(secs(4));

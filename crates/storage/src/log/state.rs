@@ -175,9 +175,7 @@ impl State {
     /// Frees the log of all that refers to bytes after its last chunk, before those are written over.
     pub fn restate_before_writing_file(&mut self, shared: &Shared) {
         self.restate(shared);
-        if marks::rule("a chunk is written over only when nothing refers to it") {
-            self.file_after_write = shared.wal.borrow().written();
-        }
+        self.file_after_write = shared.wal.borrow().written();
     }
 
     /// The first chunk must come after the deletion of any earlier log's segment.

@@ -126,7 +126,7 @@ fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> bool {
 fn demote(replay: &mut Replay, all: bool) {
     let touched: BTreeSet<_> =
         replay.logs.keys().copied().filter(|id| all || replay.is_touched(*id)).collect();
-    if touched.is_empty() || !marks::rule("what damage touched is demoted") {
+    if touched.is_empty() {
         return;
     }
     tracing::warn!(logs = touched.len(), "the data folder is damaged or is a copy; its logs must catch up");

@@ -107,9 +107,7 @@ impl Scan {
 
     fn index(&mut self, file: WalFile) -> io::Result<()> {
         let name = FileName::Wal(file.number);
-        if self.disk.fingerprint(name).ok() != Some(file.fingerprint)
-            && marks::rule("a copied folder is suspected")
-        {
+        if self.disk.fingerprint(name).ok() != Some(file.fingerprint) {
             marks::reached("storage: write-ahead file missing or replaced");
             self.suspect = true;
         }

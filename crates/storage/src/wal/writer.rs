@@ -127,9 +127,7 @@ impl Writer {
         sectors::spread(write, &mut self.payload, out);
         let name = FileName::Wal(self.head.file.number);
         self.disk.write(name, self.head.at, out)?;
-        if marks::rule("the write-ahead log is synced") {
-            self.disk.sync(name)?;
-        }
+        self.disk.sync(name)?;
 
         self.head.at += bytes as u64;
         self.newest_writes.insert(self.head.file.number, write);

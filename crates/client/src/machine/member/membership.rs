@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{
     Assignment, CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, LEASE, Request,
     Response, Tenure,
 };
-use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap, marks};
+use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap};
 
 use crate::Error;
 use crate::machine::Home;
@@ -73,7 +73,7 @@ impl Membership {
     }
 
     pub fn has_lease(&self, now: Instant) -> bool {
-        now < self.lease_until || !marks::rule("a member delivers only within its lease")
+        now < self.lease_until
     }
 
     /// Where to take up `range`. Hashes that came back before they were let go of have been read

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_protocol::{PartitionId, marks};
+use tidelog_protocol::PartitionId;
 
 use super::lane::Tag;
 
@@ -24,9 +24,7 @@ struct Holdup {
 impl Holdups {
     /// The lane `tag` has been refused by `partition`, or has waited too long for it.
     pub fn begin(&mut self, partition: PartitionId, tag: Tag) {
-        if marks::rule("one lane asks for all that wait for a partition") {
-            self.0.entry(partition).or_insert(Holdup { scout: tag, waiting: BTreeSet::new() });
-        }
+        self.0.entry(partition).or_insert(Holdup { scout: tag, waiting: BTreeSet::new() });
     }
 
     /// Whether the lane must wait behind a scout.

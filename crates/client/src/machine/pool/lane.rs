@@ -304,9 +304,7 @@ impl<T> Lane<T> {
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
             Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),
             Some(Err(Skip::Filler)) => return self.ask_again(record),
-            None if record.has_key_seq && marks::rule("a count does not say that a key_seq was saved") => {
-                return self.ask_again(record);
-            }
+            None if record.has_key_seq => return self.ask_again(record),
             None => saved(None),
         };
         buffer.answer(&mut record, outcome);
@@ -341,8 +339,7 @@ impl<T> Lane<T> {
     /// Whether a bounce of `first_seq` proves that nothing here is stored: that record's only attempt
     /// went nowhere, and the partition takes no later number without it.
     pub fn is_cleared_by_bounce(&self, first_seq: u64) -> bool {
-        first_seq == self.next_seq
-            && (first_seq >= self.resent_below || !marks::rule("a bounce speaks only for one attempt"))
+        first_seq == self.next_seq && first_seq >= self.resent_below
     }
 
     /// Sends nothing for a while, and then only a probe.
@@ -403,12 +400,7 @@ impl<T> Lane<T> {
 
     /// Gives up on each record for which `reason` has one. Those in doubt leave a filler in their place,
     /// and whichever of the two reaches the partition first wins.
-    pub fn give_up(
-        &mut self,
-        mut reason: impl FnMut(&Pending<T>) -> Option<Reason>,
-        buffer: &mut Buffer<T>,
-        random: &mut Random,
-    ) {
+    pub fn give_up(&mut self, mut reason: impl FnMut(&Pending<T>) -> Option<Reason>, buffer: &mut Buffer<T>) {
         let (mut at, mut left_filler) = (0, false);
         self.queue.retain_mut(|record| {
             let was_sent = at < self.numbered;
@@ -421,10 +413,6 @@ impl<T> Lane<T> {
         });
         if left_filler {
             marks::reached("producer gave up on a record in doubt");
-            if !marks::rule("a producer keeps its id while records are in doubt") {
-                self.id = ProducerId::random(random);
-                (self.next_seq, self.cursor, self.in_flight_bytes) = (0, 0, 0);
-            }
         }
     }
 }

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{Instant, Now, codec, marks};
+use tidelog_protocol::{Instant, Now, codec};
 
 use super::{Answer, Home};
 use crate::{Outcome, Reason, Write};
@@ -217,10 +217,7 @@ impl<T> Pool<T> {
         for producer in waiting {
             match target.clone() {
                 // Records sent there could be called saved, and could pass those that it has given up on.
-                Ok(target)
-                    if Some(target.stream) <= self.producers[producer].deleted
-                        && marks::rule("a producer never goes back to a deleted stream") =>
-                {
+                Ok(target) if Some(target.stream) <= self.producers[producer].deleted => {
                     self.producers.look_up_afresh(producer, &mut self.home)
                 }
                 Ok(target) => self.producers[producer].resolve(target),
@@ -247,7 +244,7 @@ impl<T> Pool<T> {
         let mut next = Instant::NEVER;
         for handle in self.producers.with_records() {
             let producer = &mut self.producers[handle];
-            next = next.min(producer.expire(now, &mut self.lanes, &mut self.buffer, self.home.random()));
+            next = next.min(producer.expire(now, &mut self.lanes, &mut self.buffer));
             self.producers.mark_for_reroute(handle);
         }
         self.next_deadline = next.max(now + DEADLINE_GRAIN);

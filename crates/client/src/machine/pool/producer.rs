@@ -74,7 +74,7 @@ impl<T> Producer<T> {
         let Some(target) = self.target().filter(|_| !self.needs_reroute) else {
             return self.held.push(record);
         };
-        if self.in_doubt.contains(&record.hash) && marks::rule("a key waits while it is in doubt elsewhere") {
+        if self.in_doubt.contains(&record.hash) {
             marks::reached("producer held a key that is in doubt elsewhere");
             return self.held.push(record);
         }
@@ -82,8 +82,6 @@ impl<T> Producer<T> {
         let tag = self.sessions.activate(partition, |resting| {
             // A session that was forgotten starts again from 0, which under its old id would be a repeat.
             let (id, next_seq) = resting.unwrap_or_else(|| (ProducerId::random(random), 0));
-            let next_seq =
-                if marks::rule("a producer never reuses a number under one id") { next_seq } else { 0 };
             lanes.insert(Lane::new(now, owner, partition, id, next_seq, window_bytes))
         });
         lanes[tag].push(record);
@@ -135,10 +133,6 @@ impl<T> Producer<T> {
             lane.records().map(|record| record.hash).filter(|hash| target.route(*hash) != lane.partition)
         });
         self.in_doubt = stranded.collect();
-        if !marks::rule("only the sealed parent says that a record is not stored") {
-            superseded.into_iter().for_each(|tag| self.withdraw(tag, lanes));
-            self.in_doubt.clear();
-        }
         let mut held = std::mem::take(&mut self.held);
         held.sort_by_key(|record| record.serial);
         for record in held {
@@ -157,13 +151,7 @@ impl<T> Producer<T> {
     }
 
     /// Gives up on the records whose deadline has passed, and says when the next one's does.
-    pub fn expire(
-        &mut self,
-        now: Instant,
-        lanes: &mut Lanes<T>,
-        buffer: &mut Buffer<T>,
-        random: &mut Random,
-    ) -> Instant {
+    pub fn expire(&mut self, now: Instant, lanes: &mut Lanes<T>, buffer: &mut Buffer<T>) -> Instant {
         let broken = self.broken_sequences(now, lanes);
         let mut next_deadline = Instant::NEVER;
         let mut reason = |record: &Pending<T>| {
@@ -181,7 +169,7 @@ impl<T> Producer<T> {
         };
         self.held.retain_mut(|record| reason(record).map(|why| buffer.give_up(record, false, why)).is_none());
         for tag in self.sessions.tags().collect::<Vec<_>>() {
-            lanes[tag].give_up(&mut reason, buffer, random);
+            lanes[tag].give_up(&mut reason, buffer);
             if lanes[tag].is_empty() {
                 self.rest(tag, lanes);
             }
@@ -193,12 +181,10 @@ impl<T> Producer<T> {
     /// through, it could be the key's first, and the lost one could never be sent again.
     fn broken_sequences(&self, now: Instant, lanes: &Lanes<T>) -> FastMap<Vec<u8>, u64> {
         let mut broken = FastMap::default();
-        if marks::rule("giving up on a key_seq gives up on the key's later records") {
-            let records = self.sessions.tags().flat_map(|tag| lanes[tag].records()).chain(&self.held);
-            for record in records.filter(|it| it.has_key_seq && !it.is_answered() && it.deadline <= now) {
-                let first = broken.entry(record.record().key.to_vec()).or_insert(record.serial);
-                *first = record.serial.min(*first);
-            }
+        let records = self.sessions.tags().flat_map(|tag| lanes[tag].records()).chain(&self.held);
+        for record in records.filter(|it| it.has_key_seq && !it.is_answered() && it.deadline <= now) {
+            let first = broken.entry(record.record().key.to_vec()).or_insert(record.serial);
+            *first = record.serial.min(*first);
         }
         broken
     }

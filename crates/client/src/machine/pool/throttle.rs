@@ -43,7 +43,7 @@ impl Throttle {
 
     /// Takes in a receipt that a lane has `waited` for, while so many lanes were in flight.
     pub fn on_receipt(&mut self, now: Instant, waited: Duration, is_strained: bool, in_flight: usize) {
-        if !is_strained || !marks::rule("a pool heeds a strained node") {
+        if !is_strained {
             self.lanes = self.lanes.saturating_add(1);
         } else if waited > LATE {
             marks::reached("pool throttled itself");
@@ -60,7 +60,6 @@ impl Throttle {
     /// Whether receipts are late only for slow disks or long ways, so that one more batch would hold nobody up.
     pub fn has_time_to_spare(&self, now: Instant) -> bool {
         self.strained_at.is_none_or(|at| now - at >= STRAIN_LASTS)
-            && marks::rule("records do not gather for a whole slow commit")
     }
 
     /// Whether a receipt that is this late is most likely still in a queue that moves.

@@ -84,9 +84,6 @@ impl Position {
     /// Starts reading `range` from `next`.
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>) {
         self.next.copy(range, next);
-        if !marks::rule("each record is held against its own hash's offset") {
-            self.next.set(range, next.lowest(range));
-        }
         self.at.set(range, UNPLACED);
         self.reading.set(range, true);
     }
@@ -183,11 +180,7 @@ impl Position {
             marks::reached("reader filtered a page by its checkpoint");
             records = records.unread(&self.next);
         }
-        if marks::rule("a checkpoint never falls") {
-            self.next.raise(leg.range, span.end);
-        } else {
-            self.next.set(leg.range, span.end);
-        }
+        self.next.raise(leg.range, span.end);
         self.follows_floor &= records.is_empty();
         records
     }
@@ -223,9 +216,6 @@ impl Position {
 
     fn spent(&self) -> Vec<Leg> {
         let mut legs = self.ready();
-        if !marks::rule("an empty parent waits for its own parents") {
-            legs.extend(self.ahead(2).legs);
-        }
         legs.retain(|leg| {
             let known = &self.known[&leg.partition];
             let children = known.children.iter().filter(|child| **child > leg.partition);
@@ -254,9 +244,7 @@ impl Position {
     fn heed_floor(&mut self, floor: &RangeMap<Offset>) -> Result<(), Error> {
         for (run, &floor) in self.reading.ranges().flat_map(|range| floor.within(range)) {
             let gap = self.next.within(run).find(|(_, next)| **next < floor);
-            if let Some((range, &next)) = gap.filter(|_| !self.follows_floor)
-                && marks::rule("a checkpoint below the retention floor is an error")
-            {
+            if let Some((range, &next)) = gap.filter(|_| !self.follows_floor) {
                 marks::reached("reader's checkpoint had expired");
                 return Err(Error::Expired { range, missing: next..floor });
             }

@@ -1,7 +1,7 @@
 //! The language that scenarios are written in.
 //!
 //! ```ignore
-//! Scenario::of(5, 2).needs("a frozen parent never thaws alone").play(|s| {
+//! Scenario::of(5, 2).play(|s| {
 //!     s.lose(signals!(Decided).or(outcomes()));
 //!     let merge = s.merge(P1, P2);
 //!     s.reach(&merge, Step::Sealed);

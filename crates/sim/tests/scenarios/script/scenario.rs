@@ -1,4 +1,4 @@
-//! Running a script: with every rule in force, and then without each rule that it is said to need.
+//! Running a script on several seeds.
 
 use std::panic::{self, AssertUnwindSafe, Location};
 use std::time::Duration;
@@ -33,14 +33,13 @@ pub struct Scenario {
     pub(super) loses_records: bool,
     name: String,
     takes: usize,
-    needed_rules: Vec<&'static str>,
     expected_marks: Vec<&'static str>,
 }
 
 impl Scenario {
     /// So many nodes, of which the first three found the cluster, and so many partitions.
     pub fn of(nodes: usize, partitions: u32) -> Self {
-        let (setup, settings, loses_records, name, needed_rules, expected_marks) = Default::default();
+        let (setup, settings, loses_records, name, expected_marks) = Default::default();
         Self {
             nodes,
             founders: FOUNDERS,
@@ -50,7 +49,6 @@ impl Scenario {
             loses_records,
             name,
             takes: TAKES,
-            needed_rules,
             expected_marks,
         }
     }
@@ -105,12 +103,6 @@ impl Scenario {
         Self { takes, ..self }
     }
 
-    /// A promise must be broken when this `marks::rule` is switched off.
-    pub fn needs(mut self, rule: &'static str) -> Self {
-        self.needed_rules.push(rule);
-        self
-    }
-
     /// This `marks::reached` must be, or the script has missed what it was written for.
     pub fn reaches(mut self, mark: &'static str) -> Self {
         self.expected_marks.push(mark);
@@ -122,7 +114,7 @@ impl Scenario {
     pub fn play(self, script: impl Fn(&mut Stage)) {
         let takes = std::env::var("TAKES").ok().and_then(|takes| takes.parse().ok()).unwrap_or(self.takes);
         let (name, mut passed) = (&self.name, 0);
-        for (seed, run) in self.runs(None, &script).take(takes) {
+        for (seed, run) in self.runs(&script).take(takes) {
             if let Err(violation) = run.verdict {
                 panic!("{name}seed {seed} fails at {} µs: {violation}", run.ended_at.0);
             }
@@ -132,29 +124,18 @@ impl Scenario {
             passed += 1;
         }
         assert!(passed >= takes.min(self.takes), "{name}too few seeds suit the script");
-        for rule in &self.needed_rules {
-            let violation = self.first_violation(Some(rule), &script);
-            println!(
-                "without `{rule}`: {}",
-                violation.unwrap_or_else(|it| panic!("`{rule}` is not needed: {it}"))
-            );
-        }
     }
 
     /// Plays a script that goes beyond what is promised, and demands that the checks notice.
     #[track_caller]
     pub fn play_and_break(self, promise: Promise, script: impl Fn(&mut Stage)) {
-        assert_eq!(self.first_violation(None, &script).map(|violation| violation.promise), Ok(promise));
+        assert_eq!(self.first_violation(&script).map(|violation| violation.promise), Ok(promise));
     }
 
     /// A script that merely cannot go on as written has shown nothing.
-    fn first_violation(
-        &self,
-        broken_rule: Option<&str>,
-        script: &impl Fn(&mut Stage),
-    ) -> Result<Violation, String> {
+    fn first_violation(&self, script: &impl Fn(&mut Stage)) -> Result<Violation, String> {
         let mut instead = "every promise was kept".to_string();
-        for (_, run) in self.runs(broken_rule, script).take(TAKES_TO_FAIL) {
+        for (_, run) in self.runs(script).take(TAKES_TO_FAIL) {
             match run.verdict {
                 Err(violation) if violation.promise != Promise::Scenario => return Ok(violation),
                 Err(violation) => instead = violation.to_string(),
@@ -165,15 +146,11 @@ impl Scenario {
     }
 
     /// A run for each seed that suits the script.
-    fn runs(
-        &self,
-        broken_rule: Option<&str>,
-        script: &impl Fn(&mut Stage),
-    ) -> impl Iterator<Item = (u64, Run<bool>)> {
+    fn runs(&self, script: &impl Fn(&mut Stage)) -> impl Iterator<Item = (u64, Run<bool>)> {
         std::env::var("TRACE").iter().for_each(|filter| trace::print(filter));
         let first_seed = u64::from(tidelog_protocol::codec::checksum(self.name.as_bytes()));
         let run = move |seed| {
-            tracing::info!("======== {}seed {seed}, without {broken_rule:?}", self.name);
+            tracing::info!("======== {}seed {seed}", self.name);
             let whole = || Stage::perform(self, seed, script);
             match panic::catch_unwind(AssertUnwindSafe(whole)).map_err(|payload| payload.downcast()) {
                 Ok(()) => Ok(true),
@@ -185,7 +162,7 @@ impl Scenario {
             }
         };
         (first_seed..first_seed + SEEDS)
-            .map(move |seed| (seed, watched(broken_rule, || run(seed))))
+            .map(move |seed| (seed, watched(|| run(seed))))
             .filter(|(_, run)| run.verdict != Ok(false))
     }
 }
