@@ -64,7 +64,7 @@ class Cluster:
             Node(f"node-{n}", folder, machines[n % len(machines)], 7450 + 2 * (n // len(machines)))
             for n in range(scenario.nodes)
         ]
-        self.founders = self.nodes[: len(machines)]
+        self.bootstrap_nodes = self.nodes[: len(machines)]
         cli.addresses = [node.address for node in self.nodes]
 
     def secure(self):

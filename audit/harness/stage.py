@@ -1,4 +1,4 @@
-"""One scenario's world: a founded cluster under load and resharding, and the questions asked at the end."""
+"""One scenario's world: a bootstrapped cluster under load and resharding, and the questions asked at the end."""
 
 import hashlib
 import random
@@ -49,7 +49,7 @@ class Stage:
     def play(self, scenario):
         if scenario.must_break:
             self.record.add("control", must_break=scenario.must_break)
-        self._found(scenario)
+        self._bootstrap(scenario)
         self.traffic = Traffic(self.cli, self._seed)
         self.resharder = Resharder(self.cli, self._seed, scenario.partitions)
         time.sleep(2)
@@ -60,14 +60,14 @@ class Stage:
             self.traffic.end_reading()
             self._take_stock()
 
-    def _found(self, scenario):
+    def _bootstrap(self, scenario):
         self.cluster = Cluster(self.cli, self.folder, scenario)
         if scenario.secured:
             self.cluster.secure()
         if scenario.prepare:
             scenario.prepare(self)
         self.cluster.start(*self.cluster.nodes)
-        assert self.cli.call("init", via=",".join(node.address for node in self.cluster.founders)).code == 0
+        assert self.cli.call("init", via=",".join(node.address for node in self.cluster.bootstrap_nodes)).code == 0
         self.cluster.await_healthy()
         partitions = ("--partitions", scenario.partitions.start + 1)
         assert self.cli.call("stream", "create", STREAM, *partitions, *scenario.stream_flags).code == 0

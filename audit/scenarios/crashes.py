@@ -171,7 +171,7 @@ def storm(s):
 
 @scenario()
 def flapping_links(s):
-    """Links between random pairs fail and mend, faster than elections settle."""
+    """Links between random pairs fail and repair, faster than elections settle."""
     s.cluster.note("any link may fail", impaired=s.cluster.nodes)
     for _ in range(20):
         for node in s.random.sample(s.cluster.nodes, 2):
@@ -183,7 +183,7 @@ def flapping_links(s):
             )
         time.sleep(s.random.uniform(0.2, 1.5))
         s.cluster.heal()
-    s.cluster.note("all links are mended", well=s.cluster.nodes)
+    s.cluster.note("all links are repaired", well=s.cluster.nodes)
     time.sleep(LONG_S)
 
 

@@ -127,15 +127,15 @@ def damage_to_one(s):
         damage(node.dir, s.random)
         s.cluster.start(node)
         s.cluster.await_healthy()
-        _expect_mended(s, node, image)
+        _expect_repaired(s, node, image)
 
 
-def _expect_mended(s, node, image):
+def _expect_repaired(s, node, image):
     now = disks.copy(node.dir)
     lineage = s.cli.call("stream", "describe", "vans", "--lineage").json["partitions"]
     held = [f"sealed-{each['id']}" for each in lineage if node.address in each["replicas"]]
     bad = [name for name in held if name in image and now.get(name) != image[name]]
-    s.expect("I14", not bad, "by the time that it is healthy, damaged files are mended", (node.address, bad))
+    s.expect("I14", not bad, "by the time that it is healthy, damaged files are repaired", (node.address, bad))
 
 
 @scenario(nodes=3)
@@ -243,7 +243,7 @@ def damage_to_two(s):
         s.cluster.await_healthy()
         s.cluster.note("they have caught up", well=pair)
         for node, image in zip(pair, images):
-            _expect_mended(s, node, image)
+            _expect_repaired(s, node, image)
 
 
 def _mount_small_disks(s):

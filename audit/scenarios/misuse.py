@@ -171,7 +171,7 @@ def _misplace_nodes(s):
         )
     )
     time.sleep(3)
-    _fails(s, "asking a node that nobody has founded", "status", "--timeout", 2, via="127.0.0.1:7450")
+    _fails(s, "asking a node that nobody has bootstrapped", "status", "--timeout", 2, via="127.0.0.1:7450")
     loner.join()
 
 

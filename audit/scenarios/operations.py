@@ -48,17 +48,17 @@ def rolling_restart(s):
 
 @scenario(nodes=3)
 def replace_every_node(s):
-    """Three nodes join, and the founders are drained and destroyed in turn."""
+    """Three nodes join, and the bootstrap nodes are drained and destroyed in turn."""
     hopeless = s.cli.call("node", "drain", s.cluster.nodes[0].address, patience_s=3)
     s.expect("O3", hopeless.code != 0, "with nowhere to move to, a node is not called safe to stop", hopeless)
     s.cli.call("node", "undrain", s.cluster.nodes[0].address)
-    founders, newcomers = list(s.cluster.nodes), [s.cluster.add() for _ in range(3)]
+    bootstrap_nodes, newcomers = list(s.cluster.nodes), [s.cluster.add() for _ in range(3)]
     s.cli.addresses += [node.address for node in newcomers]
     loaded = within(
         15, lambda: all(any(node.address in each["replicas"] for each in open_partitions(s.cli)) for node in newcomers)
     )
     s.expect("O2", loaded, "new nodes take load within seconds")
-    for node in founders:
+    for node in bootstrap_nodes:
         reply = s.cli.call("node", "drain", node.address, patience_s=90)
         s.expect("O3", reply.code == 0, "a drain returns", reply)
         s.cluster.kill(node)
@@ -127,7 +127,7 @@ def drains_beside_a_failure(s):
 def deaths_for_good(s):
     """Two of five nodes go, one after the other. The cluster must have repaired the first loss by the second."""
     voters = s.cluster.status()["metadata"]["voters"]
-    s.expect("O8", len(voters) == 5, "five founders make five voters", voters)
+    s.expect("O8", len(voters) == 5, "five bootstrap nodes make five voters", voters)
     for _ in range(2):
         node = s.victim()
         s.cluster.kill(node)

@@ -66,8 +66,8 @@ def all_disks_slow(s):
 def all_starved(s):
     """No time limit runs until it is over. Meanwhile one node is killed, and has to start while starved."""
     with s.cluster.starved(*s.cluster.nodes, runs_s=0.005, waits_s=0.4):
-        is_strained = within(20, lambda: any(node.metric("tidelog_strained") for node in s.running()))
-        s.expect("W3", is_strained, "a node says that it is short of processor time")
+        is_overloaded = within(20, lambda: any(node.metric("tidelog_overloaded") for node in s.running()))
+        s.expect("W3", is_overloaded, "a node says that it is short of processor time")
         time.sleep(LONG_S)
         node = s.random.choice(s.cluster.nodes)
         s.cluster.kill(node)

@@ -64,19 +64,19 @@ def test_it_follows_splits_and_merges_and_finds_a_key(browser, nodes, kinesis, s
         page.on("requestfinished", lambda it: "/history" in it.url and histories.append(it.response().json()))
 
     with visit(browser, f"{nodes.url()}/#{stream}", note_history) as page:
-        expect(page.locator("#census")).to_have_text("2 open · 0 sealed · 1 deep")
+        expect(page.locator("#totals")).to_have_text("2 open · 0 sealed · 1 deep")
         page.fill("#key", "van-7")
         expect(page.locator("#hashed")).to_have_text(hashlib.md5(b"van-7").hexdigest()[:16])
         chain = [put()]
         for shard in open_shards(kinesis, stream):
             split(kinesis, stream, shard)
         chain.append(put())
-        expect(page.locator("#census")).to_have_text("4 open · 2 sealed · 2 deep")
+        expect(page.locator("#totals")).to_have_text("4 open · 2 sealed · 2 deep")
         quarters = open_shards(kinesis, stream)
         merge(kinesis, stream, *quarters[:2])
         merge(kinesis, stream, *quarters[2:])
         chain.append(put())
-        expect(page.locator("#census")).to_have_text("2 open · 6 sealed · 3 deep")
+        expect(page.locator("#totals")).to_have_text("2 open · 6 sealed · 3 deep")
         expect(page.locator("#chain li")).to_have_text(
             [f"{chain[0]}", f"split{chain[1]}", f"merge{chain[2]}"]
         )
@@ -130,7 +130,7 @@ def test_it_needs_credentials_and_has_just_their_rights(browser, secured, name):
             assert stranger.request.get(f"{secured.url()}/{path}").status == 401
 
     with visit(browser, secured.url(), http_credentials={"username": user, "password": password}) as page:
-        expect(page.locator("#census")).to_contain_text("3 open")
+        expect(page.locator("#totals")).to_contain_text("3 open")
         expect(page.locator("#stream option")).to_have_text([name])
         for question in ["open", "history", "groups", "hash"]:
             assert page.request.get(f"{secured.url()}/dashboard/{question}?stream={name}-other").status == 403
@@ -185,7 +185,7 @@ def test_it_is_usable_at_4096_open_and_500_deep(browser, nodes, stream):
         page.route("**/hash?*", lambda route: route.fulfill(json={"hash": "0" * 16}))
 
     with visit(browser, f"{nodes.url()}/#{stream}", pretend) as page:
-        expect(page.locator("#census")).to_have_text("4,096 open · 35,263 sealed · 500 deep")
+        expect(page.locator("#totals")).to_have_text("4,096 open · 35,263 sealed · 500 deep")
         page.get_by_role("button", name="All").click()
         expect(page.get_by_role("button", name="All")).to_have_attribute("aria-pressed", "true")
         rows = page.evaluate("document.getElementById('chart').height")

@@ -164,7 +164,7 @@ def test_each_key_stays_in_order_through_splits_merges_and_a_death(tmp_path):
             numbers = [int(record["SequenceNumber"]) for record in mine]
             told = [int(placed["SequenceNumber"]) for placed in saved[key]]
             assert numbers == sorted(set(numbers)) and told == sorted(told)
-            # A write whose receipt was lost is told a gap above its record, which the 22nd digit marks.
+            # A write whose ack was lost is told a gap above its record, which the 22nd digit marks.
             assert all(a == b if str(b)[21] == "1" else a < b for a, b in zip(numbers, told, strict=True))
 
 

@@ -64,7 +64,7 @@ impl Archive {
     }
 
     /// Makes this node's file of the partition whole, from its other replicas: it is copied if the partition has ended
-    /// and the file is not here, and mended if it is damaged. Calling again replaces the list of them.
+    /// and the file is not here, and repaired if it is damaged. Calling again replaces the list of them.
     ///
     /// A copy ends with [`Event::Sealed`](tidelog_storage::Event::Sealed), and takes the place of any log that the partition has here.
     ///

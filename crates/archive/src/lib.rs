@@ -1,4 +1,4 @@
-//! Keeps a node's partition files whole: it copies those that the node should hold, mends those that are
+//! Keeps a node's partition files whole: it copies those that the node should hold, repairs those that are
 //! damaged, and looks for damage that no reader has met yet.
 //!
 //! All of it is pulled. A node asks a holder for one bounded part at a time, and the holder keeps no state.

@@ -1,4 +1,4 @@
-//! The files that need copying or mending, and which few of them are being worked on.
+//! The files that need copying or repairing, and which few of them are being worked on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,7 +19,7 @@ const CHECKING_DISCOUNT: u64 = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(3);
 /// A holder that has not answered is asked last for this long, so that a dead one does not delay each file.
-const SHUNNED_FOR: Duration = Duration::from_secs(10);
+const QUARANTINED_FOR: Duration = Duration::from_secs(10);
 
 struct Wish {
     ending: Option<Ending>,
@@ -39,16 +39,16 @@ pub struct Puller {
     /// Files that may have been copied in part.
     begun: BTreeSet<PartitionId>,
     unwanted: Vec<PartitionId>,
-    shunned: BTreeMap<NodeId, Instant>,
+    quarantined: BTreeMap<NodeId, Instant>,
     pace: Pace,
     random: Random,
 }
 
 impl Puller {
     pub fn new(bytes_per_s: u64, random: Random) -> Self {
-        let (wishes, queue, transfers, damaged, unsourced, begun, unwanted, shunned) = Default::default();
+        let (wishes, queue, transfers, damaged, unsourced, begun, unwanted, quarantined) = Default::default();
         let pace = Pace::new(bytes_per_s, bytes_per_s / 20);
-        Self { wishes, queue, transfers, damaged, unsourced, begun, unwanted, shunned, pace, random }
+        Self { wishes, queue, transfers, damaged, unsourced, begun, unwanted, quarantined, pace, random }
     }
 
     pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>, last_resorts: Vec<NodeId>) {
@@ -91,7 +91,7 @@ impl Puller {
 
     pub fn on_damaged(&mut self, id: PartitionId) {
         if self.damaged.insert(id) {
-            tracing::warn!(partition = %id, "a file is damaged, and will be mended from another replica");
+            tracing::warn!(partition = %id, "a file is damaged, and will be repaired from another replica");
         }
         if !self.wishes.contains_key(&id) {
             self.unsourced.insert(id);
@@ -115,7 +115,7 @@ impl Puller {
             }
             (Progress::Finished, _) => {
                 marks::reached(if self.damaged.contains(&id) {
-                    "archive: file mended"
+                    "archive: file repaired"
                 } else {
                     "archive: file copied"
                 });
@@ -150,8 +150,8 @@ impl Puller {
 
     fn give_up_waiting(&mut self, now: Instant) {
         for silent in self.transfers.values_mut().filter_map(|transfer| transfer.expire(now)) {
-            self.shunned.retain(|_, until| *until > now);
-            self.shunned.insert(silent, now + SHUNNED_FOR);
+            self.quarantined.retain(|_, until| *until > now);
+            self.quarantined.insert(silent, now + QUARANTINED_FOR);
         }
         while let Some((id, _)) = self.transfers.iter().find(|(_, transfer)| transfer.is_stuck()) {
             self.retry_later(now, *id);
@@ -167,9 +167,9 @@ impl Puller {
             let Some(wish) = self.wishes.get(&id).filter(|_| !self.transfers.contains_key(&id)) else {
                 continue;
             };
-            // If every replica's log is damaged, none can make the sealed file until its segment is mended.
-            let mends_first = self.damaged.contains(&id) && !store.has_sealed(id) && wish.failures % 2 == 1;
-            let ending = wish.ending.filter(|_| !mends_first);
+            // If every replica's log is damaged, none can make the sealed file until its segment is repaired.
+            let repairs_first = self.damaged.contains(&id) && !store.has_sealed(id) && wish.failures % 2 == 1;
+            let ending = wish.ending.filter(|_| !repairs_first);
             let is_copy = ending.is_some() && !store.has_sealed(id);
             if is_copy && store.is_full() {
                 self.retry_later(now, id);
@@ -182,7 +182,7 @@ impl Puller {
             };
             let mut sources = wish.sources.clone();
             sources.shuffle(&mut self.random);
-            sources.sort_by_key(|source| self.shunned.get(source).is_some_and(|until| *until > now));
+            sources.sort_by_key(|source| self.quarantined.get(source).is_some_and(|until| *until > now));
             if wish.failures > 0 {
                 sources.extend(&wish.last_resorts);
             }

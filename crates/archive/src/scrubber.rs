@@ -94,14 +94,14 @@ impl Scrubber {
         }
     }
 
-    /// This node has just sealed, copied or mended the file, and knows of nothing wrong with it.
+    /// This node has just sealed, copied or repaired the file, and knows of nothing wrong with it.
     fn on_written(&mut self, partition: PartitionId) {
         if !self.suspects.files.contains(&partition) {
             self.sound.push(partition);
         }
     }
 
-    /// Copying or mending a file checks all of it.
+    /// Copying or repairing a file checks all of it.
     pub fn on_repaired(&mut self, partition: PartitionId) {
         self.on_written(partition);
         self.fresh.files.remove(&partition);

@@ -11,7 +11,7 @@ use crate::message::{Message, Outbox};
 
 /// How long a holder has to answer. It doubles while none does, in case the link is only slow.
 const PATIENCE: Duration = Duration::from_millis(500);
-/// Each holder is tried this often for one part. Mending with two damaged holders can take two goes.
+/// Each holder is tried this often for one part. Repairing with two damaged holders can take two goes.
 const ROUNDS: usize = 3;
 
 pub struct Transfer {

@@ -196,7 +196,7 @@ fn a_crash_while_copying_leaves_the_log_or_the_file() {
 }
 
 #[test]
-fn scrubbing_finds_and_mends_any_damage_to_one_file() {
+fn scrubbing_finds_and_repairs_any_damage_to_one_file() {
     for seed in SEEDS {
         let mut cluster = Cluster::sealed_on(seed, 3);
         let (expected, disk) = (cluster.nodes[0].file(SEALED), &cluster.nodes[0].disk);
@@ -234,7 +234,7 @@ fn a_large_node_that_starts_reads_a_sealed_file_only_if_it_was_touched() {
 }
 
 #[test]
-fn replicas_that_are_all_damaged_mend_each_other() {
+fn replicas_that_are_all_damaged_repair_each_other() {
     for seed in SEEDS {
         for near in [8, 100, 600, usize::MAX] {
             let mut cluster = Cluster::sealed_on(seed, 3);
@@ -251,7 +251,7 @@ fn a_copy_can_be_made_of_two_damaged_holders() {
     for seed in SEEDS {
         let mut cluster = Cluster::sealed_on(seed, 2);
         let expected = cluster.nodes[0].file(SEALED);
-        // The holders do not look at their files again, so they cannot mend each other first.
+        // The holders do not look at their files again, so they cannot repair each other first.
         let idle = tidelog_archive::Options { scrub_rest: A_WHILE * 10, ..Default::default() };
         (0..2).for_each(|node| cluster.restart(node, idle));
         cluster.run(A_WHILE);
@@ -263,7 +263,7 @@ fn a_copy_can_be_made_of_two_damaged_holders() {
 }
 
 #[test]
-fn an_open_segment_is_mended_and_its_log_is_kept() {
+fn an_open_segment_is_repaired_and_its_log_is_kept() {
     for seed in SEEDS {
         let (mut cluster, name) = (Cluster::new(seed), FileName::Segment(ID));
         let expected = cluster.nodes[0].file(name);

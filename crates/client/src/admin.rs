@@ -1,9 +1,9 @@
-//! Founding, inspecting and changing a cluster.
+//! Bootstrapping, inspecting and changing a cluster.
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, End, Founding, HistoryPage,
-    Identity, Nonce, Request, Reshard, ReshardOutcome, Response, Risk,
+    AdminChange, AdminRequest, AdminResponse, Bootstrap, CallId, ClusterStatus, Description, End,
+    HistoryPage, Identity, Nonce, Request, Reshard, ReshardOutcome, Response, Risk,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
@@ -12,7 +12,7 @@ use tidelog_protocol::{
 use tidelog_security::{Proof, Secret};
 
 use crate::client::fresh_random;
-use crate::machine::{Home, founding_for};
+use crate::machine::{EntryNode, bootstrap_for};
 use crate::{Client, Driver, Error};
 
 /// Asks things of the cluster. Each call is retried, through any node, until the client's
@@ -33,7 +33,7 @@ use crate::{Client, Driver, Error};
 #[derive(Clone, Debug)]
 pub struct Admin {
     pub(crate) client: Client,
-    driver: Driver<Home>,
+    driver: Driver<EntryNode>,
 }
 
 impl Client {
@@ -42,34 +42,34 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn admin(&self) -> Admin {
-        Admin { client: self.clone(), driver: Driver::spawn(self, self.home()) }
+        Admin { client: self.clone(), driver: Driver::spawn(self, self.entry_node()) }
     }
 }
 
 impl Admin {
     /// Makes a cluster of the nodes that the client names, all of which must be running. Doing it again
     /// changes nothing, but finishes the job if it was cut short.
-    pub async fn init(&self) -> Result<Founding, Error> {
+    pub async fn init(&self) -> Result<Bootstrap, Error> {
         let nodes: Vec<_> = self.client.seeds().iter().map(|address| self.only(address)).collect();
         let mut identities = Vec::new();
         for node in &nodes {
             identities.push(node.identify().await?);
         }
-        let founding = founding_for(&identities)?;
-        // A node that is not among the voters, such as a wiped founder, takes this as a call to join.
+        let bootstrap = bootstrap_for(&identities)?;
+        // A node that is not among the voters, such as a wiped bootstrap node, takes this as a call to join.
         for (node, identity) in nodes.iter().zip(identities) {
-            if identity.founding.is_none() {
-                node.call(Request::Found(founding.clone())).await?;
+            if identity.bootstrap.is_none() {
+                node.call(Request::Bootstrap(bootstrap.clone())).await?;
             }
         }
-        Ok(founding)
+        Ok(bootstrap)
     }
 
     /// An administrator that talks to this one node, even if it fails.
     pub fn only(&self, address: &Address) -> Self {
         Self {
             client: self.client.clone(),
-            driver: Driver::spawn(&self.client, Home::pinned(address.clone(), fresh_random())),
+            driver: Driver::spawn(&self.client, EntryNode::pinned(address.clone(), fresh_random())),
         }
     }
 
@@ -223,13 +223,17 @@ impl Admin {
 
     /// Asks any question.
     pub async fn call(&self, request: Request) -> Result<Response, Error> {
-        let call = OpenCall { driver: &self.driver, id: self.driver.with(|home, _| home.call(request)) };
+        let call =
+            OpenCall { driver: &self.driver, id: self.driver.with(|entry_node, _| entry_node.call(request)) };
         let waited = self.client.options().call_timeout;
-        match tokio::time::timeout(waited, self.driver.wait(|home, _| home.take_answer(call.id))).await {
+        match tokio::time::timeout(waited, self.driver.wait(|entry_node, _| entry_node.take_answer(call.id)))
+            .await
+        {
             Ok(answer) => Ok(answer?),
-            Err(_) => {
-                Err(Error::TimedOut { waited, trouble: self.driver.peek(|home| home.trouble().into()) })
-            }
+            Err(_) => Err(Error::TimedOut {
+                waited,
+                trouble: self.driver.peek(|entry_node| entry_node.trouble().into()),
+            }),
         }
     }
 
@@ -243,14 +247,14 @@ impl Admin {
 
 /// Stops the retries once nobody waits for the answer.
 struct OpenCall<'a> {
-    driver: &'a Driver<Home>,
+    driver: &'a Driver<EntryNode>,
     id: CallId,
 }
 
 impl Drop for OpenCall<'_> {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            self.driver.with(|home, _| home.cancel(self.id));
+            self.driver.with(|entry_node, _| entry_node.cancel(self.id));
         }
     }
 }

@@ -8,7 +8,7 @@ use tidelog_protocol::{Address, Random};
 use tidelog_security::Credentials;
 
 use crate::Error;
-use crate::machine::{Home, PoolOptions};
+use crate::machine::{EntryNode, PoolOptions};
 
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
@@ -62,9 +62,9 @@ impl Client {
         &self.options
     }
 
-    /// A new home connection, for a state machine to be built on.
-    pub fn home(&self) -> Home {
-        Home::new(self.seeds.clone(), fresh_random())
+    /// A new entry node connection, for a state machine to be built on.
+    pub fn entry_node(&self) -> EntryNode {
+        EntryNode::new(self.seeds.clone(), fresh_random())
     }
 }
 

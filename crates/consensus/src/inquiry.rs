@@ -2,7 +2,7 @@
 //!
 //! A disk that has gone back in time has forgotten votes and acknowledgements. So after every start a
 //! replica asks the other members for their term and the end of their log. It then counts the highest
-//! term as one that it has voted in, and neither stands nor votes with a log behind the best answer.
+//! term as one that it has voted in, and neither campaigns nor votes with a log behind the best answer.
 //!
 //! Damage may have cut every log short. So members also say how far theirs are known to have gone, and no
 //! log will do that lacks an entry which may have been committed. The group then has no leader.
@@ -129,7 +129,7 @@ impl Inquiry {
         Some(self.answers.values().map(|answer| answer.term).max().unwrap_or(0))
     }
 
-    /// The least log that this replica may stand with or vote for.
+    /// The least log that this replica may campaign with or vote for.
     ///
     /// Without a sign of rollback, the tail of a member that is lost, stranded or removed no longer counts.
     /// It may never have been committed, and waiting for it would let one dead node stop the group. What that

@@ -122,7 +122,7 @@ impl raft::Storage for RaftLog {
             return Err(StorageError::Compacted.into());
         }
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
-        // Only a lagging follower's entries come from disk. It can wait until they have been mended.
+        // Only a lagging follower's entries come from disk. It can wait until they have been repaired.
         let Ok(entries) = self.log.entries(low, high, max_bytes) else {
             self.unreadable_from.set(Some(low));
             return Err(StorageError::LogTemporarilyUnavailable.into());

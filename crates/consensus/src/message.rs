@@ -41,9 +41,9 @@ impl Message {
                 Purpose::Lead
             }
             Raft::Appended { .. } | Raft::Rejected { .. } | Raft::HeartbeatAck { .. } => Purpose::Follow,
-            Raft::AskVote { .. } => Purpose::Stand,
-            Raft::Vote { trial: true, .. } => Purpose::TrialVote,
-            Raft::Vote { trial: false, .. } => Purpose::Vote,
+            Raft::AskVote { .. } => Purpose::Campaign,
+            Raft::Vote { pre_vote: true, .. } => Purpose::PreVote,
+            Raft::Vote { pre_vote: false, .. } => Purpose::Vote,
         }
     }
 }
@@ -55,10 +55,10 @@ pub enum Purpose {
     Lead,
     /// A follower's answer to that.
     Follow,
-    /// A request for a vote, or for a trial vote.
-    Stand,
+    /// A request for a vote, or for a pre-vote.
+    Campaign,
     /// An answer that binds nobody.
-    TrialVote,
+    PreVote,
     /// An answer that does.
     Vote,
     /// A question about where a member stands, or an answer to one.
@@ -95,8 +95,8 @@ pub(crate) enum Raft {
     Heartbeat { commit: u64, round: Bytes },
     HeartbeatAck { commit: u64, round: Bytes },
     Snapshot(LogPosition, Box<Image>),
-    AskVote { trial: bool, last: LogPosition },
-    Vote { trial: bool, granted: bool },
+    AskVote { pre_vote: bool, last: LogPosition },
+    Vote { pre_vote: bool, granted: bool },
     TakeOver,
 }
 
@@ -132,10 +132,10 @@ impl Raft {
                 let (position, image) = Image::from_library(&message.take_snapshot())?;
                 Self::Snapshot(position, Box::new(image))
             }
-            Kind::MsgRequestPreVote => Self::AskVote { trial: true, last: position },
-            Kind::MsgRequestVote => Self::AskVote { trial: false, last: position },
-            Kind::MsgRequestPreVoteResponse => Self::Vote { trial: true, granted: !message.reject },
-            Kind::MsgRequestVoteResponse => Self::Vote { trial: false, granted: !message.reject },
+            Kind::MsgRequestPreVote => Self::AskVote { pre_vote: true, last: position },
+            Kind::MsgRequestVote => Self::AskVote { pre_vote: false, last: position },
+            Kind::MsgRequestPreVoteResponse => Self::Vote { pre_vote: true, granted: !message.reject },
+            Kind::MsgRequestVoteResponse => Self::Vote { pre_vote: false, granted: !message.reject },
             Kind::MsgTimeoutNow => Self::TakeOver,
             _ => return None,
         })
@@ -177,13 +177,13 @@ impl Raft {
                 m.set_snapshot(image.to_library(position));
                 Kind::MsgSnapshot
             }
-            Self::AskVote { trial, last } => {
+            Self::AskVote { pre_vote, last } => {
                 (m.log_term, m.index) = (last.term, last.index);
-                if trial { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }
+                if pre_vote { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }
             }
-            Self::Vote { trial, granted } => {
+            Self::Vote { pre_vote, granted } => {
                 m.reject = !granted;
-                if trial { Kind::MsgRequestPreVoteResponse } else { Kind::MsgRequestVoteResponse }
+                if pre_vote { Kind::MsgRequestPreVoteResponse } else { Kind::MsgRequestVoteResponse }
             }
             Self::TakeOver => Kind::MsgTimeoutNow,
         };

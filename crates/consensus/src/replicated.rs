@@ -36,15 +36,15 @@ pub struct Replicated<M: StateMachine> {
     /// The Raft group underneath.
     pub group: Group,
     state: M,
-    /// Commands that wait out a handover, and the term whose leader wanted them.
+    /// Commands that wait out a leadership transfer, and the term whose leader wanted them.
     proposals: VecDeque<(u64, M::Command)>,
     snapshot_after_bytes: u64,
 }
 
 impl<M: StateMachine> Replicated<M> {
-    /// Lays down the group's first state on one of its founding `voters`.
-    pub fn found(id: LogId, voters: &[NodeId], store: &mut Store) {
-        Group::found(id, voters, codec::encode(&M::default()).into(), store);
+    /// Lays down the group's first state on one of its first `voters`.
+    pub fn bootstrap(id: LogId, voters: &[NodeId], store: &mut Store) {
+        Group::bootstrap(id, voters, codec::encode(&M::default()).into(), store);
     }
 
     /// Takes up the log `id`. If it is empty, the replica waits to be called by the group's leader.

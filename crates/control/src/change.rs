@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Founding, Nonce, Refusal, Reshard};
+use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
     BootId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, LogId, Member, NodeId,
     PartitionId, StreamId, StreamSettings, Timestamp,
@@ -17,7 +17,7 @@ use crate::Remains;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     /// Names the cluster and its first nodes. Only the first one counts.
-    Found(Founding),
+    Bootstrap(Bootstrap),
     /// A node has joined or restarted.
     Register(Registration),
     /// Drops a node, if nothing names it any more.
@@ -50,11 +50,11 @@ pub enum Change {
         /// The newest one to go, in the order in which they were sealed.
         through: PartitionId,
     },
-    /// Names the nodes that should vote in the metadata group, or in a ledger.
-    Seat(LogId, Vec<NodeId>),
+    /// Names the nodes that should vote in the metadata group, or in a coordinator shard.
+    SetVoters(LogId, Vec<NodeId>),
     /// Ends a forced seal.
     ForcedSeal(ForcedSeal),
-    /// Names the nodes that are too slow to lead, or to be a client's home.
+    /// Names the nodes that are too slow to lead, or to be a client's entry node.
     Slow(BTreeSet<NodeId>),
     /// These nodes, and no others, have stopped reporting.
     Silent(BTreeSet<NodeId>),

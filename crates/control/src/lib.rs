@@ -16,6 +16,6 @@ mod report;
 
 pub use change::{Applied, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
-pub use map::{LEDGER_SHARDS, Map, NodeInfo, Standing};
+pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;
 pub use report::{MAX_LACKING, MAX_SAMPLE, PartitionReport, Remains, Report, STARVED_LATENESS};

@@ -31,7 +31,7 @@ pub struct Report {
     /// Whether it is shutting down.
     pub stopping: bool,
     /// Whether it is short of processor time, and is having producers hold back.
-    pub strained: bool,
+    pub overloaded: bool,
     /// How late it usually is for its own timers.
     pub lateness: Duration,
     /// How long its last sync took, or the one under way if that is longer.
@@ -52,7 +52,7 @@ pub struct Report {
     pub quick_peers: Vec<NodeId>,
     /// How many log entries it has acknowledged after about each wait, since its last report.
     pub commit_waits: Vec<(Duration, u64)>,
-    /// The actual voters of the metadata group and the ledgers, for those that it leads.
+    /// The actual voters of the metadata group and the coordinator shards, for those that it leads.
     pub groups_led: Vec<(LogId, Vec<NodeId>)>,
     /// What it holds of each condemned partition that is not sealed yet.
     pub remains: Vec<Remains>,

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidelog_control::{Change, Edit, ForcedSeal, Map, NewStream, Plan, Registration, Remains, Standing};
-use tidelog_protocol::wire::{Founding, Nonce, Reshard};
+use tidelog_protocol::wire::{Bootstrap, Nonce, Reshard};
 use tidelog_protocol::*;
 
 const NODES: u64 = 5;
@@ -17,9 +17,12 @@ fn claim(id: u64, boot: u64, map_index: u64) -> Change {
     Change::Register(Registration { member: member(id), zone: String::new(), boot: BootId(boot), map_index })
 }
 
-fn founded() -> Map {
+fn bootstrapped() -> Map {
     let mut map = Map::default();
-    map.apply(1, &Change::Found(Founding { cluster: ClusterId(1), voters: (1..=3).map(member).collect() }));
+    map.apply(
+        1,
+        &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters: (1..=3).map(member).collect() }),
+    );
     map
 }
 
@@ -76,7 +79,7 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
                 ending: ending(id),
             };
             let remains =
-                map.intent_of(open[left]).map(|intent| survivor(intent.decider)).into_iter().collect();
+                map.intent_of(open[left]).map(|intent| survivor(intent.coordinator)).into_iter().collect();
             let replicas = [group.clone(), group.clone()];
             Change::ForcedSeal(ForcedSeal { partition: open[left], remains, replicas, at: Timestamp(0) })
         }
@@ -164,7 +167,7 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset) {
 proptest! {
     #[test]
     fn invariants_hold(steps in prop::collection::vec((0..72_u8, any::<[Index; 3]>()), 0..200)) {
-        let mut map = founded();
+        let mut map = bootstrapped();
         for (kind, choices) in steps {
             let before = map.clone();
             let applied = map.apply(map.index() + 1, &change(&before, kind, choices));
@@ -177,7 +180,7 @@ proptest! {
 
 #[test]
 fn a_replaced_boot_or_incarnation_returns_only_with_proof_that_it_still_runs() {
-    let mut map = founded();
+    let mut map = bootstrapped();
     let mut apply = |change| {
         map.apply(map.index() + 1, &change);
         let current = map.nodes().find(|node| node.member.address == member(1).address && !node.superseded);

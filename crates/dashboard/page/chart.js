@@ -48,7 +48,7 @@ export class Chart {
     lineage.sumUp();
     const figure = (n, words) => [element("b", {}, count(n)), words];
     const { open, blocks, depth, fullLoad } = lineage;
-    byId("census").replaceChildren(
+    byId("totals").replaceChildren(
       ...figure(open.size, " open · "),
       ...figure(blocks.size - open.size, " sealed · "),
       ...figure(depth, " deep"),

@@ -12,7 +12,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{FastMap, Instant, MemberId, StreamId, marks};
 
-use crate::ledger::{Command, Effect, Ledger, Step};
+use crate::shard::{Command, CoordinatorShard, Effect, Step};
 
 /// The lease, and some slack for clocks that run at different rates.
 const EXPIRE_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(1));
@@ -54,10 +54,10 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Takes charge of `ledger`, which is one of `shards`.
-    pub fn new(now: Instant, ledger: &Ledger, shards: Shards) -> Self {
+    /// Takes charge of `shard`, which is one of `shards`.
+    pub fn new(now: Instant, shard: &CoordinatorShard, shards: Shards) -> Self {
         let mut last_heard = BTreeMap::<_, FastMap<_, _>>::new();
-        for (key, member) in ledger.members() {
+        for (key, member) in shard.members() {
             last_heard.entry(key.clone()).or_default().insert(member, now);
         }
         let waiting = VecDeque::new();
@@ -97,10 +97,10 @@ impl Coordinator {
         self.proposed.is_some() && now - self.earlier_propose_from >= HELD_UP_AFTER
     }
 
-    /// The command that it proposed has just been applied to `ledger`.
+    /// The command that it proposed has just been applied to `shard`.
     pub fn on_applied(
         &mut self,
-        ledger: &Ledger,
+        shard: &CoordinatorShard,
         command: &Command,
         mut effect: Effect,
         orders: &mut Vec<Order>,
@@ -113,7 +113,7 @@ impl Coordinator {
             {
                 self.last_heard.get_mut(key).map(|members| members.remove(&heartbeat.member));
             }
-            let answer = effect.0.remove(&number).map_or_else(|| ledger.answer(request, self.shards), Err);
+            let answer = effect.0.remove(&number).map_or_else(|| shard.answer(request, self.shards), Err);
             orders.push(Order::Reply(call, answer));
         }
     }
@@ -123,14 +123,14 @@ impl Coordinator {
     pub fn turn(
         &mut self,
         now: Instant,
-        ledger: &Ledger,
+        shard: &CoordinatorShard,
         is_deleted: impl Fn(StreamId) -> bool,
         orders: &mut Vec<Order>,
     ) -> Instant {
         if self.check_at <= now {
             self.expire_quiet_members(now);
             if self.proposed.is_none() {
-                let streams: BTreeSet<_> = ledger.groups().map(|(key, _)| key.stream).collect();
+                let streams: BTreeSet<_> = shard.groups().map(|(key, _)| key.stream).collect();
                 streams
                     .into_iter()
                     .filter(|id| is_deleted(*id))

@@ -1,6 +1,6 @@
 //! Consumer groups: who owns which hashes, and how far each hash has been processed.
 //!
-//! The [`Ledger`] is one shard of that state, replicated by a Raft group of its own. The
+//! The [`CoordinatorShard`] is one shard of that state, replicated by a Raft group of its own. The
 //! [`Coordinator`] lives on that group's leader. It gathers requests into log entries, answers them
 //! once they are applied, and notices members that have gone quiet.
 //!
@@ -8,8 +8,8 @@
 
 mod coordinator;
 mod group;
-mod ledger;
+mod shard;
 mod shares;
 
 pub use coordinator::{Coordinator, Order};
-pub use ledger::{Command, Effect, Ledger};
+pub use shard::{Command, CoordinatorShard, Effect};

@@ -115,12 +115,12 @@ mod tests {
     proptest! {
         #[test]
         fn shares_stay_even_and_few_keys_move(
-            founders in 1..200u64,
+            first_members in 1..200u64,
             steps in prop::collection::vec((prop::bool::weighted(0.4), 0..3usize, any::<prop::sample::Index>()), 0..300),
         ) {
             let mut shares = Shares::default();
-            (0..founders).for_each(|id| shares.add(MemberId(id)));
-            for (id, (joins, clustering, victim)) in (founders..).zip(steps) {
+            (0..first_members).for_each(|id| shares.add(MemberId(id)));
+            for (id, (joins, clustering, victim)) in (first_members..).zip(steps) {
                 let before = shares.clone();
                 if joins || shares.0.len() == 1 {
                     shares.add(MemberId(id));

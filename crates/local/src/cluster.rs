@@ -14,8 +14,8 @@ use crate::process::{self, Lifetime, Process};
 use crate::{NodeSpec, Ports};
 
 const MANIFEST: &str = "cluster.json";
-/// Up to this many nodes all found the cluster. Of more, three do, and the rest join through them.
-const MAX_FOUNDERS: usize = 5;
+/// Up to this many nodes all bootstrap the cluster. Of more, three do, and the rest join through them.
+const MAX_BOOTSTRAP_NODES: usize = 5;
 /// How long a node gets to obey SIGTERM.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -34,8 +34,8 @@ pub struct Cluster {
 /// What is remembered from one command to the next.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Manifest {
-    /// Kept so that a cluster whose founders were wiped is never founded a second time.
-    founded: bool,
+    /// Kept so that a cluster whose bootstrap nodes were wiped is never bootstrapped a second time.
+    bootstrapped: bool,
     nodes: Vec<NodeSpec>,
 }
 
@@ -134,10 +134,10 @@ impl Cluster {
         join_addresses(self.nodes())
     }
 
-    /// The addresses of the first few nodes, which found the cluster and are everyone's seeds.
+    /// The addresses of the first few nodes, which bootstrap the cluster and are everyone's seeds.
     pub fn seeds(&self) -> String {
         let nodes = self.nodes();
-        join_addresses(if nodes.len() <= MAX_FOUNDERS { nodes } else { &nodes[..3] })
+        join_addresses(if nodes.len() <= MAX_BOOTSTRAP_NODES { nodes } else { &nodes[..3] })
     }
 
     /// The command line that starts node `n`.
@@ -153,17 +153,17 @@ impl Cluster {
         command
     }
 
-    /// Starts the nodes that are not running, founds the cluster if that was never done, and returns
+    /// Starts the nodes that are not running, bootstraps the cluster if that was never done, and returns
     /// once every node is up.
     pub fn up(&mut self) -> Result<()> {
         self.check_ports()?;
         self.save()?;
         (0..self.nodes().len()).try_for_each(|n| self.start(n))?;
         self.wait_until_listening()?;
-        if !self.manifest.founded {
+        if !self.manifest.bootstrapped {
             let init = self.command().args(["init", "--cluster", &self.seeds()]).output()?;
             ensure!(init.status.success(), "{}", complaint(&init));
-            self.manifest.founded = true;
+            self.manifest.bootstrapped = true;
             self.save()?;
         }
         self.wait_until_ready()

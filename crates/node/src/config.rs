@@ -22,8 +22,8 @@ pub struct Config {
     pub memory_bytes: usize,
     /// In a cluster of this many nodes or more, it works in rounds. Among fewer, each link fills its packets.
     pub rounds_from_nodes: usize,
-    /// In a cluster of more nodes than this, it relays through brokers, and not straight to every leader.
-    pub brokers_beyond_nodes: usize,
+    /// In a cluster of more nodes than this, it sends through relays, and not straight to every leader.
+    pub relays_beyond_nodes: usize,
     /// How its replicas batch and snapshot.
     pub tuning: Tuning,
     /// How it stores.
@@ -45,7 +45,7 @@ impl Config {
             suspect_disk: false,
             memory_bytes: 512 << 20,
             rounds_from_nodes: 16,
-            brokers_beyond_nodes: 200,
+            relays_beyond_nodes: 200,
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),
             archive: tidelog_archive::Options::default(),

@@ -8,33 +8,33 @@
 //! makes the node match its copy of the cluster map. What to *do* is decided in the crates below it.
 
 mod base;
+mod bootstrap;
 mod budget;
 mod cadence;
 mod clients;
 mod commit_waits;
 mod config;
-mod founding;
+mod coordinator_shards;
 mod lateness;
-mod ledgers;
 mod links;
 mod lookup;
 mod map_copy;
+mod membership;
 mod message;
 mod metadata;
+mod metrics;
 mod node;
 mod partitions;
 mod peers;
 mod reporting;
 mod routing;
-mod seat;
 mod suspicion;
 mod tables;
-mod vitals;
 mod wiretap;
 
 pub use config::Config;
+pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};
-pub use vitals::{Counters, ReplicaView, Vitals};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};

@@ -9,29 +9,29 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
-use tidelog_protocol::wire::{Call, Caller, Founding, GroupRequest, NodeFrame, Request};
+use tidelog_protocol::wire::{Bootstrap, Call, Caller, GroupRequest, NodeFrame, Request};
 use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
-use tidelog_replica::{Errand, Signal, Task};
-use tidelog_storage::Mark;
+use tidelog_replica::{PartitionRequest, Signal, Task};
+use tidelog_storage::Watermark;
 
-/// Errands pass a home node, perhaps a follower or two, and reach the leader. More is a loop.
+/// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub member: Member,
     pub boot: BootId,
-    pub founding: Option<Founding>,
+    pub bootstrap: Option<Bootstrap>,
     /// Whom the sender believes it is talking to. It does not know who a seed is.
     pub to: Option<NodeId>,
-    /// The latest mark that the sender holds of that node.
-    pub witness: Option<Mark>,
+    /// The latest watermark that the sender holds of that node.
+    pub watermark: Option<Watermark>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     /// The sender's boot, and how far its disk had got when it last promised anything.
-    pub mark: Mark,
+    pub watermark: Watermark,
     /// What is meant for one boot must not reach another, which may have forgotten what it rests on.
     pub to: BootId,
     /// Whether the sender has heard from the receiver lately. This is what exposes a one-way cut.
@@ -67,7 +67,7 @@ pub(crate) enum PeerMessage {
     /// Between the replicas of a group.
     Raft(LogId, tidelog_consensus::Message),
     /// On its way to a partition's leader.
-    Errand(Errand),
+    PartitionRequest(PartitionRequest),
     /// On its way back to a client of the receiver.
     Answer(Caller, NodeFrame),
     /// "I lead this: next time, come straight here."
@@ -77,20 +77,20 @@ pub(crate) enum PeerMessage {
     /// An encoded answer or signal for that node, which the sender cannot reach, and its detours so far.
     Detour(NodeId, u8, Bytes),
     /// On its way to the leader of the metadata group, after so many hops.
-    Petition(u8, Box<Petition>),
+    ControllerRequest(u8, Box<ControllerRequest>),
     /// On its way to a coordinator of consumer groups, after so many hops.
     GroupCall(u8, Call, Box<GroupRequest>),
-    /// "I know of nobody who leads this ledger: try another of its voters."
+    /// "I know of nobody who leads this coordinator shard: try another of its voters."
     NoCoordinator(u32),
     /// From the controller: hand this leadership to that node.
-    HandOver(LogId, NodeId),
+    TransferLeadership(LogId, NodeId),
     /// From the controller, in answer to a report: the time by the nodes' clocks together.
     Time(TimeOfDay),
     /// "Send me what follows this index of the map."
     WantMap(u64),
     /// Some of the map.
     Map(MapUpdate),
-    /// About copying or mending a partition's file.
+    /// About copying or repairing a partition's file.
     Archive(tidelog_archive::Message),
     /// "My tables have outgrown my memory."
     Shortage(Shortage),
@@ -101,7 +101,9 @@ impl PeerMessage {
     pub fn records(&self) -> impl Iterator<Item = &Bytes> {
         let (blocks, batch) = match self {
             Self::Raft(_, message) => (Some(message.blocks()), None),
-            Self::Errand(Errand { task: Task::Write(batch), .. }) => (None, Some(&batch.records)),
+            Self::PartitionRequest(PartitionRequest { task: Task::Write(batch), .. }) => {
+                (None, Some(&batch.records))
+            }
             _ => (None, None),
         };
         blocks.into_iter().flatten().chain(batch)
@@ -126,7 +128,7 @@ pub(crate) struct Shortage {
 
 /// Business for the leader of the metadata group.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Petition {
+pub(crate) enum ControllerRequest {
     Report(Report),
     Outcome(IntentId, Decision),
     /// A call that only the latest map can answer.

@@ -22,8 +22,8 @@ impl Node {
 
     fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let base = &mut self.base;
-        if let Some(mark) = hello.witness.filter(|_| hello.to == Some(base.me))
-            && base.suspicion.on_shown(mark, &mut base.store)
+        if let Some(watermark) = hello.watermark.filter(|_| hello.to == Some(base.me))
+            && base.suspicion.on_shown(watermark, &mut base.store)
         {
             let now = base.now.instant;
             self.for_each_group(|_| true, |group| group.demote(now));
@@ -52,7 +52,7 @@ impl Node {
             PeerMessage::Raft(_, message) if message.carries_records() && !self.has_room_to_follow() => {
                 marks::reached("follower had no room for records");
             }
-            PeerMessage::Raft(log @ (LogId::Metadata | LogId::Ledger(_)), message)
+            PeerMessage::Raft(log @ (LogId::Metadata | LogId::CoordinatorShard(_)), message)
                 if let Some(answer) = message.answer_without_replica()
                     && self.groups().all(|group| group.id() != log) =>
             {
@@ -61,7 +61,7 @@ impl Node {
             PeerMessage::Raft(log, message) => {
                 self.with_group(log, |group, around| group.receive(from, message, around))
             }
-            PeerMessage::Errand(errand) => self.route(errand),
+            PeerMessage::PartitionRequest(request) => self.route(request),
             PeerMessage::Detour(to, detours, encoded) => {
                 if let Ok(message @ (PeerMessage::Answer(..) | PeerMessage::Signal(..))) =
                     codec::decode(&encoded)
@@ -72,11 +72,11 @@ impl Node {
             PeerMessage::Answer(caller, frame) => self.relay_answer(from, caller, frame),
             PeerMessage::Leads(log) => self.on_leader_known(log, from),
             PeerMessage::Signal(partition, signal) => self.on_signal(partition, signal),
-            PeerMessage::Petition(hops, petition) => self.petition(hops, *petition),
+            PeerMessage::ControllerRequest(hops, request) => self.ask_controller(hops, *request),
             PeerMessage::GroupCall(hops, call, request) => self.ask_coordinator(hops, call, *request),
             PeerMessage::NoCoordinator(shard) => self.on_no_coordinator(shard, from),
-            PeerMessage::HandOver(log, to) => {
-                self.with_group(log, |group, around| _ = group.hand_over(Some(to), around))
+            PeerMessage::TransferLeadership(log, to) => {
+                self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
             }
             PeerMessage::Time(time) => self.base.heard_time = Some((self.base.now.instant, time)),
             PeerMessage::WantMap(after) => {

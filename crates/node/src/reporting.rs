@@ -9,7 +9,7 @@ use tidelog_protocol::{Instant, LogId};
 use tidelog_replica::Phase;
 
 use crate::Node;
-use crate::message::Petition;
+use crate::message::ControllerRequest;
 use crate::suspicion::registered_at;
 
 /// The least time between reports, however much is happening.
@@ -57,9 +57,9 @@ impl Node {
             if !self.reporter.is_heard(now, interval) {
                 self.search_for_cluster(net);
             }
-            if self.base.links.founding.is_some() {
+            if self.base.links.bootstrap.is_some() {
                 let report = self.report();
-                self.petition(0, Petition::Report(report));
+                self.ask_controller(0, ControllerRequest::Report(report));
             }
         }
         self.reporter.due_at
@@ -75,13 +75,13 @@ impl Node {
             self.reporter.searched_at = base.now.instant;
             base.links.dial_seed(seed, net);
         }
-        let founders =
-            base.links.founding.iter().flat_map(|it| &it.voters).filter(|_| self.map.map().index() == 0);
-        let known = self.map.map().nodes().map(|node| &node.member).chain(founders);
+        let bootstrap_nodes =
+            base.links.bootstrap.iter().flat_map(|it| &it.voters).filter(|_| self.map.map().index() == 0);
+        let known = self.map.map().nodes().map(|node| &node.member).chain(bootstrap_nodes);
         if let Some(node) = known.map(|member| member.id).choose(&mut base.random) {
             base.links.watch(node);
         }
-        if let Some(voter) = self.metadata.seat.wanted().choose(&mut base.random) {
+        if let Some(voter) = self.metadata.membership.wanted().choose(&mut base.random) {
             base.leader_hints.insert(LogId::Metadata, *voter);
         }
     }
@@ -108,10 +108,10 @@ impl Node {
                 crowds_a_node: self.tables.wants_a_roll(replica),
             })
         });
-        let (led, (slow_peers, quick_peers)) = (led.collect(), self.base.links.take_verdicts());
+        let (led, (slow_peers, quick_peers)) = (led.collect(), self.base.links.take_statuses());
         let commit_waits = self.commit_waits.take_for_report();
-        let seats = self.groups().filter(|group| !matches!(group.id(), LogId::Partition(_)));
-        let seats_led = seats.filter(|group| group.leading_term().is_some());
+        let memberships = self.groups().filter(|group| !matches!(group.id(), LogId::Partition(_)));
+        let system_groups_led = memberships.filter(|group| group.leading_term().is_some());
         Report {
             member: self.member(),
             zone: self.config.zone.clone(),
@@ -120,7 +120,7 @@ impl Node {
             map_index: self.map.map().index(),
             disk_full: self.base.store.is_full(),
             stopping: self.base.stopping,
-            strained: self.is_strained(),
+            overloaded: self.is_overloaded(),
             lateness: self.lateness.usual(),
             sync_time: self.base.links.syncs.last_known(now.instant),
             led,
@@ -132,7 +132,7 @@ impl Node {
             quick_peers,
             commit_waits,
             remains: self.durable_remains(),
-            groups_led: seats_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
+            groups_led: system_groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
     }
 }

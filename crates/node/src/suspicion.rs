@@ -1,6 +1,6 @@
-//! Whether this node's disk may have gone back in time, and the marks that help peers judge theirs.
+//! Whether this node's disk may have gone back in time, and the watermarks that help peers judge theirs.
 //!
-//! Every envelope carries a *mark*: the sender's boot, and the number of its last durable write. Peers save
+//! Every envelope carries a *watermark*: the sender's boot, and the number of its last durable write. Peers save
 //! the latest, and show it when they next connect. A disk that has not made that write is an old one.
 
 use std::collections::BTreeMap;
@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use tidelog_consensus::Trust;
 use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
-use tidelog_storage::{Mark, Store};
+use tidelog_storage::{Store, Watermark};
 
 use crate::Config;
 
 /// Set while the node may be missing whole logs that it once had. It outlasts a restart.
 const SUSPECT_NOTE: &str = "suspect";
-const MARKS_NOTE: &str = "marks";
+const WATERMARKS_NOTE: &str = "marks";
 /// Earlier boots whose writes this disk is known to lack. Every log has been demoted since each of them ended.
 const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
@@ -39,25 +39,25 @@ impl Suspicion {
         suspicion
     }
 
-    /// Checks a mark that a peer holds of this node. Returns whether that has demoted every log.
-    pub fn on_shown(&mut self, mark: Mark, store: &mut Store) -> bool {
-        if store.has_written(mark) {
+    /// Checks a watermark that a peer holds of this node. Returns whether that has demoted every log.
+    pub fn on_shown(&mut self, watermark: Watermark, store: &mut Store) -> bool {
+        if store.has_written(watermark) {
             return false;
         }
-        // A peer may show a mark long after the rollback has been made good.
+        // A peer may show a watermark long after the rollback has been made good.
         let mut lost_boots: Vec<BootId> =
             store.note(LOST_BOOTS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default();
-        if lost_boots.contains(&mark.boot) {
+        if lost_boots.contains(&watermark.boot) {
             return false;
         }
         let is_news = !self.has_demoted_all;
         if is_news {
-            marks::reached("a peer's mark exposed an old disk");
+            marks::reached("a peer's watermark exposed an old disk");
             tracing::warn!("a peer remembers writes that this disk lacks: catching up before voting");
             self.demote_all(store);
         }
         // This is written after the demotions, so no disk has it without them.
-        lost_boots.insert(0, mark.boot);
+        lost_boots.insert(0, watermark.boot);
         lost_boots.truncate(MAX_LOST_BOOTS);
         store.set_note(LOST_BOOTS_NOTE, codec::encode(&lost_boots).into());
         is_news
@@ -72,7 +72,7 @@ impl Suspicion {
         self.demoting_write = store.written();
     }
 
-    /// An envelope replaces the mark that its receiver holds, and that may be the only evidence against
+    /// An envelope replaces the watermark that its receiver holds, and that may be the only evidence against
     /// this disk. So none is sent until the demotions would survive a crash.
     pub fn may_speak(&self, store: &Store) -> bool {
         store.durable() >= self.demoting_write
@@ -108,13 +108,13 @@ pub(crate) fn registered_at(map: &Map, store: &Store) -> Option<u64> {
     map.node(store.node()).filter(|me| me.boot == store.boot()).map(|me| me.boot_since)
 }
 
-pub(crate) fn load_marks(store: &Store) -> BTreeMap<NodeId, Mark> {
-    store.note(MARKS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
+pub(crate) fn load_watermarks(store: &Store) -> BTreeMap<NodeId, Watermark> {
+    store.note(WATERMARKS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
 }
 
-pub(crate) fn save_marks(witnessed: &BTreeMap<NodeId, Mark>, store: &mut Store) {
-    let encoded = codec::encode(witnessed);
-    if store.note(MARKS_NOTE).is_none_or(|saved| saved != encoded) {
-        store.set_note(MARKS_NOTE, encoded.into());
+pub(crate) fn save_watermarks(peer_watermarks: &BTreeMap<NodeId, Watermark>, store: &mut Store) {
+    let encoded = codec::encode(peer_watermarks);
+    if store.note(WATERMARKS_NOTE).is_none_or(|saved| saved != encoded) {
+        store.set_note(WATERMARKS_NOTE, encoded.into());
     }
 }

@@ -5,7 +5,7 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{LogId, PartitionId};
 use tidelog_replica::Signal;
 
-use crate::message::{Envelope, Hello, PeerMessage, Petition};
+use crate::message::{ControllerRequest, Envelope, Hello, PeerMessage};
 
 /// What a message between two nodes is about.
 #[derive(Clone, Debug)]
@@ -13,7 +13,7 @@ pub enum Gist {
     /// It is between the replicas of a group.
     Raft(LogId, Purpose),
     /// A client's write or question, on its way to this partition.
-    Errand(PartitionId),
+    PartitionRequest(PartitionId),
     /// An answer on its way back to a client.
     Answer,
     /// A step in a reshard, for this partition.
@@ -21,7 +21,7 @@ pub enum Gist {
     /// A reshard's outcome, on its way to the controller.
     Outcome,
     /// The controller's order to hand a leadership over.
-    HandOver,
+    TransferLeadership,
     /// Some of the map.
     Map,
     /// The controller's word on the time.
@@ -59,12 +59,14 @@ fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<(T, &'a [
 fn gist(message: PeerMessage) -> Gist {
     match message {
         PeerMessage::Raft(log, message) => Gist::Raft(log, message.purpose()),
-        PeerMessage::Errand(errand) => Gist::Errand(errand.partition()),
+        PeerMessage::PartitionRequest(request) => Gist::PartitionRequest(request.partition()),
         PeerMessage::Answer(..) => Gist::Answer,
         PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
         PeerMessage::Detour(.., encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),
-        PeerMessage::Petition(_, petition) if matches!(*petition, Petition::Outcome(..)) => Gist::Outcome,
-        PeerMessage::HandOver(..) => Gist::HandOver,
+        PeerMessage::ControllerRequest(_, request) if matches!(*request, ControllerRequest::Outcome(..)) => {
+            Gist::Outcome
+        }
+        PeerMessage::TransferLeadership(..) => Gist::TransferLeadership,
         PeerMessage::Map(_) => Gist::Map,
         PeerMessage::Time(_) => Gist::Time,
         _ => Gist::Other,

@@ -63,7 +63,7 @@ counted_id! {
     IntentId
 }
 random_id! {
-    /// A cluster, named when it is founded.
+    /// A cluster, named when it is bootstrapped.
     ClusterId(u64)
 }
 random_id! {
@@ -91,7 +91,7 @@ pub enum LogId {
     /// The metadata group.
     Metadata,
     /// One shard of the consumer groups' state.
-    Ledger(u32),
+    CoordinatorShard(u32),
     /// A partition's records.
     Partition(PartitionId),
 }

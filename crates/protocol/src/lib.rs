@@ -3,10 +3,10 @@
 
 pub mod codec;
 pub mod frame;
+pub mod frame_buffer;
 pub mod inbox;
 pub mod marks;
 pub mod net;
-pub mod parcel;
 pub mod timing;
 pub mod wire;
 

@@ -86,9 +86,9 @@ pub struct Intent {
     /// The stream that it changes.
     pub stream: StreamId,
     /// The parent whose log decides: the only one, or the left one of a merge.
-    pub decider: PartitionId,
+    pub coordinator: PartitionId,
     /// The right parent of a merge.
-    pub partner: Option<PartitionId>,
+    pub participant: Option<PartitionId>,
     /// What will follow them, left first.
     pub children: Vec<Child>,
 }
@@ -107,7 +107,7 @@ pub struct Child {
 impl Intent {
     /// The partitions that it would seal, left first.
     pub fn parents(&self) -> impl Iterator<Item = PartitionId> + use<> {
-        std::iter::once(self.decider).chain(self.partner)
+        std::iter::once(self.coordinator).chain(self.participant)
     }
 
     /// The children as they are once opened at `start`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
-use crate::parcel::SHARED_FROM_BYTES;
+use crate::frame_buffer::SHARED_FROM_BYTES;
 use crate::{Offset, Record, Timestamp};
 
 /// A record and what the log added to it.

@@ -32,7 +32,7 @@ pub struct Record<'a> {
     pub explicit_hash: bool,
     /// It stands in for a record that the producer gave up on. It uses a number and is not stored.
     pub filler: bool,
-    /// It has a `key_seq`, and was sent before under another number, whose verdict the producer never heard.
+    /// It has a `key_seq`, and was sent before under another number, whose status the producer never heard.
     pub may_be_stored: bool,
 }
 

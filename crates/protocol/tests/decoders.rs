@@ -62,7 +62,7 @@ proptest! {
         decodes_or_refuses::<GroupRequest>(&bytes);
         decodes_or_refuses::<GroupChange>(&bytes);
         decodes_or_refuses::<GroupResponse>(&bytes);
-        decodes_or_refuses::<Verdict>(&bytes);
+        decodes_or_refuses::<AckStatus>(&bytes);
         decodes_or_refuses::<Push>(&bytes);
         decodes_or_refuses::<End>(&bytes);
         decodes_or_refuses::<Decision>(&bytes);

@@ -1,4 +1,4 @@
-//! The leader's write path: many producers' batches in, one log entry out, receipts once it commits.
+//! The leader's write path: many producers' batches in, one log entry out, acks once it commits.
 //!
 //! Each session's numbers are appended once and in order. That is decided here, against the committed
 //! state plus this leader's own entries, and it holds because a log commits as a prefix: if an entry
@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
-use tidelog_protocol::wire::{Batch, Caller, NodeFrame, Receipt, Skip, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, Batch, Caller, NodeFrame, Skip};
 use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Records, codec, marks};
 
 use crate::Outlook;
@@ -29,11 +29,11 @@ pub(crate) struct Appender {
     pub load: Load,
 }
 
-/// The receipts that wait for an entry.
+/// The acks that wait for an entry.
 struct InFlight {
     index: u64,
     since: Instant,
-    receipts: Vec<(Caller, Receipt)>,
+    acks: Vec<(Caller, Ack)>,
 }
 
 /// An entry in the making.
@@ -43,7 +43,7 @@ pub(crate) struct Draft {
     has_key_seqs: bool,
     refuses_new_keys: bool,
     may_forget_keys: bool,
-    receipts: Vec<(Caller, Receipt)>,
+    acks: Vec<(Caller, Ack)>,
 }
 
 impl Appender {
@@ -59,7 +59,7 @@ impl Appender {
             may_forget_keys: outlook.key_expiry.is_some()
                 || outlook.had_key_expiry
                 || state.keys.has_been_swept(),
-            receipts: Vec::new(),
+            acks: Vec::new(),
         }
     }
 
@@ -70,15 +70,15 @@ impl Appender {
         (caller, batch): (Caller, &Batch),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
-    ) -> Result<(), Verdict> {
+    ) -> Result<(), AckStatus> {
         let producer = batch.session.producer;
         let known = self.ahead.get(&producer).or_else(|| state.producers.get(&producer));
         let expected_seq = known.copied().unwrap_or(0);
         if batch.first_seq > expected_seq {
             marks::reached("batch left a gap");
-            return Err(Verdict::Gap { expected_seq });
+            return Err(AckStatus::Gap { expected_seq });
         }
-        check(batch, spec).map_err(|why| Verdict::Invalid(why.into()))?;
+        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
         for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(&batch.records).flatten()) {
@@ -110,16 +110,16 @@ impl Appender {
             self.ahead.insert(producer, next_seq);
             draft.sessions.push((producer, next_seq));
         }
-        let (leader, is_strained) = (around.store.node(), false);
-        let verdict = Verdict::Committed {
+        let (leader, is_overloaded) = (around.store.node(), false);
+        let status = AckStatus::Committed {
             first_seq: expected_seq,
             next_seq,
             first_offset,
             skipped,
             leader,
-            is_strained,
+            is_overloaded,
         };
-        draft.receipts.push((caller, Receipt { session: batch.session, verdict }));
+        draft.acks.push((caller, Ack { session: batch.session, status }));
         Ok(())
     }
 
@@ -133,24 +133,24 @@ impl Appender {
         state: &State,
     ) -> Result<(), Skip> {
         let known = self.keys_ahead.get(&key).map(|(span, _)| *span).or_else(|| state.keys.get(&key));
-        let verdict = Span::admit(known, key_seq);
+        let status = Span::admit(known, key_seq);
         // However long ago it was first sent, it must not be stored twice, nor called refused.
-        if may_be_stored && draft.may_forget_keys && verdict != Err(Skip::AlreadySaved) {
+        if may_be_stored && draft.may_forget_keys && status != Err(Skip::AlreadySaved) {
             return Err(Skip::MayBeForgotten);
         }
         if known.is_none() && draft.refuses_new_keys {
             marks::reached("new key refused for want of memory");
             return Err(Skip::NoRoomForKey);
         }
-        self.keys_ahead.insert(key, (verdict?, draft.block.next_offset()));
+        self.keys_ahead.insert(key, (status?, draft.block.next_offset()));
         draft.has_key_seqs = true;
         Ok(())
     }
 
-    /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its receipts
+    /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its acks
     /// wait for the originals.
     pub fn propose(&mut self, draft: Draft, since: Instant, group: &mut Group, around: &Surroundings<'_>) {
-        let Draft { block, sessions, has_key_seqs, receipts, .. } = draft;
+        let Draft { block, sessions, has_key_seqs, acks, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
         let index = if has_records || !sessions.is_empty() {
@@ -160,37 +160,37 @@ impl Appender {
             // A repeat is answered only when the original has committed.
             self.in_flight.back().map_or(0, |last| last.index)
         };
-        self.in_flight.push_back(InFlight { index, since, receipts });
+        self.in_flight.push_back(InFlight { index, since, acks });
     }
 
-    /// How many drafts have receipts that wait.
+    /// How many drafts have acks that wait.
     pub fn unacknowledged(&self) -> usize {
         self.in_flight.len()
     }
 
-    /// Sends the receipts of the entries up to `applied`.
+    /// Sends the acks of the entries up to `applied`.
     pub fn acknowledge(&mut self, now: Instant, applied: u64, state: &State, effects: &mut Vec<Effect>) {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
-            effects.extend((!entry.receipts.is_empty()).then(|| Effect::Waited(now - entry.since)));
-            for (caller, receipt) in entry.receipts {
-                if let Verdict::Committed { next_seq, .. } = receipt.verdict
-                    && self.ahead.get(&receipt.session.producer) == Some(&next_seq)
+            effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
+            for (caller, ack) in entry.acks {
+                if let AckStatus::Committed { next_seq, .. } = ack.status
+                    && self.ahead.get(&ack.session.producer) == Some(&next_seq)
                 {
-                    self.ahead.remove(&receipt.session.producer);
+                    self.ahead.remove(&ack.session.producer);
                 }
-                effects.push(Effect::Answer(caller, NodeFrame::Receipt(receipt)));
+                effects.push(Effect::Answer(caller, NodeFrame::Ack(ack)));
             }
         }
     }
 
     /// The term is over. What was in flight may or may not commit, and its producers must ask.
     pub fn abandon(self, effects: &mut Vec<Effect>) {
-        for (caller, Receipt { session, .. }) in self.in_flight.into_iter().flat_map(|entry| entry.receipts) {
+        for (caller, Ack { session, .. }) in self.in_flight.into_iter().flat_map(|entry| entry.acks) {
             marks::reached("write left in doubt by a deposed leader");
             effects.push(Effect::Answer(
                 caller,
-                NodeFrame::Receipt(Receipt { session, verdict: Verdict::Unavailable }),
+                NodeFrame::Ack(Ack { session, status: AckStatus::Unavailable }),
             ));
         }
     }

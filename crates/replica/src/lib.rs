@@ -1,28 +1,28 @@
 //! One partition on one node: appending, deduplicating, sealing and serving records.
 //!
-//! A [`Replica`] is a Raft group and the state that its log builds. It is given [`Errand`]s from clients
+//! A [`Replica`] is a Raft group and the state that its log builds. It is given [`PartitionRequest`]s from clients
 //! and [`Signal`]s from other partitions, and asks for everything else through [`Effect`]s. [`Feeds`] push
 //! committed records to readers, and outlive the replica, whose end is to become a sealed file.
 //!
 //! Nothing here reads a clock, touches a socket or looks at the cluster map.
 
 mod appender;
-mod errand;
 mod feeds;
 mod keys;
 mod load;
 mod piece;
 mod replica;
+mod request;
 mod reshard;
 mod signal;
 mod spec;
 mod state;
 mod wreck;
 
-pub use errand::{Effect, Errand, Question, Task};
 pub use feeds::{Feeds, Supply};
 pub use load::Load;
 pub use replica::Replica;
+pub use request::{Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;
 pub use spec::{Outlook, Spec, Tuning};
 pub use state::Phase;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::PartitionId;
 
-/// Part of the stream of rows that a parent's leader bequeaths to one child.
+/// Part of the stream of rows that a parent's leader transfers to one child.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub(crate) source: Source,

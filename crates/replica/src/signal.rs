@@ -8,7 +8,7 @@ use crate::piece::{Piece, Source};
 /// From the leader of one partition in a reshard to the leader of another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Signal {
-    /// To the children and the partner, while writes still flow: "Have you a leader?"
+    /// To the children and the participant, while writes still flow: "Have you a leader?"
     Prepare {
         /// What for.
         intent: Intent,
@@ -20,7 +20,7 @@ pub enum Signal {
     /// The answer to a roll call, from a node that has no frozen replica of the partition.
     Present(IntentId, PartitionId, NodeId),
     /// From a parent to a child: some of its key table.
-    Bequeath(Intent, Piece),
+    TransferState(Intent, Piece),
     /// The answer, once it is committed.
     Inherited {
         /// Who answers.
@@ -32,15 +32,15 @@ pub enum Signal {
         /// Where the next piece should go.
         leader: NodeId,
     },
-    /// To the partner: "Stop, and tell me where."
+    /// To the participant: "Stop, and tell me where."
     Freeze(Intent),
     /// The answer, once it is committed.
     Frozen(IntentId, Ending, Piece),
-    /// To the decider, from a partner that has waited too long: "Abort, unless you have decided."
+    /// To the coordinator, from a participant that has waited too long: "Abort, unless you have decided."
     Decide(Intent),
     /// The same from the controller, which adds: "or are waiting for nodes that you know to be there."
     Overdue(Intent),
-    /// To the partner: the committed decision.
+    /// To the participant: the committed decision.
     Decided(IntentId, Decision),
     /// To a child, once the seal is committed: where it starts, and each parent's last piece.
     Open(Intent, Offset, Vec<Piece>),

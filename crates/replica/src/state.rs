@@ -27,14 +27,14 @@ pub(crate) enum Command {
     Inherit(Piece),
     /// A child starts taking writes, at this offset, if the last piece from each parent leaves no gap.
     Open(Offset, Vec<Piece>),
-    /// The partner in a merge stops taking writes, until it hears the decision.
+    /// The participant in a merge stops taking writes, until it hears the decision.
     Freeze(Intent),
-    /// The commit point of a reshard, in the decider's log. In a merge, it carries the partner's ending and
-    /// last piece, so that the child can open even if the partner is then lost.
+    /// The commit point of a reshard, in the coordinator's log. In a merge, it carries the participant's ending and
+    /// last piece, so that the child can open even if the participant is then lost.
     Seal(Intent, Option<(Ending, Piece)>),
-    /// The partner has heard that the decider sealed, with these endings.
+    /// The participant has heard that the coordinator sealed, with these endings.
     Concur(IntentId, Vec<Ending>),
-    /// In the decider's log, the other way to decide. In the partner's, the thaw that follows from it.
+    /// In the coordinator's log, the other way to decide. In the participant's, the thaw that follows from it.
     Abort(IntentId),
     /// Dates the keys that were saved since the last sweep, and forgets those that have long had no record.
     SweepKeys { now: Timestamp, silent_since: Timestamp },
@@ -69,8 +69,8 @@ pub(crate) struct State {
     pub keys: KeyTable,
     /// How far it has got in each stream of its parents' keys.
     inherited: BTreeMap<Source, u64>,
-    /// Kept by a merge's decider, for the child.
-    pub partners_last_piece: Option<Piece>,
+    /// Kept by a merge's coordinator, for the child.
+    pub participants_last_piece: Option<Piece>,
 }
 
 impl State {
@@ -92,7 +92,7 @@ impl State {
 
     /// Starts turning the log into the partition's sealed file, if this is what was published. The key table
     /// goes with it, since it may be too large to copy.
-    pub fn dissolve(&mut self, partition: &Partition, store: &mut Store) -> bool {
+    pub fn finalize(&mut self, partition: &Partition, store: &mut Store) -> bool {
         let producers = || self.producers.iter().map(|(id, count)| (*id, *count)).collect();
         partition.ending.is_some_and(|ending| ending.digest == self.digest)
             && store.seal(partition, producers(), std::mem::take(&mut self.keys).into_encoded())
@@ -109,10 +109,10 @@ impl State {
             Command::Freeze(intent) if self.may_stop_for(intent.id) => {
                 self.phase = Phase::Frozen(intent, self.ending(position));
             }
-            Command::Seal(intent, partner) if self.may_stop_for(intent.id) => {
-                let (partners_ending, piece) = partner.unzip();
-                let endings = std::iter::once(self.ending(position)).chain(partners_ending).collect();
-                (self.phase, self.partners_last_piece) = (Phase::Sealed(intent, endings), piece);
+            Command::Seal(intent, participant) if self.may_stop_for(intent.id) => {
+                let (participants_ending, piece) = participant.unzip();
+                let endings = std::iter::once(self.ending(position)).chain(participants_ending).collect();
+                (self.phase, self.participants_last_piece) = (Phase::Sealed(intent, endings), piece);
             }
             Command::Concur(id, endings) => {
                 if let Phase::Frozen(intent, _) = &self.phase
@@ -178,7 +178,7 @@ impl State {
             }
     }
 
-    /// What this log has made of an intent that it is the decider of.
+    /// What this log has made of an intent that it is the coordinator of.
     pub fn decision(&self, intent: IntentId) -> Option<Decision> {
         match &self.phase {
             Phase::Sealed(sealer, endings) if sealer.id == intent => Some(Decision::Sealed(endings.clone())),
@@ -201,8 +201,8 @@ mod tests {
     use super::*;
 
     fn intent(id: u64) -> Intent {
-        let (stream, decider) = (StreamId(1), PartitionId(1));
-        Intent { id: IntentId(id), stream, decider, partner: None, children: Vec::new() }
+        let (stream, coordinator) = (StreamId(1), PartitionId(1));
+        Intent { id: IntentId(id), stream, coordinator, participant: None, children: Vec::new() }
     }
 
     fn after(commands: impl IntoIterator<Item = Command>) -> State {

@@ -40,10 +40,10 @@ impl Wreck {
     }
 
     /// Starts turning the log into the partition's sealed file, if this is the ending that was chosen.
-    pub fn dissolve(mut self, partition: &Partition, store: &mut Store) -> bool {
+    pub fn finalize(mut self, partition: &Partition, store: &mut Store) -> bool {
         // A lost replica that has come back may have put later records in its files for good.
         let goes_further = store.log(LogId::Partition(partition.id)).committed() > self.position.index;
         let is_chosen = partition.ending.is_some_and(|ending| ending.position == self.position);
-        is_chosen && !goes_further && self.state.dissolve(partition, store)
+        is_chosen && !goes_further && self.state.finalize(partition, store)
     }
 }

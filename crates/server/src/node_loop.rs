@@ -15,7 +15,7 @@ use crate::lanes::Lanes;
 use crate::net::{Sockets, Stroke};
 
 /// How long a stopping node tries to hand its leadership over.
-const HANDOVER_TIME: Duration = Duration::from_secs(3);
+const LEADER_TRANSFER_TIME: Duration = Duration::from_secs(3);
 
 const WAITING: &str = "cannot wait for sockets";
 const SENDING: &str = "cannot start a thread to send with";
@@ -104,9 +104,9 @@ impl NodeLoop {
 
         let took = self.clock.instant() - now.instant;
         self.busy += took;
-        self.sockets.ration.fit_to(took);
-        if self.sockets.ration.is_short() {
-            self.gate.node.on_strain(took);
+        self.sockets.read_budget.fit_to(took);
+        if self.sockets.read_budget.is_short() {
+            self.gate.node.on_overload(took);
         }
         Ok(due)
     }
@@ -118,7 +118,7 @@ impl NodeLoop {
                 Command::Stop if self.is_stopping() => self.stop_by = now.instant,
                 Command::Stop => {
                     tracing::info!("stopping");
-                    self.stop_by = now.instant + HANDOVER_TIME;
+                    self.stop_by = now.instant + LEADER_TRANSFER_TIME;
                     self.gate.node.begin_shutdown(now);
                 }
             }

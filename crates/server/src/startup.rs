@@ -16,7 +16,7 @@ use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
-use crate::net::{self, Couriers, Keys, Limits, Resolver, Sockets};
+use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
 use crate::node_loop::{Command, NodeLoop};
 use crate::{NodeHandle, Options, Routes, Security, http, process};
 
@@ -63,7 +63,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
             poll,
             listener,
             Resolver::new(side, &mailbox),
-            Couriers::new(&mailbox),
+            WriterThreads::new(&mailbox),
             limits,
             keys,
             beat,

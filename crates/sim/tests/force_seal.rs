@@ -11,7 +11,7 @@ use tidelog_protocol::{LogId, PartitionId, StreamSettings};
 use tidelog_sim::{Checked, Marks, Producer, Setup, Van, World, ms, require, secs, watched};
 
 const STREAM: &str = "vans";
-const FOUNDERS: usize = 3;
+const BOOTSTRAP_NODES: usize = 3;
 
 fn drive(world: &mut World, producer: Producer, readings: u32) -> Checked {
     for van in 0..readings {
@@ -35,13 +35,14 @@ fn expendable_majority(world: &World, id: PartitionId) -> Option<Vec<usize>> {
             .any(|it| it.leading_term.is_some() && matches!(it.log, LogId::Partition(_)))
     };
     let nodes: Vec<_> = replicas[1..].iter().filter_map(|id| world.node_of(*id)).collect();
-    (!nodes.iter().any(|node| leads(*node)) && nodes.iter().any(|node| *node >= FOUNDERS)).then_some(nodes)
+    (!nodes.iter().any(|node| leads(*node)) && nodes.iter().any(|node| *node >= BOOTSTRAP_NODES))
+        .then_some(nodes)
 }
 
 /// The loss comes `after_ms` into the reshard, or else before it begins.
 fn lose_a_majority(seed: u64, reshard: Reshard, victim: PartitionId, after_ms: Option<u32>) -> Checked {
     let mut world = World::new(Setup::default(), seed);
-    world.found(9, FOUNDERS)?;
+    world.bootstrap(9, BOOTSTRAP_NODES)?;
     world.create_stream(STREAM, 2, StreamSettings::default())?;
     let producer = world.add_gateway(&[STREAM], PoolOptions::default(), None)[0];
     world.add_consumer(STREAM, ReaderOptions::default(), ms(0), None);

@@ -10,7 +10,7 @@ const MAX_BOOTS: usize = 256;
 
 /// Proof that a node once made a write durable. A peer keeps it, and shows it when the node comes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Watermark {
     /// The run in which it was made.
     pub boot: BootId,
     /// The number of the write.
@@ -51,11 +51,11 @@ impl Basics {
         self.boots.push(boot);
     }
 
-    /// Whether the disk's history passes through `mark`, given the last durable write of the current boot.
-    pub fn has_written(&self, mark: Mark, durable: u64) -> bool {
-        match self.boots.iter().position(|boot| boot.id == mark.boot) {
-            Some(at) => mark.write <= self.boots.get(at + 1).map_or(durable, |next| next.found),
-            None => self.boots.len() == MAX_BOOTS && mark.write <= self.boots[0].found,
+    /// Whether the disk's history passes through `watermark`, given the last durable write of the current boot.
+    pub fn has_written(&self, watermark: Watermark, durable: u64) -> bool {
+        match self.boots.iter().position(|boot| boot.id == watermark.boot) {
+            Some(at) => watermark.write <= self.boots.get(at + 1).map_or(durable, |next| next.found),
+            None => self.boots.len() == MAX_BOOTS && watermark.write <= self.boots[0].found,
         }
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, NodeId};
 
 /// Too short to be a block, so an entry that is not refilled cannot pass for a real one.
-const HOLLOW: &[u8] = b"hollow";
+const OUT_OF_LINE: &[u8] = b"hollow";
 
 /// One entry of a Raft log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,12 +27,12 @@ impl Entry {
     }
 
     /// What stands for it in the write-ahead log, once it is in its segment.
-    pub(crate) fn hollow(&self) -> Self {
-        Self { command: Bytes::new(), block: Bytes::from_static(HOLLOW), ..*self }
+    pub(crate) fn out_of_line(&self) -> Self {
+        Self { command: Bytes::new(), block: Bytes::from_static(OUT_OF_LINE), ..*self }
     }
 
-    pub(crate) fn is_hollow(&self) -> bool {
-        self.block == HOLLOW
+    pub(crate) fn is_out_of_line(&self) -> bool {
+        self.block == OUT_OF_LINE
     }
 }
 

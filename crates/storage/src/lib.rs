@@ -28,7 +28,7 @@ mod segment;
 mod store;
 mod wal;
 
-pub use basics::Mark;
+pub use basics::Watermark;
 pub use content::Lost;
 pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Space};
 pub use entry::{Entry, HardState, Snapshot};

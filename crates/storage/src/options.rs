@@ -6,7 +6,7 @@ use crate::Entry;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
     /// A chunk ends with the entry that brings it to this size, or up to a third less. Like the next two, it
-    /// must be the same on all nodes, or they cannot mend each other's files.
+    /// must be the same on all nodes, or they cannot repair each other's files.
     pub chunk_bytes: usize,
     /// The most entries in a chunk.
     pub chunk_entries: usize,

@@ -13,7 +13,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidelog_protocol::{HashRange, LogId, LogPosition, NodeId, PartitionId, Random, marks};
 use tidelog_storage::{
-    Disk, Done, Entry, Fatal, FileName, HardState, Job, Lane, Log, Mark, MemoryDisk, Options, Snapshot, Store,
+    Disk, Done, Entry, Fatal, FileName, HardState, Job, Lane, Log, MemoryDisk, Options, Snapshot, Store,
+    Watermark,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +61,7 @@ fn seeds() -> std::ops::Range<u64> {
 #[test]
 fn a_crash_keeps_all_that_was_durable_and_demotes_nothing() {
     let ((), reached) = marks::watch(|| seeds().for_each(|seed| World::run(seed, Faults::Crashes)));
-    for rare in ["large entry written once", "placed chunk given up", "hollow entry refilled"] {
+    for rare in ["large entry written once", "placed chunk given up", "out-of-line entry refilled"] {
         assert!(reached.contains_key(&*format!("storage: {rare}")), "no run had a {rare}");
     }
 }
@@ -169,7 +170,7 @@ impl World {
             (86..92, _) if model.committed > 0 => {
                 log.save_snapshot(snapshot_of(&model.entries[model.committed as usize - 1]));
             }
-            (92..94, LogId::Ledger(_)) => {
+            (92..94, LogId::CoordinatorShard(_)) => {
                 model.entries.push(entry_after(&model.entries, model.term, 0, 0, random));
                 model.committed = model.entries.len() as u64;
                 log.install_snapshot(snapshot_of(model.entries.last().unwrap()));
@@ -194,7 +195,7 @@ impl World {
     fn create(&mut self) {
         self.last_partition += 1;
         let id = match self.random.random_range(0..6) {
-            shard @ 0..2 => LogId::Ledger(shard),
+            shard @ 0..2 => LogId::CoordinatorShard(shard),
             _ => LogId::Partition(PartitionId(self.last_partition)),
         };
         self.store.log(id);
@@ -203,7 +204,7 @@ impl World {
 
     /// Crashes, starts again and checks. It says whether the model still describes the store.
     fn restart(&mut self) -> bool {
-        let (node, mark) = (self.store.node(), self.store.mark());
+        let (node, watermark) = (self.store.node(), self.store.watermark());
         (self.waiting, self.finished) = Default::default();
         self.disk.set_capacity(None);
         if self.random.random_bool(0.3) {
@@ -218,7 +219,7 @@ impl World {
         assert_eq!(self.store.node(), node);
         match victim {
             Some(victim) => self.check_damaged(victim),
-            None => self.check_honest(mark),
+            None => self.check_honest(watermark),
         }
         !damaged
     }
@@ -237,9 +238,9 @@ impl World {
         victim
     }
 
-    fn check_honest(&mut self, mark: Mark) {
+    fn check_honest(&mut self, watermark: Watermark) {
         assert!(!self.store.was_damaged(), "an honest crash was taken for damage");
-        assert!(self.store.has_written(mark));
+        assert!(self.store.has_written(watermark));
         let store = &mut self.store;
         for (_, model) in &mut self.history {
             model.logs.retain(|id, _| !matches!(id, LogId::Partition(id) if store.has_sealed(*id)));

@@ -119,16 +119,16 @@ fn damage_is_told_until_a_boot_has_acted_on_it() {
 }
 
 #[test]
-fn a_block_level_rollback_is_shown_by_a_mark() {
+fn a_block_level_rollback_is_shown_by_a_watermark() {
     let (disk, mut store) = fresh(Options::TINY);
-    let (image, early) = (Arc::new((*disk).clone()), store.mark());
+    let (image, early) = (Arc::new((*disk).clone()), store.watermark());
     write(&mut store, &entries(1, 1, 10, &mut seeded(1)), 1);
-    let later = [store.mark(), open(&disk, Options::TINY, &mut seeded(2)).mark()];
+    let later = [store.watermark(), open(&disk, Options::TINY, &mut seeded(2)).watermark()];
 
     let mut restored = open(&image, Options::TINY, &mut seeded(3));
     write(&mut restored, &entries(9, 1, 10, &mut seeded(4)), 1);
     assert!(!restored.was_damaged() && restored.has_written(early));
-    assert!(!later.iter().any(|mark| restored.has_written(*mark)));
+    assert!(!later.iter().any(|watermark| restored.has_written(*watermark)));
 }
 
 #[test]
@@ -192,7 +192,7 @@ fn a_store_starts_again_and_again_with_no_room_at_all() {
         for _ in 0..100 {
             let mut store = open(&disk, Options::TINY, random);
             assert!(store.log(LOG).last_index() + 1 >= committed);
-            store.set_note("marks", Bytes::from(random.random::<[u8; 8]>().to_vec()));
+            store.set_note("watermarks", Bytes::from(random.random::<[u8; 8]>().to_vec()));
             settle(&mut store);
         }
     }

@@ -45,11 +45,11 @@ fn a_restart_finds_everything() {
     write(&mut store, SEALED, &entries);
     store.seal(&ended(SEALED, &entries), Vec::new(), Bytes::new());
     settle(&mut store);
-    let (node, mark) = (store.node(), store.mark());
+    let (node, watermark) = (store.node(), store.watermark());
     drop(store);
 
     let mut store = start(&folder, 2);
-    assert!(store.node() == node && store.has_written(mark) && !store.was_damaged());
+    assert!(store.node() == node && store.has_written(watermark) && !store.was_damaged());
     assert_eq!(store.log(LogId::Partition(OPEN)).entries(1, 101, u64::MAX).unwrap(), entries);
     let (seen, _) = read_all(&mut store, SEALED, HashRange::ALL, 0, 1000).unwrap();
     assert_eq!(seen, records_of(&entries, HashRange::ALL, 0));
@@ -66,7 +66,9 @@ fn a_copied_folder_keeps_its_data_and_is_demoted() {
     write(&mut store, OPEN, &entries[10..]);
 
     let mut restored = start(copy.path(), 2);
-    assert!(restored.node() == store.node() && restored.was_damaged() && !restored.has_written(store.mark()));
+    assert!(
+        restored.node() == store.node() && restored.was_damaged() && !restored.has_written(store.watermark())
+    );
     let log = restored.log(LogId::Partition(OPEN));
     assert!(log.is_demoted());
     assert_eq!(log.entries(1, 21, u64::MAX).unwrap(), entries[..10]);

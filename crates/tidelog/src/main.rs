@@ -49,7 +49,7 @@ enum Command {
     Cluster(cluster::Args),
     /// Run a node, or drain one
     Node(Box<node::Args>),
-    /// Found a cluster of running nodes, once
+    /// Bootstrap a cluster of running nodes, once
     Init(init::Args),
     /// Make the certificates and keys of a secured cluster
     Certs(certs::Args),

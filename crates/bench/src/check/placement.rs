@@ -1,4 +1,4 @@
-//! Holds where records were said to be, by receipts and by readers, against the final lineage.
+//! Holds where records were said to be, by acks and by readers, against the final lineage.
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{FastMap, KeyHash, Offset, Partition, PartitionId};

@@ -27,11 +27,11 @@ const GRACE: Micros = 60 * SECOND;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(180);
 
 /// Tasks that run beside the main story. The first to fail ends the run.
-type Chores = JoinSet<Result<()>>;
+type Tasks = JoinSet<Result<()>>;
 
 pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Result<Report> {
     let (stage, inboxes) = Stage::set(workload.scaled(rate_scale), options).await?;
-    let (mut listeners, mut watchers) = (Chores::new(), Chores::new());
+    let (mut listeners, mut watchers) = (Tasks::new(), Tasks::new());
     for (worker, inbox) in inboxes.into_iter().enumerate() {
         listeners.spawn(stage::listen(stage.clone(), worker, inbox));
     }
@@ -55,12 +55,12 @@ pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Res
         .with_context(|| stage.nodes.crashes().into_iter().next().unwrap_or("the run did not finish".into()))
 }
 
-async fn unless_one_fails<T>(chores: &mut Chores, story: impl Future<Output = Result<T>>) -> Result<T> {
+async fn unless_one_fails<T>(tasks: &mut Tasks, story: impl Future<Output = Result<T>>) -> Result<T> {
     let mut story = std::pin::pin!(story);
     loop {
         tokio::select! {
             ending = &mut story => return ending,
-            Some(chore) = chores.join_next() => chore??,
+            Some(task) = tasks.join_next() => task??,
         }
     }
 }

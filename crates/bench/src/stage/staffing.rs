@@ -10,7 +10,7 @@ use crate::workload::{Action, Mode, Workload};
 /// Well under what one worker can do at one record a frame, which leaves it room to catch up after a stall.
 const SENDS_PER_WORKER: f64 = 20_000.0;
 const DELIVERIES_PER_WORKER: f64 = 40_000.0;
-/// Among this many, no two records share a send or a receipt's read, and every socket is out of the cache.
+/// Among this many, no two records share a send or an ack's read, and every socket is out of the cache.
 const MANY_CLIENTS: u32 = 10_000;
 /// A process may have 20,000 files open, and a connection that is being replaced takes two.
 const CONNECTIONS_PER_WORKER: u32 = 12_000;

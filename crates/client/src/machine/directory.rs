@@ -2,7 +2,7 @@
 //!
 //! Nodes fail together: a zone loses power, or a rack is cut off. Trying neighbour after neighbour would take
 //! as long as the zone is large. So each try is as unlike the last ones as can be. It is in another zone. If the
-//! last home was cut off, it is a node that that home could not reach. So is every third anyway, in case.
+//! last entry node was cut off, it is a node that that entry node could not reach. So is every third anyway, in case.
 //!
 //! The tries since things last went well make a *lap*, in which no node is tried twice. Once every node of a
 //! small cluster has been, the one that failed longest ago is the likeliest to be well again.
@@ -27,10 +27,10 @@ pub(super) struct Directory {
     contacts: Vec<Contact>,
     /// How many of them were in the last answer. The rest may have gone, or become slow.
     last_named: usize,
-    /// The last is the present home.
+    /// The last is the present entry node.
     lap: Vec<Try>,
     appointed: Option<Try>,
-    /// The node that the present home last referred a call to.
+    /// The node that the present entry node last referred a call to.
     recommended: Option<Address>,
 }
 
@@ -70,10 +70,10 @@ impl Directory {
         self.seeds.contains(address)
     }
 
-    /// Takes in what the present home says. Those that it does not name are kept while there is room.
+    /// Takes in what the present entry node says. Those that it does not name are kept while there is room.
     pub fn learn(&mut self, Members { zone, is_cut_off, mut contacts }: Members) {
-        if let Some(home) = self.lap.last_mut() {
-            (home.zone, home.is_cut_off) = (Some(zone), is_cut_off);
+        if let Some(entry_node) = self.lap.last_mut() {
+            (entry_node.zone, entry_node.is_cut_off) = (Some(zone), is_cut_off);
         }
         self.contacts.retain(|old| contacts.iter().all(|new| new.address != old.address));
         self.last_named = contacts.len();
@@ -82,12 +82,12 @@ impl Directory {
         self.contacts = contacts;
     }
 
-    /// Whether the present home has said that it is.
-    pub fn is_home_cut_off(&self) -> bool {
-        self.lap.last().is_some_and(|home| home.is_cut_off)
+    /// Whether the present entry node has said that it is.
+    pub fn is_entry_node_cut_off(&self) -> bool {
+        self.lap.last().is_some_and(|entry_node| entry_node.is_cut_off)
     }
 
-    /// Forgets every failure before the present home's.
+    /// Forgets every failure before the present entry node's.
     pub fn begin_lap(&mut self) {
         self.lap.drain(..self.lap.len().saturating_sub(1));
     }
@@ -105,7 +105,7 @@ impl Directory {
         }
     }
 
-    /// A node that had been passed over is the home after all.
+    /// A node that had been passed over is the entry node after all.
     pub fn return_to(&mut self, address: &Address) {
         let tried = self.lap.extract_if(.., |tried| tried.address == *address).last();
         self.lap.push(tried.unwrap_or_else(|| Try::new(address.clone(), None)));
@@ -129,7 +129,7 @@ impl Directory {
     /// Seeds come last, or the clients of every node that failed would gather on those few.
     fn untried(&self, random: &mut Random) -> Option<Try> {
         let is_new = |address: &Address| self.lap.iter().all(|tried| tried.address != *address);
-        let wants_in_reach = !self.is_home_cut_off() && !self.lap.len().is_multiple_of(3);
+        let wants_in_reach = !self.is_entry_node_cut_off() && !self.lap.len().is_multiple_of(3);
         let contacts = self
             .contacts
             .iter()

@@ -2,7 +2,7 @@
 //!
 //! Such a node is dead or busy, and a client cannot tell which. To hang up on a busy one wastes its handshake,
 //! and the next dial costs another: the busier the nodes, the more dials. So the client goes on to the next node
-//! but leaves the dial open, and whichever speaks first is its home.
+//! but leaves the dial open, and whichever speaks first is its entry node.
 
 use std::collections::VecDeque;
 use std::time::Duration;

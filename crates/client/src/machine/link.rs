@@ -40,7 +40,7 @@ impl Link {
         Self::greet(net.dial(address), address, net)
     }
 
-    /// The same for a home, whose loss would cost a group's member its place.
+    /// The same for an entry node, whose loss would cost a group's member its place.
     pub fn dial_urgently(address: &Address, net: &mut dyn Network) -> Self {
         Self::greet(net.dial_urgently(address), address, net)
     }

@@ -4,10 +4,10 @@
 //! [`Driver`](crate::Driver), and the simulator runs the very same code over a fake network.
 
 mod backoff;
+mod bootstrap;
 mod calls;
 mod directory;
-mod founding;
-mod home;
+mod entry_node;
 mod latecomers;
 mod link;
 mod member;
@@ -15,9 +15,9 @@ mod pool;
 mod read;
 
 pub use backoff::Backoff;
+pub use bootstrap::bootstrap_for;
 pub use calls::Answer;
-pub use founding::founding_for;
-pub use home::Home;
+pub use entry_node::EntryNode;
 pub use link::{Link, Silent};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle, Routing};

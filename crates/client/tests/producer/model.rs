@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use tidelog_protocol::wire::{Batch, Refusal, Response, Routes, Skip, Verdict};
+use tidelog_protocol::wire::{AckStatus, Batch, Refusal, Response, Routes, Skip};
 use tidelog_protocol::{
     HashFunction, HashRange, KeyHash, NodeId, Offset, PartitionId, ProducerId, Random, Record, Records,
     Stream, StreamId,
@@ -33,7 +33,7 @@ pub struct Model {
     pub stream: Option<StreamId>,
     pub hash: HashFunction,
     pub log: Vec<Stored>,
-    /// Its verdicts name no partition to go to.
+    /// Its statuses name no partition to go to.
     pub withholds_routes: bool,
     partitions: BTreeMap<PartitionId, Partition>,
     /// The first and last `key_seq` of each key.
@@ -87,7 +87,9 @@ impl Model {
         let at = random.random_range(0..open.len());
         let (range, id) = open[at];
         match (random.random_range(0..3), open.get(at + 1)) {
-            (0, Some(&(right, partner))) => self.reshard(&[id, partner], vec![range.join(right).unwrap()]),
+            (0, Some(&(right, participant))) => {
+                self.reshard(&[id, participant], vec![range.join(right).unwrap()])
+            }
             (1, _) => self.reshard(&[id], vec![range]),
             _ => self.reshard(&[id], range.slices(2).collect()),
         }
@@ -106,35 +108,35 @@ impl Model {
         ))
     }
 
-    /// What a home node with an up-to-date map may say instead of relaying.
-    pub fn bounce(&self, batch: &Batch) -> Option<Verdict> {
+    /// What an entry node with an up-to-date map may say instead of relaying.
+    pub fn bounce(&self, batch: &Batch) -> Option<AckStatus> {
         let has_ended = !self.partitions.get(&batch.session.partition)?.children.is_empty();
         (batch.fresh && has_ended)
-            .then(|| Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes() })
+            .then(|| AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes() })
     }
 
     /// With `well_informed`, a sealed partition knows every route. Without, only its own children.
-    pub fn append(&mut self, batch: &Batch, well_informed: bool) -> Verdict {
+    pub fn append(&mut self, batch: &Batch, well_informed: bool) -> AckStatus {
         if Some(batch.stream) != self.stream {
-            return Verdict::StreamDeleted;
+            return AckStatus::StreamDeleted;
         }
         let partition = &self.partitions[&batch.session.partition];
         let next_seq = partition.decided.get(&batch.session.producer).copied().unwrap_or(0);
         if partition.expired {
-            Verdict::Forgotten { routes: self.routes() }
+            AckStatus::Forgotten { routes: self.routes() }
         } else if !partition.children.is_empty() {
             let partitions = partition.children.iter().map(|id| (self.partitions[id].range, *id)).collect();
             let routes =
                 if well_informed { self.routes() } else { Routes { epoch: batch.epoch, partitions } };
-            Verdict::Sealed { next_seq, routes }
+            AckStatus::Sealed { next_seq, routes }
         } else if batch.first_seq > next_seq {
-            Verdict::Gap { expected_seq: next_seq }
+            AckStatus::Gap { expected_seq: next_seq }
         } else {
             self.commit(batch, next_seq)
         }
     }
 
-    fn commit(&mut self, batch: &Batch, first_seq: u64) -> Verdict {
+    fn commit(&mut self, batch: &Batch, first_seq: u64) -> AckStatus {
         let id = batch.session.partition;
         let (first_offset, mut next_seq, mut skipped) =
             (self.partitions[&id].next_offset, first_seq, Vec::new());
@@ -143,13 +145,13 @@ impl Model {
             next_seq += 1;
         }
         self.partitions.get_mut(&id).unwrap().decided.insert(batch.session.producer, next_seq);
-        Verdict::Committed {
+        AckStatus::Committed {
             first_seq,
             next_seq,
             first_offset,
             skipped,
             leader: NodeId(1 + id.0 % 3),
-            is_strained: false,
+            is_overloaded: false,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Routing, Write};
-use tidelog_protocol::wire::{ClientFrame, NodeFrame, Receipt, Refusal, Request, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, ClientFrame, NodeFrame, Refusal, Request};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, marks};
 
 use crate::model::STREAM;
@@ -55,7 +55,7 @@ fn a_lingering_pool_sends_the_first_record_at_once_and_the_next_ones_together() 
 }
 
 #[test]
-fn a_pool_does_not_ping_its_home_while_it_lingers() {
+fn a_pool_does_not_ping_its_entry_node_while_it_lingers() {
     let (mut world, producer) =
         start_with(4, PoolOptions { linger: Duration::from_secs(1), ..PoolOptions::default() });
     for van in 0..300 {
@@ -198,7 +198,7 @@ fn the_largest_records_fit_in_frames_and_larger_ones_are_refused() {
 }
 
 #[test]
-fn a_silent_home_is_left_within_a_second_and_a_cut_off_one_within_two() {
+fn a_silent_entry_node_is_left_within_a_second_and_a_cut_off_one_within_two() {
     let (mut world, producer) = start(1);
     world.paused.insert(NODES[0].into());
     let first = world.submit(producer, Write::new("van", "x"));
@@ -211,14 +211,14 @@ fn a_silent_home_is_left_within_a_second_and_a_cut_off_one_within_two() {
 }
 
 #[test]
-fn having_been_busy_excuses_no_home_that_finds_no_leader() {
+fn having_been_busy_excuses_no_entry_node_that_finds_no_leader() {
     let (mut world, producer) = start(1);
     world.cut_off.insert(NODES[0].into());
     let token = world.submit(producer, Write::new("van", "x"));
     world.run_ms(10);
     let session = world.batches().next().unwrap().1.session;
-    for verdict in [Verdict::Busy, Verdict::Unavailable] {
-        world.tell(&NodeFrame::Receipt(Receipt { session, verdict }));
+    for status in [AckStatus::Busy, AckStatus::Unavailable] {
+        world.tell(&NodeFrame::Ack(Ack { session, status }));
     }
     world.run_ms(1800);
     assert!(is_saved(&world, token));
@@ -231,7 +231,7 @@ fn the_waits_of_a_long_outage_excuse_no_later_silence() {
     let crowd: Vec<_> = (0..100).map(|_| world.pool.open(STREAM)).collect();
     world.run_ms(10);
     crowd.into_iter().for_each(|producer| _ = world.submit(producer, at(1)));
-    // The records get through, and for a minute no receipt does.
+    // The records get through, and for a minute no ack does.
     while world.batches().count() < 100 {
         world.run_ms(1);
     }
@@ -265,7 +265,7 @@ fn an_idle_pool_says_nothing() {
 }
 
 #[test]
-fn direct_routing_dials_the_leader_and_falls_back_to_the_home() {
+fn direct_routing_dials_the_leader_and_falls_back_to_the_entry_node() {
     let (mut world, producer) =
         start_with(1, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
     for _ in 0..2 {
@@ -305,7 +305,7 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
     world.submit(scout, at(u64::MAX, "learns that it leads the last"));
     world.run_ms(1);
     world.paused.insert(NODES[0].into());
-    world.submit(producer, at(u64::MAX, "stuck at the home"));
+    world.submit(producer, at(u64::MAX, "stuck at the entry node"));
     world.run_ms(3);
     world.submit(producer, at(u64::MAX, "goes direct, draws a gap, and both are sent again"));
     world.run_ms(3);
@@ -315,7 +315,7 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
     world.model.reshard(&[PartitionId(4)], vec![world.model.open()[3].0]);
     world.paused.clear();
     world.run_ms(1000);
-    assert_eq!(world.model.log.iter().filter(|record| record.value == b"stuck at the home").count(), 1);
+    assert_eq!(world.model.log.iter().filter(|record| record.value == b"stuck at the entry node").count(), 1);
 }
 
 #[test]

@@ -106,7 +106,7 @@ fn every_outcome_is_true_and_every_key_in_order() {
         (0..SEEDS).for_each(|seed| storm(seed).unwrap_or_else(|wrong| panic!("seed {seed}: {wrong}")));
     });
     for mark in [
-        "producer asked again for a key_seq verdict",
+        "producer asked again for a key_seq status",
         "producer gave up on a record in doubt",
         "producer held a key that is in doubt elsewhere",
         "producer sent records again",

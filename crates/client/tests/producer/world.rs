@@ -1,17 +1,17 @@
 //! A pool, the model, and a network between them that does its worst.
 //!
-//! A connection to a node keeps its order until it breaks. Beyond that node, batches and receipts are
+//! A connection to a node keeps its order until it breaks. Beyond that node, batches and acks are
 //! lost, doubled and delayed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use tidelog_client::machine::{Home, Pool};
+use tidelog_client::machine::{EntryNode, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
-    Batch, ClientFrame, Contact, Greeting, Members, NodeFrame, Receipt, Request, Response, Verdict,
+    Ack, AckStatus, Batch, ClientFrame, Contact, Greeting, Members, NodeFrame, Request, Response,
 };
 use tidelog_protocol::{Address, Instant, Member, NodeId, Now, PartitionId, Random, codec, frame};
 
@@ -19,7 +19,7 @@ use crate::model::Model;
 
 pub const NODES: [&str; 3] = ["a:1", "b:1", "c:1"];
 
-/// The chance of each mishap, for each batch or receipt.
+/// The chance of each mishap, for each batch or ack.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
     pub loss: f64,
@@ -67,10 +67,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, partitions: u32, options: PoolOptions) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let home = Home::new([Address::from(NODES[0])], Random::from_rng(&mut random));
+        let entry_node = EntryNode::new([Address::from(NODES[0])], Random::from_rng(&mut random));
         let (weather, net, paused, cut_off, unreachable, outcomes, heard, now, wake, events) =
             Default::default();
-        let (pool, model) = (Pool::new(home, options), Model::new(partitions));
+        let (pool, model) = (Pool::new(entry_node, options), Model::new(partitions));
         Self {
             pool,
             model,
@@ -183,12 +183,12 @@ impl World {
     }
 
     fn relay(&mut self, conn: ConnId, batch: Batch) {
-        if let Some(verdict) =
+        if let Some(status) =
             self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.weather.stale_map))
         {
             // Slow, but not doubled: it never left the client's connection.
-            let (ms, receipt) = (self.delay_ms(), Receipt { session: batch.session, verdict });
-            self.after_ms(ms, Event::AtClient(conn, NodeFrame::Receipt(receipt)));
+            let (ms, ack) = (self.delay_ms(), Ack { session: batch.session, status });
+            self.after_ms(ms, Event::AtClient(conn, NodeFrame::Ack(ack)));
         } else if !self.unreachable.contains(&batch.session.partition) {
             self.between_nodes(|| Event::AtLeader(conn, batch.clone()));
         }
@@ -197,13 +197,13 @@ impl World {
     fn happen(&mut self, event: Event) {
         match event {
             Event::AtLeader(conn, batch) => {
-                let verdict = match self.random.random_bool(self.weather.busy) {
-                    true if self.random.random() => Verdict::Unavailable,
-                    true => Verdict::Busy,
+                let status = match self.random.random_bool(self.weather.busy) {
+                    true if self.random.random() => AckStatus::Unavailable,
+                    true => AckStatus::Busy,
                     false => self.model.append(&batch, !self.random.random_bool(self.weather.stale_map)),
                 };
-                let receipt = Receipt { session: batch.session, verdict };
-                self.between_nodes(|| Event::AtClient(conn, NodeFrame::Receipt(receipt.clone())));
+                let ack = Ack { session: batch.session, status };
+                self.between_nodes(|| Event::AtClient(conn, NodeFrame::Ack(ack.clone())));
             }
             Event::AtClient(conn, _) if !self.net.open.contains_key(&conn) => {}
             Event::AtClient(conn, frame) => {

@@ -1,10 +1,10 @@
-//! Nodes as a client sees them. The lineage is a model, and the groups' ledger is the real one.
+//! Nodes as a client sees them. The lineage is a model, and the groups' shard is the real one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use tidelog_groups::{Command, Coordinator, Ledger, Order};
+use tidelog_groups::{Command, Coordinator, CoordinatorShard, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     Call, Caller, ClientFrame, Contact, GroupRequest, Members, NodeFrame, Push, Refusal, Request, Response,
@@ -43,7 +43,7 @@ pub struct Cluster {
     pub relay_mishaps: f64,
     pub value_bytes: usize,
     pub stream_deleted: bool,
-    pub ledger: Ledger,
+    pub shard: CoordinatorShard,
     pub coordinator: Option<Coordinator>,
     pub entries: u64,
     pub lookups: u64,
@@ -57,7 +57,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64, lineage: Lineage) -> Self {
-        let ledger = Ledger::default();
+        let shard = CoordinatorShard::default();
         Self {
             lineage,
             ailing: BTreeMap::new(),
@@ -65,8 +65,8 @@ impl Cluster {
             relay_mishaps: 0.0,
             value_bytes: 8,
             stream_deleted: false,
-            coordinator: Some(Coordinator::new(Instant(0), &ledger, Shards(1))),
-            ledger,
+            coordinator: Some(Coordinator::new(Instant(0), &shard, Shards(1))),
+            shard,
             entries: 0,
             lookups: 0,
             sent_bytes: 0,
@@ -78,13 +78,13 @@ impl Cluster {
         }
     }
 
-    /// A new leader takes over the ledger. What the last one proposed may or may not survive.
+    /// A new leader takes over the shard. What the last one proposed may or may not survive.
     pub fn elect(&mut self, now: Instant) {
         if let Some((_, command)) = self.committing.pop_front().filter(|_| self.random.random()) {
             self.entries += 1;
-            self.ledger.apply(self.entries, &command);
+            self.shard.apply(self.entries, &command);
         }
-        self.coordinator = Some(Coordinator::new(now, &self.ledger, Shards(1)));
+        self.coordinator = Some(Coordinator::new(now, &self.shard, Shards(1)));
     }
 
     /// The nodes that are serving subscriptions.
@@ -103,7 +103,7 @@ impl Cluster {
             ClientFrame::Call(id, Request::Group(request)) => {
                 self.relay(
                     now,
-                    Call { caller: Caller { node, boot: BootId(1), conn, broker: None }, id },
+                    Call { caller: Caller { node, boot: BootId(1), conn, relay: None }, id },
                     request,
                 );
             }
@@ -222,10 +222,10 @@ impl Cluster {
         let (Some(coordinator), mut orders) = (&mut self.coordinator, Vec::new()) else { return };
         if let Some((_, command)) = self.committing.pop_front_if(|(at, _)| *at <= now) {
             self.entries += 1;
-            let effect = self.ledger.apply(self.entries, &command);
-            coordinator.on_applied(&self.ledger, &command, effect, &mut orders);
+            let effect = self.shard.apply(self.entries, &command);
+            coordinator.on_applied(&self.shard, &command, effect, &mut orders);
         }
-        coordinator.turn(now, &self.ledger, |_| self.stream_deleted, &mut orders);
+        coordinator.turn(now, &self.shard, |_| self.stream_deleted, &mut orders);
         for order in orders {
             match order {
                 Order::Propose(command) => self.committing.push_back((now + COMMIT_TAKES, command)),

@@ -1,4 +1,4 @@
-//! Members of a group, with the real ledger and coordinator. Times are simulated.
+//! Members of a group, with the real shard and coordinator. Times are simulated.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -95,8 +95,8 @@ impl Group {
 
     fn join_with(&mut self, options: GroupOptions) -> usize {
         let (sink, (fences, count, busy, ended)) = (self.sink.clone(), Default::default());
-        let member = |home| Member::new(home, "readings", "billing", options);
-        self.world.start(|home| Worker { member: member(home), sink, fences, count, busy, ended })
+        let member = |entry_node| Member::new(entry_node, "readings", "billing", options);
+        self.world.start(|entry_node| Worker { member: member(entry_node), sink, fences, count, busy, ended })
     }
 
     fn join(&mut self) -> usize {
@@ -244,7 +244,7 @@ fn the_groups_of_a_deleted_stream_go_away() {
     group.world.cluster.stream_deleted = true;
     group.world.run_ms(1000);
     assert_eq!(group.world.app(member).ended, Some(Err(Error::StreamDeleted("readings".into()))));
-    assert_eq!(group.world.cluster.ledger.groups().count(), 0);
+    assert_eq!(group.world.cluster.shard.groups().count(), 0);
 }
 
 /// Members come and go while all else fails. With `deaths`, they are killed and paused too.

@@ -109,7 +109,7 @@ fn a_holder_that_is_slow_paused_or_dead_costs_under_a_second_however_deep_the_li
 }
 
 #[test]
-fn a_paused_node_that_is_a_new_readers_home_as_well_as_a_holder_costs_it_under_a_second() {
+fn a_paused_node_that_is_a_new_readers_entry_node_as_well_as_a_holder_costs_it_under_a_second() {
     let read_with = |ailment: Option<Ailment>| {
         let mut world = World::new(1, daily_cycles(20, 4, 50));
         world.cluster.ailing.extend(ailment.map(|ailment| (NodeId(1), ailment)));
@@ -211,7 +211,7 @@ fn connections_that_history_needed_are_closed() {
     let mut world = World::new(1, daily_cycles(5, 8, 50));
     world.read(ReaderOptions::default());
     world.run_ms(5000);
-    assert_eq!(world.net.open.len(), 2, "the home, and the leader of the one open partition");
+    assert_eq!(world.net.open.len(), 2, "the entry node, and the leader of the one open partition");
 }
 
 #[test]

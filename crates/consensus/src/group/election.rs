@@ -10,7 +10,7 @@ use super::Group;
 use crate::message::{Body, Raft};
 use crate::{Peers, Surroundings};
 
-/// Every follower loses its leader at the same moment, so they stand in the order of the voter list,
+/// Every follower loses its leader at the same moment, so they campaign in the order of the voter list,
 /// this far apart. That is long enough for the first to win, on most disks.
 const STAGGER: Duration = Duration::from_millis(40);
 /// How long an election may take before it is tried again, at least and at most.
@@ -19,17 +19,17 @@ const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::f
 const SYNCS_AN_ELECTION: u32 = 4;
 /// It takes one round trip, and the voters hear of the result half of one later. A queue may grow meanwhile.
 const TRIPS_AN_ELECTION: u32 = 2;
-/// How long a leader that has resigned over damage lets the others try, before it stands again.
+/// How long a leader that has resigned over damage lets the others try, before it campaigns again.
 const STAND_ASIDE: Duration = Duration::from_secs(2);
 
 impl Group {
-    /// Gives up on a leader that is out of reach or slow, and stands when it is this replica's turn.
+    /// Gives up on a leader that is out of reach or slow, and campaigns when it is this replica's turn.
     pub(super) fn mind_elections(&mut self, around: &mut Surroundings<'_>) {
         let (now, peers) = (around.now.instant, &*around.peers);
         let reachable = |node| node == self.me || peers.is_reachable(node);
         let has_majority = self.reaches_a_majority(peers);
         match self.leader() {
-            // It could not stand again, so followers that still reach it would never learn that it had gone.
+            // It could not campaign again, so followers that still reach it would never learn that it had gone.
             _ if self.is_outgoing_leader() => {}
             Some(leader) if leader == self.me && (!has_majority || self.is_in_the_way(now, peers)) => {
                 marks::reached("leader lost its majority");
@@ -51,28 +51,29 @@ impl Group {
             self.invitation.is_some_and(|(term, until)| term == self.raw.raft.term && now < until);
         let is_content =
             !is_invited && self.leader().is_some_and(|leader| !self.should_depose(leader, around));
-        if is_content || !has_majority || !self.may_stand(peers) {
-            self.stand_at = Instant::NEVER;
+        if is_content || !has_majority || !self.may_campaign(peers) {
+            self.campaign_at = Instant::NEVER;
             return;
         }
-        if self.stand_at == Instant::NEVER {
+        if self.campaign_at == Instant::NEVER {
             let ahead = self.members.voters.iter().take_while(|voter| **voter != self.me);
             let ahead = ahead.filter(|voter| peers.is_reachable(**voter) && !peers.is_slow(**voter)).count();
             // A replica that has just voted for another gives that one its time.
             let courtesy = if self.has_just_voted() { RETRY.start } else { Duration::ZERO };
             let reluctance =
                 if around.reluctant || peers.is_slow(self.me) { RETRY.end } else { Duration::ZERO };
-            self.stand_at = now.max(self.stands_aside_until) + STAGGER * ahead as u32 + courtesy + reluctance;
+            self.campaign_at =
+                now.max(self.stands_aside_until) + STAGGER * ahead as u32 + courtesy + reluctance;
             // Rivals that reach different voters may have the same place in the order, and would tie for ever.
             if self.raw.raft.state == StateRole::Candidate {
-                self.stand_at = self.stand_at + around.random.random_range(Duration::ZERO..RETRY.start);
+                self.campaign_at = self.campaign_at + around.random.random_range(Duration::ZERO..RETRY.start);
             }
         }
-        if now >= self.stand_at || is_invited {
+        if now >= self.campaign_at || is_invited {
             self.invitation = None;
             self.give_election_time(around);
             if !self.is_election_under_way(around) {
-                self.stand();
+                self.campaign();
             }
         }
     }
@@ -130,17 +131,17 @@ impl Group {
         self.invitation = Some((term, now + RETRY.start));
     }
 
-    fn stand(&mut self) {
+    fn campaign(&mut self) {
         let _ = match self.leader() {
-            // A trial vote would fail, as the others still follow that leader.
+            // A pre-vote would fail, as the others still follow that leader.
             Some(leader) => self.raw.step(Raft::TakeOver.into_library(leader, self.me, self.raw.raft.term)),
             None => self.raw.campaign(),
         };
     }
 
-    /// It is about to stand, and must not spoil that election by starting another.
+    /// It is about to campaign, and must not spoil that election by starting another.
     pub(super) fn give_election_time(&mut self, around: &mut Surroundings<'_>) {
-        self.stand_at = around.now.instant + around.random.random_range(RETRY);
+        self.campaign_at = around.now.instant + around.random.random_range(RETRY);
     }
 
     fn has_just_voted(&self) -> bool {
@@ -174,7 +175,7 @@ impl Group {
         }
     }
 
-    pub(super) fn may_stand(&self, peers: &dyn Peers) -> bool {
+    pub(super) fn may_campaign(&self, peers: &dyn Peers) -> bool {
         let log = &self.raw.raft.raft_log;
         // Its own membership must be current, and the library wins a one-voter election on the spot.
         let settled = self.applied.index == log.committed && log.persisted == log.last_index();
@@ -183,7 +184,7 @@ impl Group {
         is_eligible && settled && self.may_back(self.last(), peers)
     }
 
-    /// Over a slow link the stagger keeps no two apart. They would grant each other's trial votes, and split the
+    /// Over a slow link the stagger keeps no two apart. They would grant each other's pre-votes, and split the
     /// real one. So the lesser withdraws, for as long as the other needs.
     fn give_way_to(&mut self, rival: NodeId, last: LogPosition, now: Instant, peers: &dyn Peers) {
         let round_trip = peers.round_trip(rival);
@@ -193,20 +194,20 @@ impl Group {
             && self.may_back(last, peers)
         {
             self.forget_leader();
-            self.stand_at = now + round_trip.min(RETRY.end) * TRIPS_AN_ELECTION;
+            self.campaign_at = now + round_trip.min(RETRY.end) * TRIPS_AN_ELECTION;
         }
     }
 
-    /// Whether a request for a vote, or for a trial vote, should reach Raft.
+    /// Whether a request for a vote, or for a pre-vote, should reach Raft.
     pub(super) fn may_vote(
         &mut self,
         candidate: NodeId,
-        trial: bool,
+        pre_vote: bool,
         last: LogPosition,
         around: &mut Surroundings<'_>,
     ) -> bool {
         let (now, peers) = (around.now.instant, &mut *around.peers);
-        if trial {
+        if pre_vote {
             self.note_not_leading(candidate);
             // A heartbeat would not bring this news if the followers that it knows of have all left since.
             if self.is_leader() && last.term > self.raw.raft.term {
@@ -228,7 +229,7 @@ impl Group {
             self.give_way_to(candidate, last, now, peers);
         } else {
             // An election is under way, so think afresh about when to start another.
-            self.stand_at = Instant::NEVER;
+            self.campaign_at = Instant::NEVER;
         }
         self.may_back(last, peers)
     }

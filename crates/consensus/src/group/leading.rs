@@ -8,8 +8,8 @@ use tidelog_protocol::{Instant, codec};
 
 use super::Group;
 use super::confirming::Rounds;
-use super::handover::Handover;
-use super::nudging::Nudges;
+use super::heartbeats::Heartbeats;
+use super::leader_transfer::LeaderTransfer;
 use crate::Surroundings;
 use crate::log::Command;
 
@@ -20,8 +20,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Tenure {
     pub term: u64,
-    pub nudges: Nudges,
-    pub handover: Handover,
+    pub heartbeats: Heartbeats,
+    pub leader_transfer: LeaderTransfer,
     pub rounds: Rounds,
     /// The index of the last change of members that it proposed.
     pub last_change_of_members: u64,
@@ -32,7 +32,7 @@ pub(super) struct Tenure {
 
 impl Tenure {
     pub fn wake_at(&self) -> Instant {
-        self.nudges.wake_at().min(self.handover.wake_at())
+        self.heartbeats.wake_at().min(self.leader_transfer.wake_at())
     }
 }
 
@@ -82,10 +82,10 @@ impl Group {
             self.tenure = None;
             return;
         }
-        self.mind_handover(around);
+        self.mind_leader_transfer(around);
         self.check_if_deposed(around.now.instant);
         self.begin_round();
-        self.mind_nudges(around.now.instant, around.peers);
+        self.mind_heartbeats(around.now.instant, around.peers);
     }
 
     /// Followers depose a stalled leader. It has nothing more to send them, and may not hear its successor.

@@ -25,11 +25,11 @@ impl Group {
         }
         if self.is_outgoing_leader() {
             marks::reached("leader is not a voter");
-            self.hand_over(None, around);
+            self.transfer_leadership(None, around);
             return;
         }
         // The library hangs if a leader removes itself, so that is left to its successor.
-        if !wanted.contains(&self.me) && self.hand_over_to_one_of(wanted, around) {
+        if !wanted.contains(&self.me) && self.transfer_leadership_to_one_of(wanted, around) {
             return;
         }
         let is_current = |node| node == self.me || self.keeps_up(node, around.peers);
@@ -98,7 +98,7 @@ impl Group {
     }
 
     /// Tells a node that still counts this replica as a voter that its removal is committed. Nobody else may
-    /// know, and if its log is the longest, it could then neither stand nor vote.
+    /// know, and if its log is the longest, it could then neither campaign nor vote.
     pub(super) fn say_if_removed(&self, node: NodeId, peers: &mut dyn Peers) {
         if !self.members.contains(self.me) {
             self.send(node, Body::Committed(self.applied), peers);

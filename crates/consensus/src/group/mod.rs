@@ -6,10 +6,10 @@
 
 mod confirming;
 mod election;
-mod handover;
+mod heartbeats;
+mod leader_transfer;
 mod leading;
 mod members;
-mod nudging;
 mod progress;
 mod recovery;
 mod snapshots;
@@ -69,8 +69,8 @@ pub struct Group {
     leaderless_since: Instant,
     /// Its term, and when it entered it.
     term_began: (u64, Instant),
-    /// When to stand for election, if there is still no leader.
-    stand_at: Instant,
+    /// When to campaign, if there is still no leader.
+    campaign_at: Instant,
     /// It has resigned because its log is damaged, and leaves elections to the others until then.
     stands_aside_until: Instant,
     /// The term whose leader has asked it to take over, and until when that leader will wait.
@@ -124,7 +124,7 @@ impl Group {
             tenure: None,
             leaderless_since: around.now.instant,
             term_began: Default::default(),
-            stand_at: Instant::NEVER,
+            campaign_at: Instant::NEVER,
             stands_aside_until: Instant::default(),
             invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
@@ -160,11 +160,11 @@ impl Group {
         }
         self.note_listening(from);
         match &mut message {
-            Raft::AskVote { trial, last } if !self.may_vote(from, *trial, *last, around) => return,
+            Raft::AskVote { pre_vote, last } if !self.may_vote(from, *pre_vote, *last, around) => return,
             Raft::Append { after, commit, entries } => self.stop_if_forked(*after, entries, *commit),
             Raft::HeartbeatAck { .. } if !self.heeds_heartbeat_from(from) => return,
             Raft::TakeOver if around.reluctant => return,
-            Raft::TakeOver if !self.may_stand(around.peers) => {
+            Raft::TakeOver if !self.may_campaign(around.peers) => {
                 return self.take_over_soon(term, around.now.instant);
             }
             Raft::TakeOver => self.give_election_time(around),
@@ -188,7 +188,7 @@ impl Group {
     pub fn wake_at(&self) -> Instant {
         let inquiry = self.inquiry.as_ref().map_or(Instant::NEVER, |inquiry| inquiry.next_ask);
         let tenure = self.tenure.as_ref().map_or(Instant::NEVER, Tenure::wake_at);
-        inquiry.min(tenure).min(self.stand_at).min(self.replay_at)
+        inquiry.min(tenure).min(self.campaign_at).min(self.replay_at)
     }
 
     /// Whether it should be advanced when the store next syncs.

@@ -14,8 +14,8 @@ use crate::{Peers, Surroundings};
 
 /// How much is replayed in one turn, so that a starting node keeps answering its peers.
 const REPLAY_BYTES: u64 = 1 << 20;
-/// How long replay waits for a damaged entry to be mended before it looks again.
-const MENDING_TIME: Duration = Duration::from_millis(200);
+/// How long replay waits for a damaged entry to be repaired before it looks again.
+const REPAIRING_TIME: Duration = Duration::from_millis(200);
 
 /// A disk that has held a promise up for this long is taken to have stalled.
 const STALL_TIME: Duration = Duration::from_millis(1000);
@@ -128,7 +128,7 @@ impl Group {
     }
 
     /// Whether replay has stopped at a damaged entry.
-    pub(super) fn awaits_mending(&self, now: Instant) -> bool {
+    pub(super) fn awaits_repairing(&self, now: Instant) -> bool {
         now < self.replay_at && self.replay_at != Instant::NEVER
     }
 
@@ -157,7 +157,7 @@ impl Group {
         let committed = self.raw.raft.raft_log.applied;
         let Ok(entries) = self.log.entries(self.applied.index + 1, committed + 1, REPLAY_BYTES) else {
             marks::reached("replay met a damaged entry");
-            self.replay_at = now + MENDING_TIME;
+            self.replay_at = now + REPAIRING_TIME;
             return;
         };
         entries.iter().for_each(|entry| self.apply(entry, apply));

@@ -56,7 +56,7 @@ impl Group {
         self.note_not_leading(from);
         self.demands.retain(|_, (_, heard_at)| now - *heard_at < DEMAND_LASTS);
         self.demands.insert(from, (demand, now));
-        // The asker may be waiting for this replica to stand, while it trusts a leader that has resigned.
+        // The asker may be waiting for this replica to campaign, while it trusts a leader that has resigned.
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
             self.send(leader, Body::StillLeading, peers);
         }
@@ -64,7 +64,7 @@ impl Group {
         let would_back = |node| is_able(node, peers) && !self.falls_short_for(node);
         let is_stranded = !self.members.has_majority(|node| node == self.me || would_back(node))
             || (self.is_demoted() && misses_a_member())
-            || self.awaits_mending(now)
+            || self.awaits_repairing(now)
             || self.has_stalled_disk(now)
             || now < self.stands_aside_until;
         let log = &self.raw.raft.raft_log;
@@ -192,7 +192,8 @@ impl Group {
     }
 }
 
-/// A member whose disk has stalled neither stands nor votes, and may have nothing of this group's waiting to show it.
+/// A member whose disk has stalled neither campaigns nor votes, and may have nothing of this group's waiting to show
+/// it.
 fn is_able(node: NodeId, peers: &dyn Peers) -> bool {
     peers.is_reachable(node) && !peers.has_stalled(node)
 }

@@ -15,9 +15,9 @@ use crate::log::Image;
 const ENTRIES_PER_SNAPSHOT_BYTE: u64 = 8;
 
 impl Group {
-    /// Writes the first snapshot of a group whose members can change. Every founder does the same, and
+    /// Writes the first snapshot of a group whose members can change. Every bootstrap node does the same, and
     /// whoever joins later starts empty and is sent a snapshot, which tells it who the members are.
-    pub(crate) fn found(id: LogId, voters: &[NodeId], state: Bytes, store: &mut Store) {
+    pub(crate) fn bootstrap(id: LogId, voters: &[NodeId], state: Bytes, store: &mut Store) {
         let image = Image { members: Membership::of(voters), state };
         let position = LogPosition { term: 1, index: 1 };
         store.log(id).install_snapshot(Snapshot { position, state: codec::encode(&image).into() });

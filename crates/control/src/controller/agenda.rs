@@ -12,9 +12,9 @@ use crate::{Applied, Change, Edit, Map, Plan, Policy, Standing};
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Rollbacks in a row double a partition's rest, and its next intent's time, at most this often.
 const MAX_DOUBLINGS: u32 = 3;
-/// After each handover in a row that fails, the wait for the next is this many times as long.
-const HANDOVER_BACKOFF: u32 = 4;
-const MAX_HANDOVER_BACKOFFS: u32 = 3;
+/// After each leadership transfer in a row that fails, the wait for the next is this many times as long.
+const LEADER_TRANSFER_BACKOFF: u32 = 4;
+const MAX_LEADER_TRANSFER_BACKOFFS: u32 = 3;
 
 #[derive(Debug)]
 pub(super) struct Agenda {
@@ -37,8 +37,8 @@ struct Rest {
     rollbacks: u32,
     /// Whom its leadership was last to be handed to.
     successor: Option<NodeId>,
-    /// The handovers in a row that have not been seen to work, and when the last was ordered.
-    failed_handovers: u32,
+    /// The leadership transfers in a row that have not been seen to work, and when the last was ordered.
+    failed_leader_transfers: u32,
     handed_over_at: Instant,
 }
 
@@ -79,23 +79,24 @@ impl Agenda {
     }
 
     /// A partition's leadership is being handed over.
-    pub fn hand_over(&mut self, now: Instant, partition: PartitionId, to: NodeId) {
+    pub fn transfer_leadership(&mut self, now: Instant, partition: PartitionId, to: NodeId) {
         self.rest(now, partition);
         let rest = self.rests.entry(partition).or_default();
         (rest.successor, rest.handed_over_at) = (Some(to), now);
-        rest.failed_handovers = MAX_HANDOVER_BACKOFFS.min(rest.failed_handovers + 1);
+        rest.failed_leader_transfers = MAX_LEADER_TRANSFER_BACKOFFS.min(rest.failed_leader_transfers + 1);
     }
 
     /// `leader` has reported that it leads the partition.
     pub fn on_led(&mut self, partition: PartitionId, leader: NodeId) {
         if let Some(rest) = self.rests.get_mut(&partition).filter(|rest| rest.successor == Some(leader)) {
-            rest.failed_handovers = 0;
+            rest.failed_leader_transfers = 0;
         }
     }
 
-    /// Whether a handover has lately held the partition's writes up for nothing. The next would do so too.
-    pub fn has_failed_handover(&self, now: Instant, partition: PartitionId) -> bool {
-        let backoff = |rest: &Rest| self.policy.rest * HANDOVER_BACKOFF.pow(rest.failed_handovers);
+    /// Whether a leadership transfer has lately held the partition's writes up for nothing. The next would do so too.
+    pub fn has_failed_leader_transfer(&self, now: Instant, partition: PartitionId) -> bool {
+        let backoff =
+            |rest: &Rest| self.policy.rest * LEADER_TRANSFER_BACKOFF.pow(rest.failed_leader_transfers);
         self.rests.get(&partition).is_some_and(|rest| now - rest.handed_over_at < backoff(rest))
     }
 
@@ -111,15 +112,15 @@ impl Agenda {
         }
         if let Some(intent) = applied.begun.and_then(|id| map.intent(id)) {
             // The last one may have been cut short while it was still copying a large key table.
-            let rollbacks = self.rests.get(&intent.decider).map_or(0, |rest| rest.rollbacks);
+            let rollbacks = self.rests.get(&intent.coordinator).map_or(0, |rest| rest.rollbacks);
             let demand_at = now + self.policy.demand_after * (1 << rollbacks);
             self.watches
                 .insert(intent.id, Watch { demand_at, is_manual: matches!(change, Change::Asked(..)) });
         }
         for intent in &applied.ended {
             let is_manual = self.watches.remove(&intent.id).is_some_and(|watch| watch.is_manual);
-            if let Standing::Open(_) = map.standing(intent.decider) {
-                tracing::info!(intent = %intent.id, partition = %intent.decider, "a reshard was rolled back");
+            if let Standing::Open(_) = map.standing(intent.coordinator) {
+                tracing::info!(intent = %intent.id, partition = %intent.coordinator, "a reshard was rolled back");
                 for parent in intent.parents() {
                     let rest = self.rests.entry(parent).or_default();
                     rest.rollbacks = MAX_DOUBLINGS.min(rest.rollbacks + 1);
@@ -154,7 +155,7 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
         (Change::Asked(one, _), Change::Asked(other, _)) => one == other,
         (Change::Publish { intent: one, .. }, Change::Publish { intent: other, .. }) => one == other,
         (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. }) => one == other,
-        (Change::Seat(one, _), Change::Seat(other, _)) => one == other,
+        (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,
         (Change::ForcedSeal(one), Change::ForcedSeal(other)) => one.partition == other.partition,
         _ => one == other,
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
 
-use super::census::Fitness;
+use super::liveness::Fitness;
 use super::placement::Placer;
 use super::survey::Survey;
 use crate::Plan;
@@ -63,7 +63,8 @@ impl Balancer {
 }
 
 fn is_cheap_to_move(survey: &Survey, partition: &Partition) -> bool {
-    let mut up = partition.replicas.iter().filter_map(|id| survey.census.latest(survey.now, survey.map, *id));
+    let mut up =
+        partition.replicas.iter().filter_map(|id| survey.liveness.latest(survey.now, survey.map, *id));
     up.all(|heard| heard.report.sync_time <= QUICK_SYNC)
 }
 
@@ -108,7 +109,7 @@ fn move_leader(
 ) -> Option<(PartitionId, NodeId, NodeId)> {
     let from = placer.host(survey.loads.get(partition.id)?.leader?)?;
     let is_ready = |id| {
-        let heard = survey.census.latest(survey.now, survey.map, id);
+        let heard = survey.liveness.latest(survey.now, survey.map, id);
         survey.is_steady(id)
             && heard.is_some_and(|it| !it.report.recovering.contains(&LogId::Partition(partition.id)))
     };
@@ -119,7 +120,7 @@ fn move_leader(
         .min_by_key(|to| to.leads)?;
     let is_worthwhile = from.fitness != Fitness::Fit
         || (is_cheap_to_move(survey, partition)
-            && !survey.agenda.has_failed_handover(survey.now, partition.id));
+            && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));
     let (from, to) = (from.id, to.id);
     (is_worthwhile && survey.is_free(partition)).then(|| {
         placer.move_lead(from, to);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{NodeId, PartitionId};
 
-use super::census::Fitness;
+use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::map::Entry;
 use crate::{Change, NodeInfo};
@@ -126,7 +126,7 @@ fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) 
     // A machine's nodes come back one by one, so the first must not be given the files of the next.
     let may_hold = |id| {
         let rivals =
-            if survey.census.uptime(survey.now, id) < survey.policy.rest { holders } else { &stayers };
+            if survey.liveness.uptime(survey.now, id) < survey.policy.rest { holders } else { &stayers };
         !holders.contains(&id) && survey.may_join(id, rivals, entry.copies.into())
     };
     fit.iter().filter(|node| may_hold(node.member.id)).min_by_key(rank).map(|node| node.member.id)
@@ -150,10 +150,10 @@ fn stayers(survey: &Survey, entry: &Entry) -> Vec<NodeId> {
 }
 
 fn is_leaving(survey: &Survey, node: &NodeInfo) -> bool {
-    let downtime = || survey.census.downtime(survey.now, survey.map, node.member.id);
+    let downtime = || survey.liveness.downtime(survey.now, survey.map, node.member.id);
     node.superseded || node.draining || downtime() >= survey.policy.recopy_after
 }
 
 fn has_file(survey: &Survey, node: NodeId, entry: &Entry) -> bool {
-    survey.census.has_file(survey.now, survey.map, node, entry)
+    survey.liveness.has_file(survey.now, survey.map, node, entry)
 }

@@ -3,28 +3,28 @@
 use tidelog_protocol::wire::{Refusal, Risk};
 use tidelog_protocol::{HashRange, NodeId, PartitionId};
 
-use super::census::Fitness;
+use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
 use crate::{Change, ForcedSeal, Map, Remains, Standing};
 
 /// What forcing the seal of `id` would put at risk. It is refused unless the partition is really stuck.
 pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Refusal> {
-    let Survey { now, map, census, policy, .. } = *survey;
+    let Survey { now, map, liveness, policy, .. } = *survey;
     let stream = map.stream_named(stream).ok_or_else(|| Refusal::UnknownStream(stream.into()))?;
     map.open_partition(stream.id, id)?;
     let risks: Vec<_> = map.entangled(id).into_iter().filter_map(|id| risk(survey, id)).collect();
 
     let is_leaderless = |id| {
-        let silence = survey.loads.get(id).map_or(census.age(now), |load| now - load.heard_at);
-        matches!(map.standing(id), Standing::Open(_)) && silence.min(census.age(now)) >= policy.gone_after
+        let silence = survey.loads.get(id).map_or(liveness.age(now), |load| now - load.heard_at);
+        matches!(map.standing(id), Standing::Open(_)) && silence.min(liveness.age(now)) >= policy.gone_after
     };
     if risks.iter().any(|risk| is_leaderless(risk.partition))
         && risks.iter().any(|risk| !risk.lost.is_empty())
     {
         return Ok(risks);
     }
-    let seconds = (policy.gone_after + census.patience(map)).as_secs();
+    let seconds = (policy.gone_after + liveness.patience(map)).as_secs();
     Err(Refusal::Invalid(format!(
         "partition {id} may yet recover by itself: a seal can be forced only once it has had no leader, \
          and one of its nodes has been down, for {seconds} s"
@@ -63,7 +63,7 @@ fn best_remains(survey: &Survey, placer: &mut Placer, partition: PartitionId) ->
 }
 
 fn remains_on(survey: &Survey, node: NodeId, id: PartitionId) -> Option<Remains> {
-    let heard = survey.census.latest(survey.now, survey.map, node)?;
+    let heard = survey.liveness.latest(survey.now, survey.map, node)?;
     heard.report.remains.iter().find(|remains| remains.partition == id).copied()
 }
 

@@ -78,7 +78,7 @@ impl Loads {
 
     pub fn on_applied(&mut self, now: Instant, map: &Map, applied: &Applied) {
         for intent in &applied.ended {
-            if let Standing::Sealed(_) = map.standing(intent.decider) {
+            if let Standing::Sealed(_) = map.standing(intent.coordinator) {
                 self.pass_to_children(intent);
             }
         }

@@ -4,7 +4,7 @@
 //! needs to be right for the log to be safe: the map checks every change, and each parent's own log
 //! decides its seal.
 //!
-//! Reports feed the [`census`] of nodes, with its [`clock`] and its [`shunning`] of slow ones, and the [`loads`]
+//! Reports feed the [`liveness`] of nodes, with its [`clock`] and its [`quarantine`] of slow ones, and the [`loads`]
 //! of partitions. At every tick each policy looks at a [`Survey`] of those and says what it wants:
 //!
 //! | policy | wants |
@@ -13,29 +13,29 @@
 //! | [`autoscale`] | as many partitions as the load asks for |
 //! | [`balance`] | replicas and leaders spread evenly |
 //! | [`copies`] | every sealed file at its full count |
-//! | [`seats`] | live voters in the metadata group and the ledgers |
+//! | [`voters`] | live voters in the metadata group and the coordinator shards |
 //! | [`retention`] | old history deleted |
 //! | [`force_seal`] | forced seals finished |
 
 mod agenda;
 mod autoscale;
 mod balance;
-mod census;
 mod clock;
 mod copies;
 mod edits;
 mod exposure;
 mod force_seal;
+mod liveness;
 mod loads;
 mod placement;
+mod quarantine;
 mod questions;
 mod requests;
 mod retention;
 mod rolls;
-mod seats;
-mod shunning;
 mod status;
 mod survey;
+mod voters;
 
 use tidelog_protocol::wire::{Call, Refusal, Response};
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, TimeOfDay};
@@ -44,8 +44,8 @@ use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
 use agenda::Agenda;
 use autoscale::Autoscaler;
 use balance::Balancer;
-use census::Census;
 use copies::Copier;
+use liveness::Liveness;
 use loads::Loads;
 use placement::Placer;
 pub use questions::answer_from_map;
@@ -77,7 +77,7 @@ pub enum Order {
 pub struct Controller {
     policy: Policy,
     random: Random,
-    census: Census,
+    liveness: Liveness,
     loads: Loads,
     agenda: Agenda,
     requests: Requests,
@@ -93,7 +93,7 @@ impl Controller {
     /// The controller for the leader `me`, which must have applied all earlier terms' entries.
     pub fn new(me: NodeId, policy: Policy, now: Now, random: Random) -> Self {
         Self {
-            census: Census::new(me, now.instant, policy.clone()),
+            liveness: Liveness::new(me, now.instant, policy.clone()),
             agenda: Agenda::new(policy.clone()),
             loads: Loads::default(),
             requests: Requests::default(),
@@ -117,24 +117,24 @@ impl Controller {
                 boot: *boot,
                 map_index: *map_index,
             };
-            if map.is_news(&claim) && !self.census.is_contested(now.instant, map, &claim) {
+            if map.is_news(&claim) && !self.liveness.is_contested(now.instant, map, &claim) {
                 self.agenda.propose(now.instant, Change::Register(claim), orders);
-                self.census.record(now.instant, report);
+                self.liveness.record(now.instant, report);
             }
             return;
         }
-        if !self.census.is_up(now.instant, map, member.id) || report.stopping {
+        if !self.liveness.is_up(now.instant, map, member.id) || report.stopping {
             self.placer = None;
         }
-        // A newcomer that was unseated before it had heard from its group never catches up, and need not.
-        let is_unseated =
+        // A newcomer that was removed before it had heard from its group never catches up, and need not.
+        let is_removed =
             |log| map.groups().any(|(it, voters)| it == log && !voters.contains(&report.member.id));
-        report.recovering.retain(|log| !is_unseated(*log));
+        report.recovering.retain(|log| !is_removed(*log));
         for partition in std::mem::take(&mut report.led) {
             self.agenda.on_led(partition.partition, report.member.id);
             self.loads.record(now.instant, map, report.member.id, partition);
         }
-        self.census.record(now.instant, report);
+        self.liveness.record(now.instant, report);
     }
 
     /// Takes the committed decision of an intent's deciding parent. A seal's children must have opened.
@@ -147,9 +147,9 @@ impl Controller {
         decision: Decision,
         orders: &mut Vec<Order>,
     ) {
-        let can_be_dated = self.census.clock.is_set() || decision == Decision::Aborted;
-        if can_be_dated && map.intent(intent).is_some_and(|intent| !map.is_condemned(intent.decider)) {
-            let at = self.census.clock.read(now).latest;
+        let can_be_dated = self.liveness.clock.is_set() || decision == Decision::Aborted;
+        if can_be_dated && map.intent(intent).is_some_and(|intent| !map.is_condemned(intent.coordinator)) {
+            let at = self.liveness.clock.read(now).latest;
             self.agenda.propose(now.instant, Change::Publish { intent, decision, at }, orders);
         }
     }
@@ -165,7 +165,7 @@ impl Controller {
     ) {
         self.agenda.on_applied(now.instant, map, change, applied);
         self.loads.on_applied(now.instant, map, applied);
-        self.census.on_applied(map, change);
+        self.liveness.on_applied(map, change);
         self.requests.answer(map, &applied.answered, orders);
         if applied.begun.is_none() && !matches!(change, Change::Publish { .. }) {
             self.placer = None;
@@ -178,10 +178,10 @@ impl Controller {
         if elapsed >= self.policy.tick {
             self.last_tick = now.instant;
             self.placer = None;
-            self.census.tick(now.instant, map, elapsed);
+            self.liveness.tick(now.instant, map, elapsed);
             self.agenda.tick(now.instant, map, orders);
             self.publish_health(now.instant, map, orders);
-            if self.census.is_warm(now.instant, map) {
+            if self.liveness.is_warm(now.instant, map) {
                 self.autoscaler.observe(now.instant, map, &mut self.loads, elapsed);
                 self.reshard(now, map, orders);
                 self.keep_house(now, map, orders);
@@ -192,16 +192,17 @@ impl Controller {
 
     /// The time by the nodes' clocks together. A new controller does not know.
     pub fn time_of_day(&self, now: Now) -> Option<TimeOfDay> {
-        self.census.clock.is_set().then(|| self.census.clock.read(now))
+        self.liveness.clock.is_set().then(|| self.liveness.clock.read(now))
     }
 
     /// How many things keep the cluster from being healthy, by the reports that it has.
     pub fn count_problems(&self, now: Now, map: &Map) -> usize {
-        status::problems(&Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda)).len()
+        status::problems(&Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda))
+            .len()
     }
 
     fn publish_health(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
-        let (slow, silent) = (self.census.shunning.slow(), self.census.silent(now, map));
+        let (slow, silent) = (self.liveness.quarantine.slow(), self.liveness.silent(now, map));
         if slow != *map.slow() {
             self.agenda.propose(now, Change::Slow(slow), orders);
         }
@@ -212,8 +213,8 @@ impl Controller {
 
     /// Begins the reshards that the policies want, the most urgent first.
     fn reshard(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
-        let Self { policy, census, loads, agenda, random, .. } = self;
-        let survey = Survey::new(now, map, policy, census, loads, agenda);
+        let Self { policy, liveness, loads, agenda, random, .. } = self;
+        let survey = Survey::new(now, map, policy, liveness, loads, agenda);
         let placer = self.placer.insert(Placer::new(&survey, random));
         self.balancer.observe(now.instant, placer);
         let mut wishes = rolls::wishes(&survey, placer);
@@ -235,21 +236,21 @@ impl Controller {
         }
         for (partition, from, to) in transfers {
             tracing::info!(%partition, %from, %to, "moving a leader");
-            agenda.hand_over(now.instant, partition, to);
+            agenda.transfer_leadership(now.instant, partition, to);
             orders.push(Order::TransferLeader { log: LogId::Partition(partition), from, to });
         }
     }
 
     fn keep_house(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
-        let survey = Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda);
-        let mut changes = seats::changes(&survey);
+        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        let mut changes = voters::changes(&survey);
         changes.extend(self.copier.change(&survey));
-        if self.census.clock.is_set() {
+        if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
             changes.extend(force_seal::changes(&survey, placer));
             changes.extend(retention::changes(&survey));
         }
-        changes.extend(self.census.forgettable(now.instant, map).map(Change::Forget));
+        changes.extend(self.liveness.forgettable(now.instant, map).map(Change::Forget));
         for change in changes {
             self.agenda.propose(now.instant, change, orders);
         }

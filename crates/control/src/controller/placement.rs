@@ -6,7 +6,7 @@
 //! node.
 //!
 //! In a large cluster, nodes that already share a partition are put together again where their load
-//! allows. A node then replicates with a few *companions*, however many partitions it has.
+//! allows. A node then replicates with a few others, its *copyset*, however many partitions it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use tidelog_protocol::wire::{Refusal, Reshard};
 use tidelog_protocol::{FastMap, FastSet, NodeId, Partition, PartitionId, Random, StreamId};
 
-use super::census::Fitness;
+use super::liveness::Fitness;
 use super::survey::{Survey, Wish, parents};
 use crate::{Change, Edit, Plan};
 
@@ -47,7 +47,7 @@ pub(super) struct Host {
     zone: usize,
     machine: usize,
     /// The nodes that it shares an open partition with, and itself.
-    companions: FastSet<NodeId>,
+    copyset: FastSet<NodeId>,
 }
 
 impl Placer {
@@ -58,8 +58,8 @@ impl Placer {
             let (id, unused) = (node.member.id, zones.len());
             let zone = *zones.entry(&node.zone).or_insert(unused);
             let machine = *machines.entry(node.member.address.host()).or_insert(hosts.len());
-            let (fitness, companions) = (survey.fitness(id), FastSet::default());
-            hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, companions });
+            let (fitness, copyset) = (survey.fitness(id), FastSet::default());
+            hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, copyset });
         }
         hosts.shuffle(random);
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
@@ -133,8 +133,7 @@ impl Placer {
         for _ in 0..count {
             let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
             let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
-            let strangers =
-                |host: &Host| chosen.iter().filter(|it| !it.companions.contains(&host.id)).count();
+            let strangers = |host: &Host| chosen.iter().filter(|it| !it.copyset.contains(&host.id)).count();
             let costed = others.map(|host| (host, host.load + stranger_cost * strangers(host) as f64));
             let best = costed.min_by(|(a, a_cost), (b, b_cost)| {
                 let by_rank = (a.fitness, crowding(a)).cmp(&(b.fitness, crowding(b)));
@@ -183,7 +182,7 @@ impl Placer {
         for id in replicas {
             self.update(*id, |host| {
                 host.load += weight;
-                host.companions.extend(replicas);
+                host.copyset.extend(replicas);
             });
         }
         leader.into_iter().for_each(|id| self.update(id, |host| host.leads += 1));

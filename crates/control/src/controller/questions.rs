@@ -64,7 +64,7 @@ pub(super) fn awaits_leader(survey: &Survey, name: &str, asked_at: Instant) -> b
     let Some(stream) = survey.map.stream_named(name) else { return false };
     survey.map.open_partitions(stream.id).any(|open| match survey.loads.get(open.id) {
         Some(load) => load.leader.is_none() && load.heard_at <= asked_at,
-        None => !survey.census.is_warm(survey.now, survey.map),
+        None => !survey.liveness.is_warm(survey.now, survey.map),
     })
 }
 

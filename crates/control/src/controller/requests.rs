@@ -87,7 +87,7 @@ impl Controller {
     }
 
     fn serve(&mut self, now: Now, map: &Map, held: Held, orders: &mut Vec<Order>) {
-        let survey = Survey::new(now, map, &self.policy, &self.census, &self.loads, &self.agenda);
+        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         let deadline = held.asked_at + LONGEST_HOLD;
         let answer = match &held.request {
             AdminRequest::Status => {
@@ -127,16 +127,16 @@ impl Controller {
 }
 
 /// Whether the controller knows the nodes well enough to place what `change` needs.
-fn is_ready_for(&Survey { now, map, census, .. }: &Survey, change: &AdminChange) -> bool {
+fn is_ready_for(&Survey { now, map, liveness, .. }: &Survey, change: &AdminChange) -> bool {
     match change {
         // Just after `init`, nodes are still joining.
         AdminChange::CreateStream { settings, .. } => {
-            let has_listened = census.age(now) >= map.report_interval() * 3 / 2;
+            let has_listened = liveness.age(now) >= map.report_interval() * 3 / 2;
             let has_enough = map.staying().count() >= settings.replicas.into();
-            has_listened && has_enough && census.is_complete(now, map)
-                || census.age(now) >= census.patience(map)
+            has_listened && has_enough && liveness.is_complete(now, map)
+                || liveness.age(now) >= liveness.patience(map)
         }
-        AdminChange::Reshard(..) => census.is_warm(now, map),
+        AdminChange::Reshard(..) => liveness.is_warm(now, map),
         _ => true,
     }
 }

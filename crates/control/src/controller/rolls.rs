@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{NodeId, Partition, StreamSettings};
 
-use super::census::Fitness;
+use super::liveness::Fitness;
 use super::placement::Placer;
 use super::survey::{Survey, Wish};
 use crate::map::Entry;

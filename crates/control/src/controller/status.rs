@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
 use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 
-use super::census::Fitness;
+use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::{Map, NodeInfo};
 
@@ -14,9 +14,9 @@ const MAX_PROBLEMS: usize = 20;
 
 /// How the cluster is, or `None` if it is worth waiting for more reports, which it is not after `deadline`.
 pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatus> {
-    let Survey { now, map, census, .. } = *survey;
+    let Survey { now, map, liveness, .. } = *survey;
     let may_wait = now < deadline;
-    if may_wait && !census.is_warm(now, map) {
+    if may_wait && !liveness.is_warm(now, map) {
         return None;
     }
     let mut problems = problems(survey);
@@ -31,15 +31,15 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
         problems.push(format!("and {rest} more"));
     }
 
-    let mut status = ClusterStatus { problems, leader: address(map, census.me), ..outline(map) };
-    if let Some(voters) = census.voters(now, map, LogId::Metadata) {
+    let mut status = ClusterStatus { problems, leader: address(map, liveness.me), ..outline(map) };
+    if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
     let leads = tally(map.all_open().filter_map(|open| survey.fresh_load(open.partition.id)?.leader));
     for node in &mut status.nodes {
-        let (id, heard) = (node.member.id, census.latest(now, map, node.member.id));
+        let (id, heard) = (node.member.id, liveness.latest(now, map, node.member.id));
         node.up = heard.is_some();
-        node.drained = node.draining && census.is_idle(now, map, id);
+        node.drained = node.draining && liveness.is_idle(now, map, id);
         node.leads = leads.get(&id).copied().unwrap_or(0);
         node.commit_waits = heard.map(|it| it.report.commit_waits.clone()).unwrap_or_default();
         node.repairing =
@@ -71,7 +71,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
     let mut nodes: Vec<_> = map.nodes().filter(|node| !node.superseded).map(status).collect();
     nodes.sort_by(|a, b| a.member.address.cmp(&b.member.address));
     ClusterStatus {
-        cluster: map.founding().map_or(ClusterId(0), |founding| founding.cluster),
+        cluster: map.bootstrap().map_or(ClusterId(0), |bootstrap| bootstrap.cluster),
         problems: Vec::new(),
         leader: None,
         voters: map.voters().iter().filter_map(|id| address(map, *id)).collect(),
@@ -81,15 +81,15 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
 
 /// Whatever keeps some data from having its full count of good replicas, in as many zones as it could.
 pub(super) fn problems(survey: &Survey) -> Vec<String> {
-    let Survey { now, map, census, .. } = *survey;
+    let Survey { now, map, liveness, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     let mut problems: Vec<_> = needed.filter_map(|node| node_problem(survey, node)).collect();
     for (group, wanted) in map.groups() {
         let name = match group {
-            LogId::Ledger(shard) => format!("ledger {shard} of the consumer groups"),
+            LogId::CoordinatorShard(shard) => format!("coordinator shard {shard} of the consumer groups"),
             _ => "the metadata group".into(),
         };
-        match census.voters(now, map, group) {
+        match liveness.voters(now, map, group) {
             Some(actual) if wanted.iter().all(|node| actual.contains(node)) => {}
             Some(_) => problems.push(format!("{name} is taking on a new voter")),
             None => problems.push(format!("{name} has no leader")),
@@ -106,7 +106,7 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
         let stream = &lineage.stream;
         for open in map.open_partitions(stream.id) {
             let (id, name) = (open.id, &stream.name);
-            if survey.loads.get(id).is_none_or(|load| now - load.heard_at >= census.patience(map)) {
+            if survey.loads.get(id).is_none_or(|load| now - load.heard_at >= liveness.patience(map)) {
                 problems.push(format!("partition {id} of `{name}` has no leader"));
             } else if open.replicas.len() < stream.settings.replicas.into() {
                 problems.push(format!("partition {id} of `{name}` has too few replicas"));
@@ -120,7 +120,7 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
 
 fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
     let (address, held) = (&node.member.address, node.placed.len());
-    Some(match survey.census.latest(survey.now, survey.map, node.member.id).map(|heard| &heard.report) {
+    Some(match survey.liveness.latest(survey.now, survey.map, node.member.id).map(|heard| &heard.report) {
         None if node.superseded => {
             format!("{address} lost its disk, and {held} replicas have yet to be made again")
         }
@@ -131,7 +131,7 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
             format!("{address} has {} replicas catching up", report.recovering.len())
         }
         Some(report) if report.lacking_count > 0 => {
-            format!("{address} has {} sealed files to fetch or mend", report.lacking_count)
+            format!("{address} has {} sealed files to fetch or repair", report.lacking_count)
         }
         Some(report) if report.unchecked > 0 => {
             format!("{address} has just started, and has {} files to check", report.unchecked)
@@ -143,12 +143,12 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
 /// The nodes that hold something, and have missed their turn to say so by `deadline`. In a small cluster
 /// that turn comes after the question, so a node that was killed just before it is never called healthy.
 fn unconfirmed<'a>(survey: &Survey<'a>, deadline: Instant) -> impl Iterator<Item = &'a Address> {
-    let Survey { now, map, census, .. } = *survey;
+    let Survey { now, map, liveness, .. } = *survey;
     let turn = map.report_interval() * 8 / 5;
     let is_confirmed = move |id| {
-        census
+        liveness
             .latest(now, map, id)
-            .is_some_and(|heard| heard.at + turn > deadline && census.is_current(&heard.report))
+            .is_some_and(|heard| heard.at + turn > deadline && liveness.is_current(&heard.report))
     };
     let members = map.nodes().map(|node| &node.member);
     members.filter(move |it| map.needs(it.id) && !is_confirmed(it.id)).map(|member| &member.address)

@@ -7,7 +7,7 @@ use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId, TimeOfDay};
 
 use super::agenda::Agenda;
-use super::census::{Census, Fitness};
+use super::liveness::{Fitness, Liveness};
 use super::loads::{Load, Loads};
 use crate::{Map, Policy};
 
@@ -17,7 +17,7 @@ pub(super) struct Survey<'a> {
     pub time: TimeOfDay,
     pub map: &'a Map,
     pub policy: &'a Policy,
-    pub census: &'a Census,
+    pub liveness: &'a Liveness,
     pub loads: &'a Loads,
     pub agenda: &'a Agenda,
     /// The parents in plans that are on their way through the log.
@@ -37,26 +37,26 @@ impl<'a> Survey<'a> {
         now: Now,
         map: &'a Map,
         policy: &'a Policy,
-        census: &'a Census,
+        liveness: &'a Liveness,
         loads: &'a Loads,
         agenda: &'a Agenda,
     ) -> Self {
         let claimed = agenda.plans().flat_map(|plan| parents(plan.reshard)).collect();
-        let (time, machines) = (census.clock.read(now), OnceCell::new());
-        Self { now: now.instant, time, map, policy, census, loads, agenda, claimed, machines }
+        let (time, machines) = (liveness.clock.read(now), OnceCell::new());
+        Self { now: now.instant, time, map, policy, liveness, loads, agenda, claimed, machines }
     }
 
     pub fn fitness(&self, node: NodeId) -> Fitness {
-        self.census.fitness(self.now, self.map, node)
+        self.liveness.fitness(self.now, self.map, node)
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.census.is_up(self.now, self.map, node)
+        self.liveness.is_up(self.now, self.map, node)
     }
 
     /// Whether a node is fit, and has been up for long enough that moving work onto it is no gamble.
     pub fn is_steady(&self, node: NodeId) -> bool {
-        self.fitness(node) == Fitness::Fit && self.census.uptime(self.now, node) >= self.policy.rest
+        self.fitness(node) == Fitness::Fit && self.liveness.uptime(self.now, node) >= self.policy.rest
     }
 
     /// The zone of a node in the map.
@@ -95,7 +95,7 @@ impl<'a> Survey<'a> {
 
     /// A partition's load, if a leader that is still up has reported it lately.
     pub fn fresh_load(&self, partition: PartitionId) -> Option<&'a Load> {
-        let patience = self.census.patience(self.map);
+        let patience = self.liveness.patience(self.map);
         let is_fresh = |load: &&Load| self.now - load.heard_at < patience;
         self.loads.get(partition).filter(is_fresh).filter(|load| load.leader.is_some_and(|it| self.is_up(it)))
     }
@@ -117,7 +117,7 @@ impl<'a> Survey<'a> {
 
     /// Whether most of `replicas` can commit an entry.
     pub fn has_majority(&self, replicas: &[NodeId]) -> bool {
-        let can_write = |node: &&NodeId| self.census.can_write(self.now, self.map, **node);
+        let can_write = |node: &&NodeId| self.liveness.can_write(self.now, self.map, **node);
         2 * replicas.iter().filter(can_write).count() > replicas.len()
     }
 
@@ -125,7 +125,7 @@ impl<'a> Survey<'a> {
     pub fn room(&self) -> usize {
         // One that has lost its majority may wait for ever, and must not hold up the rest.
         let is_moving = |id| self.fresh_load(id).is_some();
-        let pending = self.map.intents().filter(|intent| is_moving(intent.decider)).count();
+        let pending = self.map.intents().filter(|intent| is_moving(intent.coordinator)).count();
         self.policy.max_intents.saturating_sub(pending + self.agenda.plans().count())
     }
 }

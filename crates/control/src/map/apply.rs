@@ -1,13 +1,13 @@
 //! Applying changes. It is total and deterministic: a change that no longer fits does nothing.
 
-use tidelog_protocol::wire::{AdminResponse, Founding, Nonce, Refusal};
+use tidelog_protocol::wire::{AdminResponse, Bootstrap, Nonce, Refusal};
 use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp};
 
 use super::{Entry, Lineage, Map};
 use crate::{Applied, Change, Edit, NewStream, Registration};
 
 /// How many Raft groups share the consumer groups' state.
-pub const LEDGER_SHARDS: u32 = 4;
+pub const COORDINATOR_SHARDS: u32 = 4;
 
 impl Map {
     /// Applies the change that committed at `index`.
@@ -15,7 +15,7 @@ impl Map {
         self.index = index;
         let mut applied = Applied::default();
         match change {
-            Change::Found(founding) => self.found(founding),
+            Change::Bootstrap(bootstrap) => self.apply_bootstrap(bootstrap),
             Change::Register(claim) => self.roster.register(index, claim),
             Change::Forget(node) if self.needs(*node) => {}
             Change::Forget(node) => self.roster.forget(*node),
@@ -24,14 +24,14 @@ impl Map {
             Change::Reshard(plan) => _ = self.begin(plan, None, &mut applied),
             // Its partitions' logs will say what it came to.
             Change::Publish { intent, .. }
-                if self.intent(*intent).is_some_and(|it| self.is_condemned(it.decider)) => {}
+                if self.intent(*intent).is_some_and(|it| self.is_condemned(it.coordinator)) => {}
             Change::Publish { intent, decision, at } => self.publish(*intent, decision, *at, &mut applied),
             Change::MoveFiles { add, drop } => {
                 add.iter().for_each(|&(id, node)| self.add_holder(id, node, &mut applied));
                 drop.iter().for_each(|&(id, node)| self.drop_holder(id, node, &mut applied));
             }
             Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
-            Change::Seat(group, voters) => self.seat(*group, voters),
+            Change::SetVoters(group, voters) => self.set_voters(*group, voters),
             Change::ForcedSeal(seal) => self.seal_by_force(seal, &mut applied),
             Change::Slow(nodes) => self.slow.clone_from(nodes),
             Change::Silent(nodes) => self.silent.clone_from(nodes),
@@ -44,28 +44,32 @@ impl Map {
         self.roster.is_news(claim)
     }
 
-    fn found(&mut self, founding: &Founding) {
-        if self.founding.is_some() {
+    fn apply_bootstrap(&mut self, bootstrap: &Bootstrap) {
+        if self.bootstrap.is_some() {
             return;
         }
-        self.founding = Some(founding.clone());
-        self.voters = founding.voters.iter().map(|founder| self.roster.admit(founder).member.id).collect();
+        self.bootstrap = Some(bootstrap.clone());
+        self.voters = bootstrap
+            .voters
+            .iter()
+            .map(|bootstrap_node| self.roster.admit(bootstrap_node).member.id)
+            .collect();
         let mut voters = self.voters.clone();
-        for _ in 0..LEDGER_SHARDS {
+        for _ in 0..COORDINATOR_SHARDS {
             // Each shard prefers another leader.
             voters.rotate_left(self.voters.len().min(1));
-            self.ledgers.push(voters.clone());
+            self.coordinator_shards.push(voters.clone());
         }
     }
 
-    fn seat(&mut self, group: LogId, voters: &[NodeId]) {
-        let seats = match group {
+    fn set_voters(&mut self, group: LogId, voters: &[NodeId]) {
+        let memberships = match group {
             LogId::Metadata => Some(&mut self.voters),
-            LogId::Ledger(shard) => self.ledgers.get_mut(shard as usize),
+            LogId::CoordinatorShard(shard) => self.coordinator_shards.get_mut(shard as usize),
             LogId::Map | LogId::Partition(_) => None,
         };
-        if let Some(seats) = seats.filter(|_| self.roster.is_group(voters)) {
-            *seats = voters.to_vec();
+        if let Some(memberships) = memberships.filter(|_| self.roster.is_group(voters)) {
+            *memberships = voters.to_vec();
         }
     }
 

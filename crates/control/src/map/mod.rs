@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Founding, Nonce};
+use tidelog_protocol::wire::{Bootstrap, Nonce};
 use tidelog_protocol::{
     Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Partition, PartitionId, Stream, StreamId,
     Timestamp,
@@ -28,7 +28,7 @@ use tidelog_protocol::{
 
 pub(crate) use answers::Answer;
 use answers::Answers;
-pub use apply::LEDGER_SHARDS;
+pub use apply::COORDINATOR_SHARDS;
 use force_seal::Forcing;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
@@ -39,12 +39,12 @@ use roster::Roster;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Map {
     index: u64,
-    founding: Option<Founding>,
+    bootstrap: Option<Bootstrap>,
     roster: Roster,
     slow: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
     voters: Vec<NodeId>,
-    ledgers: Vec<Vec<NodeId>>,
+    coordinator_shards: Vec<Vec<NodeId>>,
     streams: BTreeMap<StreamId, Lineage>,
     names: BTreeMap<String, StreamId>,
     /// Boxed, because ids arrive in order and so leave the tree's nodes half empty.
@@ -105,9 +105,9 @@ impl Map {
         self.index
     }
 
-    /// How the cluster was founded. The founders are the first voters of every ledger too.
-    pub fn founding(&self) -> Option<&Founding> {
-        self.founding.as_ref()
+    /// How the cluster was bootstrapped. The bootstrap nodes are the first voters of every coordinator shard too.
+    pub fn bootstrap(&self) -> Option<&Bootstrap> {
+        self.bootstrap.as_ref()
     }
 
     /// One node, superseded or not.
@@ -130,7 +130,7 @@ impl Map {
         self.node(id).map(|node| &node.member)
     }
 
-    /// The nodes that answer, but too slowly to lead or to be a client's home.
+    /// The nodes that answer, but too slowly to lead or to be a client's entry node.
     pub fn slow(&self) -> &BTreeSet<NodeId> {
         &self.slow
     }
@@ -153,14 +153,16 @@ impl Map {
     }
 
     /// The same for each shard of the consumer groups' state.
-    pub fn ledgers(&self) -> &[Vec<NodeId>] {
-        &self.ledgers
+    pub fn coordinator_shards(&self) -> &[Vec<NodeId>] {
+        &self.coordinator_shards
     }
 
-    /// The metadata group and the ledgers, each with the voters that it should have.
+    /// The metadata group and the coordinator shards, each with the voters that it should have.
     pub(crate) fn groups(&self) -> impl Iterator<Item = (LogId, &[NodeId])> {
-        let ledgers = (0..).zip(&self.ledgers).map(|(shard, voters)| (LogId::Ledger(shard), &voters[..]));
-        std::iter::once((LogId::Metadata, self.voters())).chain(ledgers)
+        let coordinator_shards = (0..)
+            .zip(&self.coordinator_shards)
+            .map(|(shard, voters)| (LogId::CoordinatorShard(shard), &voters[..]));
+        std::iter::once((LogId::Metadata, self.voters())).chain(coordinator_shards)
     }
 
     /// One stream.

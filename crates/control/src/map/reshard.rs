@@ -79,7 +79,7 @@ impl Map {
         if ranges.len() != plan.replicas.len() || !plan.replicas.iter().all(|it| self.roster.is_group(it)) {
             return Err(nodes_changed());
         }
-        let (decider, partner) = (parents[0].id, parents.get(1).map(|partner| partner.id));
+        let (coordinator, participant) = (parents[0].id, parents.get(1).map(|participant| participant.id));
         let reserve = |(range, replicas): (_, &Vec<_>)| Child {
             id: self.allocate(replicas, applied),
             range,
@@ -87,7 +87,7 @@ impl Map {
         };
         let children = ranges.into_iter().zip(&plan.replicas).map(reserve).collect();
         self.last_intent.0 += 1;
-        let intent = Intent { id: self.last_intent, stream: plan.stream, decider, partner, children };
+        let intent = Intent { id: self.last_intent, stream: plan.stream, coordinator, participant, children };
         self.engaged.extend(participants(&intent).map(|id| (id, intent.id)));
         applied.touched.extend(intent.parents());
         applied.begun = Some(intent.id);

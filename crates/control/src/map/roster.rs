@@ -22,7 +22,7 @@ pub struct NodeInfo {
     pub member: Member,
     /// The nodes that may fail together with it.
     pub zone: String,
-    /// Its latest known run. It is zero, which no run is, for a founder that has yet to report.
+    /// Its latest known run. It is zero, which no run is, for a bootstrap node that has yet to report.
     pub boot: BootId,
     /// The index that registered that run.
     pub boot_since: u64,

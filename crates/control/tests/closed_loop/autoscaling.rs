@@ -106,7 +106,7 @@ fn a_thousand_nodes_follow_a_ramp_at_eight_records_a_partition() {
         .iter()
         .flat_map(|it| [0, 1, 2].map(|n| BTreeSet::from([it.replicas[n], it.replicas[(n + 1) % 3]])))
         .collect();
-    assert!(2 * pairs.len() <= 4 * nodes.len(), "a node has at most four companions on average");
+    assert!(2 * pairs.len() <= 4 * nodes.len(), "a node has a copyset of at most four others on average");
 }
 
 #[test]
@@ -214,13 +214,13 @@ fn a_new_controller_carries_on_without_a_jolt() {
 }
 
 #[test]
-fn a_cluster_that_saves_less_because_it_is_overloaded_merges_and_shuns_nothing() {
+fn a_cluster_that_saves_less_because_it_is_overloaded_merges_and_quarantines_nothing() {
     let mut day = Day::new(9, 4, 256, 1000.0, 1);
     day.steady("before", 40, 100_000.0);
-    day.cluster.nodes.iter_mut().for_each(|node| node.strained = true);
+    day.cluster.nodes.iter_mut().for_each(|node| node.overloaded = true);
     day.cluster.nodes[5].slow = true;
     assert_eq!(day.steady("overloaded", 30, 30_000.0).tally.merges, 0);
     assert!(day.cluster.map.slow().is_empty());
-    day.cluster.nodes.iter_mut().for_each(|node| node.strained = false);
+    day.cluster.nodes.iter_mut().for_each(|node| node.overloaded = false);
     assert!(day.steady("really quieter", 60, 30_000.0).count < 40);
 }

@@ -29,8 +29,9 @@ fn status_of(cluster: &mut Cluster, n: usize) -> NodeStatus {
     cluster.status().nodes.into_iter().find(|node| node.member == cluster.nodes[n].member).unwrap()
 }
 
-fn has_seat(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.map.voters().contains(&node) || cluster.map.ledgers().iter().flatten().any(|it| *it == node)
+fn is_member(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.map.voters().contains(&node)
+        || cluster.map.coordinator_shards().iter().flatten().any(|it| *it == node)
 }
 
 #[test]
@@ -52,7 +53,7 @@ fn partitions_span_the_zones_and_load_and_leaders_are_even() {
 
 #[test]
 fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
-    let mut cluster = Cluster::found(9, 1);
+    let mut cluster = Cluster::bootstrap(9, 1);
     for (n, node) in cluster.nodes.iter_mut().enumerate().skip(3) {
         node.member.address = format!("node{}:{}", n % 3, 7000 + n).as_str().into();
     }
@@ -62,7 +63,7 @@ fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
     cluster.traffic.records_per_s = 4800.0;
     cluster.make_history(1);
     let assert_apart = |cluster: &Cluster| {
-        let groups = cluster.map.ledgers().iter().cloned().chain([cluster.map.voters().to_vec()]);
+        let groups = cluster.map.coordinator_shards().iter().cloned().chain([cluster.map.voters().to_vec()]);
         for nodes in cluster.open().iter().map(|open| open.replicas.clone()).chain(groups) {
             let machines: BTreeSet<_> = nodes.iter().map(|id| (id.0 - 1) % 3).collect();
             assert_eq!(machines.len(), 3, "{nodes:?}");
@@ -70,7 +71,7 @@ fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
     };
 
     cluster.nodes[1].up = false;
-    cluster.run_until(120, |cluster| open_on(cluster, 1) == 0 && !has_seat(cluster, NodeId(2)));
+    cluster.run_until(120, |cluster| open_on(cluster, 1) == 0 && !is_member(cluster, NodeId(2)));
     cluster.run_until(120, Cluster::is_healthy);
     assert_apart(&cluster);
 
@@ -82,7 +83,7 @@ fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
 
 /// Six nodes on three machines, with sealed files, and some nodes down until those are due to move.
 fn three_machines_with_long_down(down: &[usize]) -> Cluster {
-    let mut cluster = Cluster::found(6, 1);
+    let mut cluster = Cluster::bootstrap(6, 1);
     for (n, node) in cluster.nodes.iter_mut().enumerate().skip(3) {
         node.member.address = format!("node{}:{}", n % 3, 7000 + n).as_str().into();
     }
@@ -146,10 +147,10 @@ fn the_map_names_a_silent_node_through_an_election_and_until_it_reports() {
 }
 
 #[test]
-fn a_dead_node_loses_its_open_partitions_and_seats_and_later_its_files() {
+fn a_dead_node_loses_its_open_partitions_and_memberships_and_later_its_files() {
     let mut cluster = busy(5, 10);
     cluster.nodes[1].up = false;
-    cluster.run_until(15, |cluster| open_on(cluster, 1) == 0 && !has_seat(cluster, NodeId(2)));
+    cluster.run_until(15, |cluster| open_on(cluster, 1) == 0 && !is_member(cluster, NodeId(2)));
     assert_eq!(cluster.tally.copies, 0);
     cluster.run_until(25, Cluster::is_healthy);
     assert_eq!(cluster.fewest_copies(), Some(3));
@@ -213,7 +214,7 @@ fn a_draining_node_keeps_each_file_until_the_new_holder_has_it() {
     cluster.copying_stalls = false;
     cluster.run_until(10, |cluster| status_of(cluster, 1).drained);
     cluster.nodes[1].up = false;
-    assert!(cluster.is_healthy() && cluster.fewest_copies() == Some(3) && !has_seat(&cluster, NodeId(2)));
+    assert!(cluster.is_healthy() && cluster.fewest_copies() == Some(3) && !is_member(&cluster, NodeId(2)));
 
     let another = cluster.nodes[2].member.address.clone();
     assert!(matches!(cluster.change(AdminChange::Drain(another)), Err(Refusal::Invalid(_))));
@@ -240,7 +241,7 @@ fn a_full_node_is_emptied_of_open_partitions_until_it_has_room() {
 }
 
 #[test]
-fn a_slow_node_is_shunned_and_the_peers_that_it_blames_are_not() {
+fn a_slow_node_is_quarantined_and_the_peers_that_it_blames_are_not() {
     let mut cluster = busy(6, 1);
     let before = open_on(&cluster, 1);
     cluster.nodes[1].slow = true;
@@ -273,9 +274,9 @@ fn a_zone_that_is_far_away_keeps_its_replicas() {
 #[test]
 fn only_a_replica_that_is_wanted_has_to_catch_up() {
     let mut cluster = busy(4, 0);
-    cluster.nodes[3].recovering = vec![LogId::Ledger(0)];
+    cluster.nodes[3].recovering = vec![LogId::CoordinatorShard(0)];
     assert!(cluster.is_healthy());
-    cluster.nodes[2].recovering = vec![LogId::Ledger(0)];
+    cluster.nodes[2].recovering = vec![LogId::CoordinatorShard(0)];
     assert!(!cluster.is_healthy());
 }
 

@@ -28,7 +28,7 @@ fn assert_refused(answer: Result<AdminResponse, Refusal>, reason: &str) {
 #[test]
 fn a_stream_that_is_asked_for_straight_after_init_is_spread_over_every_node() {
     for seed in 0..10 {
-        let mut cluster = Cluster::found(9, seed);
+        let mut cluster = Cluster::bootstrap(9, seed);
         assert_eq!(cluster.create(9, StreamSettings::default()), Ok(AdminResponse::Done));
         assert!(cluster.nodes.iter().all(|node| cluster.map.placed_on(node.member.id).count() == 3));
     }
@@ -36,7 +36,7 @@ fn a_stream_that_is_asked_for_straight_after_init_is_spread_over_every_node() {
 
 #[test]
 fn nonsense_is_refused_with_advice() {
-    let mut cluster = Cluster::found(1, 1);
+    let mut cluster = Cluster::bootstrap(1, 1);
     let single = StreamSettings { replicas: 1, ..Default::default() };
     assert_refused(cluster.create(4, StreamSettings::default()), "pass --replicas 1");
     assert_refused(cluster.create(0, single.clone()), "1 to 16384 partitions");

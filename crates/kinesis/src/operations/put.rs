@@ -135,7 +135,7 @@ async fn sequence_number(
     }
 }
 
-/// For a record whose receipt was lost, which is known to be saved but not where. The shard's present end is
+/// For a record whose ack was lost, which is known to be saved but not where. The shard's present end is
 /// above it and below all later records, so a writer still sees its numbers rise.
 async fn upper_bound(
     id: PartitionId,

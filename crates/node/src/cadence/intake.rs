@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::{Instant, Now, Timestamp, marks};
-use tidelog_replica::Errand;
+use tidelog_replica::PartitionRequest;
 
 use crate::Node;
 
@@ -25,19 +25,19 @@ const BEATS_OF_YOUTH: u32 = 4;
 pub(super) struct Intake {
     /// Zero while clients are served at once.
     period: Duration,
-    held: Vec<Errand>,
+    held: Vec<PartitionRequest>,
     held_bytes: usize,
     /// The beat that they wait for.
     due_at: Instant,
 }
 
 impl Intake {
-    fn hold(&mut self, now: Now, errand: Errand) {
+    fn hold(&mut self, now: Now, request: PartitionRequest) {
         if self.held.is_empty() {
             self.due_at = now.instant + now.wall.until_multiple_of(self.period);
         }
-        self.held_bytes += errand.bytes();
-        self.held.push(errand);
+        self.held_bytes += request.bytes();
+        self.held.push(request);
     }
 
     pub fn due(&self) -> Instant {
@@ -65,33 +65,33 @@ impl Node {
     }
 
     /// Takes a write from one of this node's own clients.
-    pub(crate) fn take_in(&mut self, errand: Errand) {
+    pub(crate) fn take_in(&mut self, request: PartitionRequest) {
         let Intake { period, held_bytes, .. } = self.cadence.intake;
         if !self.keeps_beat() || held_bytes >= MAX_HELD_BYTES {
             self.release_writes();
         }
         let is_grown = |opened_at: Timestamp| self.base.now.wall - opened_at >= period * BEATS_OF_YOUTH;
-        if self.keeps_beat() && self.map.map().settled_since(errand.partition()).is_some_and(is_grown) {
+        if self.keeps_beat() && self.map.map().settled_since(request.partition()).is_some_and(is_grown) {
             marks::reached("write waited for the beat");
-            self.cadence.intake.hold(self.base.now, errand);
+            self.cadence.intake.hold(self.base.now, request);
         } else {
-            self.route(errand);
+            self.route(request);
         }
     }
 
     /// Lets go of the writes that a change to the map has given a reason not to wait.
     pub(crate) fn reconsider_writes(&mut self) {
         let map = self.map.map();
-        let is_unsettled = |errand: &mut Errand| map.settled_since(errand.partition()).is_none();
-        for errand in self.cadence.intake.held.extract_if(.., is_unsettled).collect::<Vec<_>>() {
-            self.cadence.intake.held_bytes -= errand.bytes();
-            self.route(errand);
+        let is_unsettled = |request: &mut PartitionRequest| map.settled_since(request.partition()).is_none();
+        for request in self.cadence.intake.held.extract_if(.., is_unsettled).collect::<Vec<_>>() {
+            self.cadence.intake.held_bytes -= request.bytes();
+            self.route(request);
         }
     }
 
     pub(super) fn release_writes(&mut self) {
         let mut held = std::mem::take(&mut self.cadence.intake.held);
-        held.drain(..).for_each(|errand| self.route(errand));
+        held.drain(..).for_each(|request| self.route(request));
         (self.cadence.intake.held, self.cadence.intake.held_bytes) = (held, 0);
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | | what is scarce | so a write waits | until |
 //! |---|---|---|---|
-//! | the *beat*, in a small cluster | wake-ups | once, in its home's [intake], if the home has a crowd | a moment that all nodes share |
+//! | the *beat*, in a small cluster | wake-ups | once, in its entry node's [intake], if the entry node has a crowd | a moment that all nodes share |
 //! | [rounds], in a large one | packets | at each node on its way there and back | that node's next round |
 //!
 //! A beat fills a packet for each link only while links are few. Rounds fill them in a cluster of any size,

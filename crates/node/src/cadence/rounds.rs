@@ -3,7 +3,7 @@
 //! Any node relays to any leader, so among a hundred nodes each link carries a trickle. Handled as it came,
 //! each drop would have a packet to its leader, a log entry, a push to every reader, and a packet back to its
 //! producer. A packet costs several records' worth of CPU. So in a large cluster a node lets three things wait
-//! for its next round: what it relays, what it is to propose, and its own clients' receipts.
+//! for its next round: what it relays, what it is to propose, and its own clients' acks.
 //!
 //! Rounds need no agreement between clocks. After a quiet spell the next one is at once.
 
@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Instant, marks};
-use tidelog_replica::Errand;
+use tidelog_replica::PartitionRequest;
 
 use crate::Node;
 
@@ -25,9 +25,9 @@ const LONGEST_GAP: Duration = Duration::from_millis(25);
 #[derive(Default)]
 pub(crate) struct Rounds {
     /// For replicas on this node.
-    pub errands: Vec<Errand>,
+    pub requests: Vec<PartitionRequest>,
     /// For clients of this node.
-    pub receipts: Vec<(ConnId, NodeFrame)>,
+    pub acks: Vec<(ConnId, NodeFrame)>,
     next_at: Instant,
 }
 
@@ -37,18 +37,18 @@ impl Node {
         marks::reached("work waited for a round");
         let gap = (GAP_PER_NODE * self.map.map().nodes().len() as u32).clamp(SHORTEST_GAP, LONGEST_GAP);
         self.cadence.rounds.next_at = self.base.now.instant + gap;
-        for errand in std::mem::take(&mut self.cadence.rounds.errands) {
+        for request in std::mem::take(&mut self.cadence.rounds.requests) {
             let is_still_served =
-                self.partitions.replica(errand.partition()).is_some_and(|it| !it.is_final());
-            if is_still_served { self.submit(errand) } else { self.route(errand) }
+                self.partitions.replica(request.partition()).is_some_and(|it| !it.is_final());
+            if is_still_served { self.submit(request) } else { self.route(request) }
         }
-        self.cadence.rounds.receipts.drain(..).for_each(|(conn, receipt)| self.clients.queue(conn, receipt));
+        self.cadence.rounds.acks.drain(..).for_each(|(conn, ack)| self.clients.queue(conn, ack));
         self.base.links.release_relayed();
     }
 
     pub(super) fn round_due(&self) -> Instant {
-        let Rounds { errands, receipts, next_at } = &self.cadence.rounds;
-        let is_idle = errands.is_empty() && receipts.is_empty() && !self.base.links.holds_relayed();
+        let Rounds { requests, acks, next_at } = &self.cadence.rounds;
+        let is_idle = requests.is_empty() && acks.is_empty() && !self.base.links.holds_relayed();
         if is_idle { Instant::NEVER } else { *next_at }
     }
 }

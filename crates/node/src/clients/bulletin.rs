@@ -1,7 +1,7 @@
 //! Telling clients of the cluster's nodes, and again when those change.
 //!
 //! A client asks for the members when it connects, and may then stay for weeks. If every node that it heard
-//! of has left by the time that its home does, it is lost. So its question stays open, and is answered again.
+//! of has left by the time that its entry node does, it is lost. So its question stays open, and is answered again.
 //! It also is when the node finds itself cut off, or no longer so.
 
 use std::collections::BTreeMap;
@@ -50,16 +50,16 @@ impl Node {
         calls.into_iter().for_each(|call| self.name_members(call));
     }
 
-    /// Clients should not have to wait for the next round of chores to hear this.
+    /// Clients should not have to wait for the next round of maintenance to hear this.
     pub(crate) fn announce_if_cut_off(&mut self) {
         if !self.clients.bulletin.was_cut_off && self.is_cut_off() {
             self.announce_members();
         }
     }
 
-    /// A strained node is late in hearing its peers, and clients that moved would only add to the load.
+    /// An overloaded node is late in hearing its peers, and clients that moved would only add to the load.
     fn is_cut_off(&self) -> bool {
-        !self.base.links.reaches_most_voters() && !self.is_strained()
+        !self.base.links.reaches_most_voters() && !self.is_overloaded()
     }
 
     fn name_members(&mut self, call: Call) {

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Member, PartitionId};
-use tidelog_replica::{Errand, Question, Task};
+use tidelog_replica::{PartitionRequest, Question, Task};
 
 use crate::Node;
 use crate::lookup::{Lookup, look_up};
-use crate::message::Petition;
+use crate::message::ControllerRequest;
 use crate::suspicion::registered_at;
 
 /// After this long the metadata group may be down, and old routes are better than none.
@@ -20,26 +20,26 @@ impl Node {
             Request::Identify => Ok(Response::Identify(Identity {
                 member: self.member(),
                 zone: self.config.zone.clone(),
-                founding: self.base.links.founding.clone(),
+                bootstrap: self.base.links.bootstrap.clone(),
             })),
-            Request::Found(founding) => self.found(founding),
-            _ if self.base.links.founding.is_none() => Err(Refusal::NoCluster),
+            Request::Bootstrap(bootstrap) => self.bootstrap(bootstrap),
+            _ if self.base.links.bootstrap.is_none() => Err(Refusal::NoCluster),
             Request::Members => return self.on_members_call(call),
             Request::End(partition) => return self.ask(call, partition, Question::End),
             Request::LastKeySeq { ref stream, ref key } => {
                 let map = self.map.map();
                 return match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
                     Some(partition) => self.ask(call, partition.id, Question::LastKeySeq(key.clone())),
-                    None => self.petition(0, Petition::Call(call, request)),
+                    None => self.ask_controller(0, ControllerRequest::Call(call, request)),
                 };
             }
             Request::Group(request) => return self.ask_coordinator(0, call, request),
             // A write to a partition that has since expired could only be answered "unknown".
             Request::Resolve(_) if self.is_map_catching_up() => {
-                return self.petition(0, Petition::Call(call, request));
+                return self.ask_controller(0, ControllerRequest::Call(call, request));
             }
             Request::Admin(_) | Request::ResolveAfresh(_) => {
-                return self.petition(0, Petition::Call(call, request));
+                return self.ask_controller(0, ControllerRequest::Call(call, request));
             }
             Request::Locate(_) | Request::Resolve(_) | Request::Partition(..) => {
                 return self.answer_from_own_map(call, request);
@@ -54,7 +54,7 @@ impl Node {
     pub(super) fn answer_from_own_map(&mut self, call: Call, request: Request) {
         match look_up(self.map.map(), &request) {
             Lookup::Found(response) => self.answer(call.caller, NodeFrame::Reply(call.id, Ok(response))),
-            Lookup::Missing(_) => self.petition(0, Petition::Call(call, request)),
+            Lookup::Missing(_) => self.ask_controller(0, ControllerRequest::Call(call, request)),
         }
     }
 
@@ -65,7 +65,11 @@ impl Node {
     }
 
     fn ask(&mut self, call: Call, partition: PartitionId, question: Question) {
-        self.route(Errand { caller: call.caller, hops: 0, task: Task::Ask(call.id, partition, question) });
+        self.route(PartitionRequest {
+            caller: call.caller,
+            hops: 0,
+            task: Task::Ask(call.id, partition, question),
+        });
     }
 
     pub(crate) fn member(&self) -> Member {

@@ -1,13 +1,13 @@
-//! Receipts that wait for each other, because their client asked.
+//! Acks that wait for each other, because their client asked.
 //!
-//! A lingering client sends a few records in one packet. They go to different leaders, and each receipt
+//! A lingering client sends a few records in one packet. They go to different leaders, and each ack
 //! would come back in a packet of its own, which the client's TCP then acknowledges with another.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{NodeFrame, Receipt, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, NodeFrame};
 use tidelog_protocol::{FastMap, Instant};
 
 /// Less than a client waits before it pings or probes.
@@ -29,7 +29,7 @@ struct Gathering {
 }
 
 impl Gatherings {
-    /// Holds the next `count` receipts for `conn`. While some are being held, this changes nothing.
+    /// Holds the next `count` acks for `conn`. While some are being held, this changes nothing.
     pub fn begin(&mut self, now: Instant, conn: ConnId, count: u8) {
         self.open.entry(conn).or_insert_with(|| {
             self.deadlines.push_back((now + PATIENCE, conn));
@@ -39,8 +39,7 @@ impl Gatherings {
 
     /// Passes `frame` on to `answers`, now or with the others. One that calls for action ends the wait.
     pub fn add(&mut self, conn: ConnId, frame: NodeFrame, answers: &mut Answers) {
-        let is_good_news =
-            matches!(frame, NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }));
+        let is_good_news = matches!(frame, NodeFrame::Ack(Ack { status: AckStatus::Committed { .. }, .. }));
         match self.open.get_mut(&conn) {
             Some(gathering) if is_good_news && gathering.owed > 1 => {
                 gathering.owed -= 1;
@@ -54,7 +53,7 @@ impl Gatherings {
         }
     }
 
-    /// Gives up on the receipts that are overdue, and says when the next will be.
+    /// Gives up on the acks that are overdue, and says when the next will be.
     pub fn expire(&mut self, now: Instant, answers: &mut Answers) -> Instant {
         while let Some(&(until, conn)) = self.deadlines.front() {
             if self.open.get(&conn).is_some_and(|gathering| gathering.until == until) {
@@ -82,23 +81,20 @@ mod tests {
 
     const CONN: ConnId = ConnId(1);
 
-    fn receipt(verdict: Verdict) -> NodeFrame {
+    fn ack(status: AckStatus) -> NodeFrame {
         let producer = ProducerId::random(&mut <Random as rand::SeedableRng>::seed_from_u64(1));
-        NodeFrame::Receipt(Receipt {
-            session: Session { tag: 0, partition: PartitionId(1), producer },
-            verdict,
-        })
+        NodeFrame::Ack(Ack { session: Session { tag: 0, partition: PartitionId(1), producer }, status })
     }
 
-    /// Has gathered two receipts of three.
+    /// Has gathered two acks of three.
     fn nearly_done() -> (Gatherings, Answers, NodeFrame) {
-        let saved = receipt(Verdict::Committed {
+        let saved = ack(AckStatus::Committed {
             first_seq: 0,
             next_seq: 0,
             first_offset: 0,
             skipped: Vec::new(),
             leader: NodeId(1),
-            is_strained: false,
+            is_overloaded: false,
         });
         let (mut gatherings, mut answers) = (Gatherings::default(), Answers::new());
         gatherings.begin(Instant(0), CONN, 3);
@@ -108,14 +104,14 @@ mod tests {
     }
 
     #[test]
-    fn the_last_receipt_brings_the_others() {
+    fn the_last_ack_brings_the_others() {
         let (mut gatherings, mut answers, saved) = nearly_done();
         gatherings.add(CONN, saved, &mut answers);
         assert_eq!((answers.len(), gatherings.expire(Instant(0), &mut answers)), (3, Instant::NEVER));
     }
 
     #[test]
-    fn a_lost_receipt_holds_the_others_only_for_a_while() {
+    fn a_lost_ack_holds_the_others_only_for_a_while() {
         let (mut gatherings, mut answers, _) = nearly_done();
         let until = gatherings.expire(Instant(0), &mut answers);
         assert_eq!((gatherings.expire(until, &mut answers), answers.len()), (Instant::NEVER, 2));
@@ -125,7 +121,7 @@ mod tests {
     fn a_refusal_is_never_held() {
         let (mut gatherings, mut answers) = (Gatherings::default(), Answers::new());
         gatherings.begin(Instant(0), CONN, 3);
-        gatherings.add(CONN, receipt(Verdict::Busy), &mut answers);
+        gatherings.add(CONN, ack(AckStatus::Busy), &mut answers);
         assert_eq!(answers.len(), 1);
     }
 }

@@ -69,7 +69,7 @@ mod tests {
 
     #[test]
     fn a_few_large_calls_fill_the_queue_until_they_are_answered() {
-        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), broker: None };
+        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None };
         let mut listings = Listings::default();
         for _ in 0..2 {
             for id in (0..100).map(CallId) {

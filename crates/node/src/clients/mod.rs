@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{
-    Call, Caller, ClientFrame, GREETING_TIME, Greeting, NodeFrame, Receipt, Role, Verdict,
+    Ack, AckStatus, Call, Caller, ClientFrame, GREETING_TIME, Greeting, NodeFrame, Role,
 };
 use tidelog_protocol::{FastSet, Instant, Now, codec};
-use tidelog_replica::{Errand, Task};
+use tidelog_replica::{PartitionRequest, Task};
 
 use self::bulletin::Bulletin;
 use self::gathering::Gatherings;
@@ -37,7 +37,7 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    /// Has `frame` sent in the next flush, or with the receipts that its client wants together.
+    /// Has `frame` sent in the next flush, or with the acks that its client wants together.
     pub fn queue(&mut self, conn: ConnId, frame: NodeFrame) {
         self.gatherings.add(conn, frame, &mut self.answers);
     }
@@ -60,14 +60,14 @@ impl Node {
     pub(crate) fn on_client_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let (now, caller) = (
             self.base.now.instant,
-            Caller { node: self.base.me, boot: self.base.store.boot(), conn, broker: None },
+            Caller { node: self.base.me, boot: self.base.store.boot(), conn, relay: None },
         );
         match codec::decode(body) {
             Ok(ClientFrame::Produce(batches)) => {
                 self.counters.batches += batches.len() as u64;
-                batches
-                    .into_iter()
-                    .for_each(|batch| self.take_in(Errand { caller, hops: 0, task: Task::Write(batch) }));
+                batches.into_iter().for_each(|batch| {
+                    self.take_in(PartitionRequest { caller, hops: 0, task: Task::Write(batch) })
+                });
             }
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)
@@ -85,25 +85,23 @@ impl Node {
     /// Sends `frame` to a client, through the node that it is connected to.
     pub(crate) fn answer(&mut self, caller: Caller, mut frame: NodeFrame) {
         let mut may_wait = false;
-        if let NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { is_strained, .. }, .. }) =
-            &mut frame
-        {
-            *is_strained |= self.is_strained();
+        if let NodeFrame::Ack(Ack { status: AckStatus::Committed { is_overloaded, .. }, .. }) = &mut frame {
+            *is_overloaded |= self.is_overloaded();
             may_wait = self.base.links.has_rounds();
         }
         if caller.node != self.base.me {
-            let broker = caller.broker.filter(|it| *it != self.base.me && self.base.links.is_reachable(*it));
-            self.base.post_or_detour(broker.unwrap_or(caller.node), PeerMessage::Answer(caller, frame));
+            let relay = caller.relay.filter(|it| *it != self.base.me && self.base.links.is_reachable(*it));
+            self.base.post_or_detour(relay.unwrap_or(caller.node), PeerMessage::Answer(caller, frame));
         } else if caller.boot == self.base.store.boot() {
             if may_wait {
-                self.cadence.rounds.receipts.push((caller.conn, frame))
+                self.cadence.rounds.acks.push((caller.conn, frame))
             } else {
                 self.clients.queue(caller.conn, frame)
             }
         }
     }
 
-    /// Every write of a client passes through its home, so a slow home is slow whoever leads.
+    /// Every write of a client passes through its entry node, so a slow entry node is slow whoever leads.
     pub(crate) fn warn_clients_if_slow(&mut self) {
         let links = &self.base.links;
         if std::mem::take(&mut self.clients.should_be_warned)
@@ -123,7 +121,7 @@ impl Node {
                 self.dismiss(conn, "read your answers", net);
             } else {
                 net.send(conn, &frame);
-                if matches!(&frame, NodeFrame::Receipt(receipt) if receipt.verdict.is_redirect()) {
+                if matches!(&frame, NodeFrame::Ack(ack) if ack.status.is_redirect()) {
                     net.hurry(conn);
                 }
             }

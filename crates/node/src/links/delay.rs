@@ -72,7 +72,7 @@ impl Delay {
         Some(Finding { least: least.or(least_before)?, is_sure: is_suspect || timings >= ENOUGH_TIMINGS })
     }
 
-    /// Compares one sync of the peer's with a whole write of this node's. Returns whether the verdict has changed.
+    /// Compares one sync of the peer's with a whole write of this node's. Returns whether the status has changed.
     pub fn judge_disk(&mut self, now: Instant, own_write_time: Duration) -> bool {
         let stands_out = self.peer_disk.sync >= STALLED_SYNC.max(own_write_time.saturating_mul(SLOW_FACTOR));
         self.stands_out_since = stands_out.then(|| self.stands_out_since.unwrap_or(now));

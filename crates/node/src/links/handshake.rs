@@ -1,7 +1,7 @@
 //! From a fresh connection to an established link.
 //!
 //! The side that is dialled says nothing until it has the other's [`Hello`], and nothing else flows until
-//! both have been heard. So by the time a node's votes or answers count, it has been shown its mark.
+//! both have been heard. So by the time a node's votes or answers count, it has been shown its watermark.
 
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
@@ -55,8 +55,14 @@ impl Links {
     }
 
     fn hello(&self, to: Option<NodeId>) -> Hello {
-        let witness = to.and_then(|node| self.witnessed.get(&node).copied());
-        Hello { member: self.me.clone(), boot: self.mark.boot, founding: self.founding.clone(), to, witness }
+        let watermark = to.and_then(|node| self.peer_watermarks.get(&node).copied());
+        Hello {
+            member: self.me.clone(),
+            boot: self.watermark.boot,
+            bootstrap: self.bootstrap.clone(),
+            to,
+            watermark,
+        }
     }
 
     /// Answers a hello if it is the first word, and establishes the link if its sender belongs here.
@@ -70,10 +76,10 @@ impl Links {
             }
             // Whoever has taken over a node's address is somebody else, and its answers are not that node's.
             Some(Conn::Dialled(Some(expected))) => *expected == node,
-            // A seed that we hold a mark of has not been shown it. It will be, when it is dialled by name.
-            _ => !self.witnessed.contains_key(&node),
+            // A seed that we hold a watermark of has not been shown it. It will be, when it is dialled by name.
+            _ => !self.peer_watermarks.contains_key(&node),
         };
-        let is_ours = match (&self.founding, &hello.founding) {
+        let is_ours = match (&self.bootstrap, &hello.bootstrap) {
             (Some(ours), Some(theirs)) if ours.cluster != theirs.cluster => {
                 tracing::warn!(
                     address = %hello.member.address, theirs = %theirs.cluster, ours = %ours.cluster,

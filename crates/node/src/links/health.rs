@@ -27,7 +27,7 @@ impl Links {
         self.links.get(&node).is_some_and(|link| link.pulse.is_overdue(self.now))
     }
 
-    /// `node` could find nobody to deal with an errand. It may be cut off from those that this node needs.
+    /// `node` could find nobody to deal with a request. It may be cut off from those that this node needs.
     pub fn on_turned_away(&mut self, node: NodeId) {
         self.links.entry(node).and_modify(|link| link.turned_away_at = Some(self.now));
     }
@@ -45,7 +45,7 @@ impl Links {
     /// says is silent counts too, until it answers here. The map may be old, so it is still tried as a last
     /// resort.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.is_presumed_dead(node) || self.shunned.contains(&node) || self.has_stalled(node)
+        self.is_presumed_dead(node) || self.quarantined.contains(&node) || self.has_stalled(node)
     }
 
     /// The peers that are connected and answering.
@@ -54,8 +54,8 @@ impl Links {
     }
 
     /// The peers that have been much slower than the others ever since the last call, and the others.
-    pub fn take_verdicts(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
-        let is_suspect = |node| self.shunned.contains(node) || self.accused.contains(node);
+    pub fn take_statuses(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let is_suspect = |node| self.quarantined.contains(node) || self.accused.contains(node);
         let links = self.links.iter_mut();
         let findings = links.filter_map(|(node, link)| Some((*node, link.delay.take(is_suspect(node))?)));
         let (slow, quick) = delay::outliers(findings.collect());

@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{Address, BootId, Instant};
-use tidelog_storage::Mark;
+use tidelog_storage::Watermark;
 
 use super::delay::Delay;
-use super::parcels::Parcels;
+use super::frame_buffers::FrameBuffers;
 use super::pulse::{Pulse, STALL_TIME};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A dead metadata leader is dialled by every node, so those that share no group with it back off to this.
 const LONGEST_REDIAL_AFTER: Duration = Duration::from_secs(1);
-/// How often a peer that is sent nothing else is told of a new mark.
-const MARK_EVERY: Duration = Duration::from_millis(500);
+/// How often a peer that is sent nothing else is told of a new watermark.
+const WATERMARK_EVERY: Duration = Duration::from_millis(500);
 
 pub(super) struct Link {
     pub address: Option<Address>,
@@ -26,20 +26,20 @@ pub(super) struct Link {
     redial_at: Instant,
     failed_dials: u32,
     /// Encoded messages for the next envelope.
-    pub outbox: Parcels,
+    pub outbox: FrameBuffers,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
     /// All that has ever been put in the outbox.
     pub posted_bytes: usize,
     /// Where among those the last bulky message ends.
     bulk_ends_at: usize,
-    /// When it last said that it could find nobody to deal with an errand.
+    /// When it last said that it could find nobody to deal with a request.
     pub turned_away_at: Option<Instant>,
     /// When it last went out of reach.
     pub lost_at: Option<Instant>,
     pub owes_envelope: bool,
-    /// The mark in the last envelope, and when that was sent.
-    pub told: Option<(Mark, Instant)>,
+    /// The watermark in the last envelope, and when that was sent.
+    pub told: Option<(Watermark, Instant)>,
     pub pulse: Pulse,
     pub delay: Delay,
 }
@@ -53,7 +53,7 @@ impl Link {
             dialling: None,
             redial_at: now,
             failed_dials: 0,
-            outbox: Parcels::default(),
+            outbox: FrameBuffers::default(),
             backlog: 0,
             posted_bytes: 0,
             bulk_ends_at: 0,
@@ -84,10 +84,10 @@ impl Link {
         is_admitted
     }
 
-    /// Two followers have nothing to say to each other, but each is a witness of the other's disk.
-    pub fn should_tell(&self, now: Instant, mark: Mark) -> bool {
+    /// Two followers have nothing to say to each other, but each is a keeper of the other's watermark.
+    pub fn should_tell(&self, now: Instant, watermark: Watermark) -> bool {
         self.pulse.is_shared(now)
-            && self.told.is_some_and(|(told, at)| told != mark && now - at >= MARK_EVERY)
+            && self.told.is_some_and(|(told, at)| told != watermark && now - at >= WATERMARK_EVERY)
     }
 
     pub fn should_dial(&self, now: Instant) -> bool {

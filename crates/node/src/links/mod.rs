@@ -5,10 +5,10 @@
 //! share. A reset connection is believed at once, which is what makes failover after a crash quick.
 
 mod delay;
+mod frame_buffers;
 mod handshake;
 mod health;
 mod link;
-mod parcels;
 mod pulse;
 mod sending;
 mod sync_timer;
@@ -20,9 +20,9 @@ use std::time::Duration;
 use tidelog_consensus::Peers;
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::Founding;
+use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, FastMap, Instant, LogId, Member, NodeId};
-use tidelog_storage::Mark;
+use tidelog_storage::Watermark;
 
 use self::link::Link;
 use self::pulse::Interest;
@@ -50,8 +50,8 @@ enum Conn {
 pub(crate) struct Links {
     me: Member,
     now: Instant,
-    /// How this node's cluster was founded, once it has one.
-    pub founding: Option<Founding>,
+    /// How this node's cluster was bootstrapped, once it has one.
+    pub bootstrap: Option<Bootstrap>,
     links: BTreeMap<NodeId, Link>,
     conns: FastMap<ConnId, Conn>,
     /// The links that have something to do in the next flush.
@@ -59,13 +59,13 @@ pub(crate) struct Links {
     /// Those that hold only relayed messages, which wait for the next [round](crate::cadence).
     relaying: Vec<NodeId>,
     has_rounds: bool,
-    /// Whether no link needs to be looked at before the next of the node's chores.
+    /// Whether no link needs to be looked at before the node's next maintenance.
     is_calm: bool,
     /// What all the links hold. It may be too high until the next tick.
     waiting_bytes: usize,
     pub budget: Budget,
     /// The nodes that the map says are slow.
-    shunned: BTreeSet<NodeId>,
+    quarantined: BTreeSet<NodeId>,
     /// Those that it says have stopped reporting.
     silent: BTreeSet<NodeId>,
     /// The metadata group's, by the map.
@@ -76,27 +76,27 @@ pub(crate) struct Links {
     /// Messages that this node has sent itself.
     pub to_self: VecDeque<PeerMessage>,
     pub events: VecDeque<LinkEvent>,
-    /// This node's mark as of its last Raft message. Later writes promised nothing, and advertising them
-    /// would have idle nodes saving each other's marks for ever.
-    mark: Mark,
+    /// This node's watermark as of its last Raft message. Later writes promised nothing, and advertising them
+    /// would have idle nodes saving each other's watermarks for ever.
+    watermark: Watermark,
     spoke_raft: bool,
     pub syncs: SyncTimer,
-    /// The latest mark of each peer, to be shown to it when it next connects.
-    pub witnessed: BTreeMap<NodeId, Mark>,
+    /// The latest watermark of each peer, to be shown to it when it next connects.
+    pub peer_watermarks: BTreeMap<NodeId, Watermark>,
 }
 
 impl Links {
     pub fn new(
         now: Instant,
         me: Member,
-        mark: Mark,
-        witnessed: BTreeMap<NodeId, Mark>,
+        watermark: Watermark,
+        peer_watermarks: BTreeMap<NodeId, Watermark>,
         budget: Budget,
     ) -> Self {
         Self {
             me,
             now,
-            founding: None,
+            bootstrap: None,
             links: BTreeMap::new(),
             conns: FastMap::default(),
             busy: Vec::new(),
@@ -105,17 +105,17 @@ impl Links {
             is_calm: true,
             waiting_bytes: 0,
             budget,
-            shunned: BTreeSet::new(),
+            quarantined: BTreeSet::new(),
             silent: BTreeSet::new(),
             voters: Vec::new(),
             accused: Vec::new(),
             seed_dial: None,
             to_self: VecDeque::new(),
             events: VecDeque::new(),
-            mark,
+            watermark,
             spoke_raft: false,
             syncs: SyncTimer::default(),
-            witnessed,
+            peer_watermarks,
         }
     }
 
@@ -151,7 +151,7 @@ impl Links {
     /// Takes note of an envelope from `from`. Returns whether what it holds is meant for this boot.
     pub fn on_envelope(&mut self, from: NodeId, envelope: &Envelope) -> bool {
         let Some(link) = self.links.get_mut(&from) else { return false };
-        if envelope.to != self.mark.boot || Some(envelope.mark.boot) != link.boot {
+        if envelope.to != self.watermark.boot || Some(envelope.watermark.boot) != link.boot {
             return false;
         }
         link.pulse.on_heard(self.now, envelope.hears_you);
@@ -160,9 +160,9 @@ impl Links {
             link.owes_envelope = true;
             self.busy.push(from);
         }
-        let held = self.witnessed.entry(from).or_insert(envelope.mark);
-        if held.boot != envelope.mark.boot || held.write < envelope.mark.write {
-            *held = envelope.mark;
+        let held = self.peer_watermarks.entry(from).or_insert(envelope.watermark);
+        if held.boot != envelope.watermark.boot || held.write < envelope.watermark.write {
+            *held = envelope.watermark;
         }
         if envelope.hears_you {
             self.set_reachable(from, true);
@@ -188,8 +188,8 @@ impl Links {
     }
 
     fn address_of(&self, node: NodeId, map: &Map) -> Option<Address> {
-        let founder = || self.founding.as_ref()?.voters.iter().find(|voter| voter.id == node);
-        let mapped = map.member(node).or_else(founder).map(|member| member.address.clone());
+        let bootstrap_node = || self.bootstrap.as_ref()?.voters.iter().find(|voter| voter.id == node);
+        let mapped = map.member(node).or_else(bootstrap_node).map(|member| member.address.clone());
         mapped.or_else(|| self.links.get(&node)?.address.clone())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Pinging every peer quickly would be most of an idle node's work. So a link is *alert*, and pinged
 //! quickly, only while somebody may be waiting on it:
-//! - from when a message other than a receipt is sent until the peer next says that it hears us;
+//! - from when a message other than an ack is sent until the peer next says that it hears us;
 //! - for a while after any Raft message, so that a group in use fails over at full speed;
 //! - while the peer is out of reach.
 //!
@@ -34,8 +34,8 @@ const IDLE_TIME: Duration = Duration::from_secs(30);
 pub(super) enum Interest {
     /// The two nodes share a group.
     Shared,
-    /// It is being sent a receipt. It is the peer that waits for that, and that will look for another way.
-    Receipt,
+    /// It is being sent an ack. It is the peer that waits for that, and that will look for another way.
+    Ack,
     /// It is being sent any other message.
     Message,
     /// That message is a group's.
@@ -72,7 +72,7 @@ impl Pulse {
     pub fn want(&mut self, now: Instant, interest: Interest) {
         match interest {
             Interest::Shared => self.shared_until = now + INTEREST_TIME,
-            Interest::Receipt => {}
+            Interest::Ack => {}
             Interest::Message | Interest::Raft => self.await_answer(now),
         }
         if interest == Interest::Raft {
@@ -199,9 +199,9 @@ mod tests {
     }
 
     #[test]
-    fn a_receipt_is_not_followed_by_a_ping() {
+    fn an_ack_is_not_followed_by_a_ping() {
         let mut pulse = answered_at(0, Interest::Message);
-        pulse.want(at(20), Interest::Receipt);
+        pulse.want(at(20), Interest::Ack);
         assert!(!pulse.needs_ping(at(1000)) && !pulse.is_silent(at(1000)));
     }
 

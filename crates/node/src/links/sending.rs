@@ -2,9 +2,9 @@
 
 use tidelog_control::Map;
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::{NodeFrame, Receipt, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, NodeFrame};
 use tidelog_protocol::{NodeId, marks};
-use tidelog_storage::Mark;
+use tidelog_storage::Watermark;
 
 use super::{Interest, Link, Links};
 use crate::message::{Envelope, PeerMessage};
@@ -38,10 +38,9 @@ impl Links {
             self.budget.records_for_one_peer() + if carries_records { 0 } else { OTHER_MESSAGES_BYTES };
         let interest = match &message {
             PeerMessage::Raft(..) => Interest::Raft,
-            PeerMessage::Answer(
-                _,
-                NodeFrame::Receipt(Receipt { verdict: Verdict::Committed { .. }, .. }),
-            ) => Interest::Receipt,
+            PeerMessage::Answer(_, NodeFrame::Ack(Ack { status: AckStatus::Committed { .. }, .. })) => {
+                Interest::Ack
+            }
             _ => Interest::Message,
         };
         let link = self.link(to, interest);
@@ -55,7 +54,9 @@ impl Links {
         link.outbox.add(&message);
         link.posted_bytes += link.outbox.len() - before;
         self.waiting_bytes += link.outbox.len() - before;
-        if !(self.has_rounds() && matches!(message, PeerMessage::Errand(_) | PeerMessage::Answer(..))) {
+        if !(self.has_rounds()
+            && matches!(message, PeerMessage::PartitionRequest(_) | PeerMessage::Answer(..)))
+        {
             self.busy.extend((self.busy.last() != Some(&to)).then_some(to));
         } else if before == 0 {
             self.relaying.push(to);
@@ -77,9 +78,9 @@ impl Links {
     }
 
     /// Sends each peer everything that is due to it.
-    pub fn flush(&mut self, mark: Mark, map: &Map, net: &mut dyn Network) {
+    pub fn flush(&mut self, watermark: Watermark, map: &Map, net: &mut dyn Network) {
         if std::mem::take(&mut self.spoke_raft) {
-            self.mark = mark;
+            self.watermark = watermark;
         }
         while let Some(node) = self.busy.pop() {
             let Some(link) = self.links.get_mut(&node) else { continue };
@@ -91,9 +92,9 @@ impl Links {
             if !(ping | std::mem::take(&mut link.owes_envelope)) && link.outbox.is_empty() {
                 continue;
             }
-            let disk = self.syncs.times(self.now, self.shunned.contains(&self.me.id));
+            let disk = self.syncs.times(self.now, self.quarantined.contains(&self.me.id));
             let envelope = Envelope {
-                mark: self.mark,
+                watermark: self.watermark,
                 to,
                 hears_you: link.pulse.hears_it(self.now),
                 ping,
@@ -102,7 +103,7 @@ impl Links {
             };
             self.waiting_bytes -= link.waiting_bytes();
             link.outbox.send(envelope, conn, net);
-            (link.backlog, link.told) = (net.backlog(conn), Some((self.mark, self.now)));
+            (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
             self.waiting_bytes += link.backlog;
         }
     }

@@ -14,8 +14,8 @@ use crate::message::DiskTimes;
 
 /// A sync that ended longer ago than this says nothing of the disk now.
 const SYNC_MEMORY: Duration = Duration::from_millis(500);
-/// A node that is shunned syncs only once a second, to save its peers' marks.
-const SYNC_MEMORY_WHEN_SHUNNED: Duration = Duration::from_millis(1500);
+/// A node that is quarantined syncs only once a second, to save its peers' watermarks.
+const SYNC_MEMORY_WHEN_QUARANTINED: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct SyncTimer {
@@ -62,8 +62,8 @@ impl SyncTimer {
     }
 
     /// What the disk is surely taking now.
-    pub fn times(&self, now: Instant, is_shunned: bool) -> DiskTimes {
-        let memory = if is_shunned { SYNC_MEMORY_WHEN_SHUNNED } else { SYNC_MEMORY };
+    pub fn times(&self, now: Instant, is_quarantined: bool) -> DiskTimes {
+        let memory = if is_quarantined { SYNC_MEMORY_WHEN_QUARANTINED } else { SYNC_MEMORY };
         let last = if now - self.ended_at < memory { self.last } else { DiskTimes::default() };
         let pending = self.pending.as_ref().map(|it| it.times(now)).unwrap_or_default();
         DiskTimes { write: last.write.max(pending.write), sync: last.sync.max(pending.sync) }
@@ -91,7 +91,7 @@ mod tests {
         steps: &'static [(bool, u32)],
         sync: Duration,
         /// The share of its node's time that goes on long turns.
-        strain_percent: u32,
+        overload_percent: u32,
     }
 
     impl Disk {
@@ -107,7 +107,7 @@ mod tests {
                 let now = Instant(0) + 10 * tick * MS;
                 timer.observe(now, Some(step));
                 figures.push((now, timer.times(now, false), timer.last_known(now)));
-                timer.excuse(10 * MS * self.strain_percent / 100);
+                timer.excuse(10 * MS * self.overload_percent / 100);
             }
             figures
         }
@@ -122,7 +122,7 @@ mod tests {
     }
 
     fn disk(steps: &'static [(bool, u32)], sync_ms: u32) -> Disk {
-        Disk { steps, sync: sync_ms * MS, strain_percent: 0 }
+        Disk { steps, sync: sync_ms * MS, overload_percent: 0 }
     }
 
     #[test]
@@ -132,15 +132,15 @@ mod tests {
     }
 
     #[test]
-    fn a_strained_follower_does_not_take_its_own_disk_for_a_quick_one() {
-        let strained = Disk { strain_percent: 95, ..disk(&[PLAIN], 600) };
-        assert!(!disk(&[PLAIN], 600).is_found_stalled_by(&strained));
+    fn an_overloaded_follower_does_not_take_its_own_disk_for_a_quick_one() {
+        let overloaded = Disk { overload_percent: 95, ..disk(&[PLAIN], 600) };
+        assert!(!disk(&[PLAIN], 600).is_found_stalled_by(&overloaded));
     }
 
     #[test]
     fn a_long_turn_is_not_a_slow_sync() {
-        let strained = Disk { strain_percent: 95, ..disk(&[PLAIN], 600) };
-        assert!(!strained.is_found_stalled_by(&disk(&[PLAIN], 10)));
+        let overloaded = Disk { overload_percent: 95, ..disk(&[PLAIN], 600) };
+        assert!(!overloaded.is_found_stalled_by(&disk(&[PLAIN], 10)));
     }
 
     #[test]

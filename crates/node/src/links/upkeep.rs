@@ -6,9 +6,9 @@ use tidelog_protocol::net::Network;
 
 use super::{Interest, LinkEvent, Links};
 
-/// How many peers a shunned node keeps talking to.
+/// How many peers a quarantined node keeps talking to.
 const OBSERVERS: usize = 8;
-/// How many peers are dialled at a time only to be shown their marks.
+/// How many peers are dialled at a time only to be shown their watermarks.
 const SHOWINGS: usize = 4;
 
 impl Links {
@@ -45,7 +45,7 @@ impl Links {
                 tracing::info!(peer = %node, stalled = link.delay.is_stalled(), "a peer's disk changed");
                 self.events.push_back(LinkEvent::Health(*node));
             }
-            link.owes_envelope |= link.should_tell(now, self.mark);
+            link.owes_envelope |= link.should_tell(now, self.watermark);
             let has_work = link.owes_envelope || link.pulse.needs_ping(now) || link.should_dial(now);
             self.busy.extend(has_work.then_some(*node));
         }
@@ -90,20 +90,21 @@ impl Links {
         }
     }
 
-    /// Dials peers that have restarted since their marks were taken. A mark may expose a rollback, and the peer
-    /// then has to catch up. Left alone, the two would next meet when work is moved off a dead node, which is
+    /// Dials peers that have restarted since their watermarks were taken. A watermark may expose a rollback, and the
+    /// peer then has to catch up. Left alone, the two would next meet when work is moved off a dead node, which is
     /// just when it could not.
-    pub fn show_old_marks(&mut self, map: &Map) {
+    pub fn show_old_watermarks(&mut self, map: &Map) {
         let has_restarted = |node, boot| map.node(node).is_some_and(|it| it.boot != boot && !it.superseded);
-        let due = self.witnessed.iter().filter(|(node, mark)| has_restarted(**node, mark.boot));
+        let due =
+            self.peer_watermarks.iter().filter(|(node, watermark)| has_restarted(**node, watermark.boot));
         let due = due.map(|(node, _)| *node).filter(|node| !self.seems_lost(*node)).take(SHOWINGS);
         due.collect::<Vec<_>>().into_iter().for_each(|node| self.check(node));
     }
 
-    /// A shunned node has no work to be judged by. So it keeps a few peers timing it, and stays shunned for
+    /// A quarantined node has no work to be judged by. So it keeps a few peers timing it, and stays quarantined for
     /// as long as it is slow.
     pub fn stay_under_observation(&mut self) {
-        if self.shunned.contains(&self.me.id) {
+        if self.quarantined.contains(&self.me.id) {
             let observers: Vec<_> = self.connected().take(OBSERVERS).collect();
             observers.into_iter().for_each(|node| _ = self.link(node, Interest::Raft));
         }
@@ -113,7 +114,7 @@ impl Links {
     pub fn follow(&mut self, map: &Map, rounds_from_nodes: usize) {
         self.has_rounds = map.nodes().len() >= rounds_from_nodes;
         map.voters().clone_into(&mut self.voters);
-        for (held, latest) in [(&mut self.shunned, map.slow()), (&mut self.silent, map.silent())] {
+        for (held, latest) in [(&mut self.quarantined, map.slow()), (&mut self.silent, map.silent())] {
             if held != latest {
                 self.events.extend(held.symmetric_difference(latest).copied().map(LinkEvent::Health));
                 held.clone_from(latest);

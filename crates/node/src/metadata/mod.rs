@@ -1,6 +1,6 @@
 //! The metadata group, and the controller that runs wherever it is led.
 
-mod petitions;
+mod controller_requests;
 
 use std::collections::VecDeque;
 
@@ -13,8 +13,8 @@ use tidelog_protocol::{Instant, LogId, Now, Random};
 use tidelog_replica::Signal;
 
 use crate::Node;
-use crate::message::{PeerMessage, Petition};
-use crate::seat::Seat;
+use crate::membership::GroupMembership;
+use crate::message::{ControllerRequest, PeerMessage};
 
 /// The map, as the state of a Raft group.
 #[derive(Default, Serialize, Deserialize)]
@@ -31,9 +31,9 @@ impl StateMachine for Metadata {
 }
 
 pub(crate) struct MetadataHost {
-    pub seat: Seat<Metadata, Office>,
-    /// Petitions that wait for there to be a leader, each with its deadline and its hops so far.
-    parked: VecDeque<(Instant, u8, Petition)>,
+    pub membership: GroupMembership<Metadata, Office>,
+    /// Requests that wait for there to be a leader, each with its deadline and its hops so far.
+    parked: VecDeque<(Instant, u8, ControllerRequest)>,
     orders: Vec<Order>,
 }
 
@@ -46,8 +46,8 @@ pub(crate) struct Office {
 
 impl MetadataHost {
     pub fn new(snapshot_after_bytes: u64) -> Self {
-        let seat = Seat::new(LogId::Metadata, snapshot_after_bytes);
-        Self { seat, parked: VecDeque::new(), orders: Vec::new() }
+        let membership = GroupMembership::new(LogId::Metadata, snapshot_after_bytes);
+        Self { membership, parked: VecDeque::new(), orders: Vec::new() }
     }
 
     pub fn has_orders(&self) -> bool {
@@ -55,12 +55,12 @@ impl MetadataHost {
     }
 
     pub fn is_in_office(&self) -> bool {
-        self.seat.office().is_some()
+        self.membership.office().is_some()
     }
 
     /// How many things keep the cluster from being healthy. Only the leader can tell.
     pub fn count_problems(&self, now: Now) -> Option<usize> {
-        let (office, replica) = self.seat.office()?;
+        let (office, replica) = self.membership.office()?;
         Some(office.controller.count_problems(now, &replica.state().0))
     }
 }
@@ -70,11 +70,12 @@ impl Node {
     pub(crate) fn turn_metadata(&mut self) -> Instant {
         self.advance_metadata();
         self.take_metadata_office();
-        let parked_until = self.retry_parked_petitions();
+        let parked_until = self.retry_parked_requests();
         self.answer_confirmed_calls();
-        let controller_due = self.metadata.seat.office_mut().map_or(Instant::NEVER, |(office, replica)| {
-            office.controller.turn(self.base.now, &replica.state().0, &mut self.metadata.orders)
-        });
+        let controller_due =
+            self.metadata.membership.office_mut().map_or(Instant::NEVER, |(office, replica)| {
+                office.controller.turn(self.base.now, &replica.state().0, &mut self.metadata.orders)
+            });
         self.carry_out_orders();
         let group_due = self.advance_metadata();
         if self.has_confirmed_calls() {
@@ -85,10 +86,10 @@ impl Node {
     }
 
     fn advance_metadata(&mut self) -> Instant {
-        let MetadataHost { seat, orders, .. } = &mut self.metadata;
+        let MetadataHost { membership, orders, .. } = &mut self.metadata;
         let (now, copy) = (self.base.now, &mut self.map);
-        seat.steer(copy.map(), &mut self.base);
-        seat.advance(&mut self.base, |Metadata(map), transition, office| match transition {
+        membership.steer(copy.map(), &mut self.base);
+        membership.advance(&mut self.base, |Metadata(map), transition, office| match transition {
             Transition::Restored => copy.replace(map),
             Transition::Applied(index, change, (after, applied)) => {
                 copy.apply(after, index, change);
@@ -102,10 +103,10 @@ impl Node {
 
     fn take_metadata_office(&mut self) {
         let base = &mut self.base;
-        let is_new = self.metadata.seat.take_office(|term, replica| {
+        let is_new = self.metadata.membership.take_office(|term, replica| {
             tracing::info!(term, "leading the metadata group");
-            if let (None, Some(founding)) = (replica.state().0.founding(), &base.links.founding) {
-                replica.propose(Change::Found(founding.clone()));
+            if let (None, Some(bootstrap)) = (replica.state().0.bootstrap(), &base.links.bootstrap) {
+                replica.propose(Change::Bootstrap(bootstrap.clone()));
             }
             let random = Random::from_rng(&mut base.random);
             let controller = Controller::new(base.me, self.config.control.clone(), base.now, random);
@@ -119,11 +120,13 @@ impl Node {
     fn carry_out_orders(&mut self) {
         for order in std::mem::take(&mut self.metadata.orders) {
             match order {
-                Order::Propose(change) => self.metadata.seat.propose(change),
+                Order::Propose(change) => self.metadata.membership.propose(change),
                 Order::Reply(call, reply) => self.answer(call.caller, NodeFrame::Reply(call.id, reply)),
-                Order::DemandDecision(intent) => self.signal(intent.decider, None, &Signal::Overdue(intent)),
+                Order::DemandDecision(intent) => {
+                    self.signal(intent.coordinator, None, &Signal::Overdue(intent))
+                }
                 Order::TransferLeader { log, from, to } => {
-                    self.base.links.post(from, PeerMessage::HandOver(log, to))
+                    self.base.links.post(from, PeerMessage::TransferLeadership(log, to))
                 }
             }
         }

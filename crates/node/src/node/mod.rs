@@ -1,6 +1,6 @@
 //! The node, and the order of things in one turn.
 
-mod chores;
+mod maintenance;
 mod raft_groups;
 mod room;
 
@@ -14,14 +14,14 @@ use tidelog_protocol::{Instant, Member, Now, Random, frame};
 use tidelog_replica::Feeds;
 use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
-use self::chores::TICK;
+use self::maintenance::TICK;
 use crate::base::Base;
 use crate::budget::Budget;
 use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
+use crate::coordinator_shards::CoordinatorShards;
 use crate::lateness::Lateness;
-use crate::ledgers::Ledgers;
 use crate::links::Links;
 use crate::map_copy::MapCopy;
 use crate::metadata::MetadataHost;
@@ -30,10 +30,10 @@ use crate::reporting::Reporter;
 use crate::routing::Router;
 use crate::suspicion::{self, Suspicion};
 use crate::tables::Tables;
-use crate::{Config, Counters, founding};
+use crate::{Config, Counters, bootstrap};
 
-/// How long a node goes on saying that it is strained. What queued up meanwhile has yet to be answered.
-const STRAIN_LASTS: Duration = Duration::from_millis(500);
+/// How long a node goes on saying that it is overloaded. What queued up meanwhile has yet to be answered.
+const OVERLOAD_LASTS: Duration = Duration::from_millis(500);
 /// The map and group state change slowly, and are replayed in one go.
 const SMALL_SNAPSHOT_SHARE: u64 = 16;
 
@@ -50,7 +50,7 @@ pub struct Node {
     pub(crate) router: Router,
     pub(crate) clients: Clients,
     pub(crate) metadata: MetadataHost,
-    pub(crate) ledgers: Ledgers,
+    pub(crate) coordinator_shards: CoordinatorShards,
     pub(crate) reporter: Reporter,
     pub(crate) counters: Counters,
     pub(crate) commit_waits: CommitWaits,
@@ -61,11 +61,11 @@ pub struct Node {
     excused_bytes: usize,
     pub(crate) budget: Budget,
     pub(crate) started_at: Instant,
-    strained_until: Instant,
+    overloaded_until: Instant,
     synced: u64,
     was_reluctant: bool,
     tick_at: Instant,
-    chores_at: Instant,
+    maintenance_at: Instant,
 }
 
 impl Node {
@@ -82,8 +82,9 @@ impl Node {
         let suspicion = Suspicion::at_start(&config, &mut store);
         let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
         let map = MapCopy::load(&mut store, snapshot_after_bytes);
-        let mut links = Links::new(now.instant, me, store.mark(), suspicion::load_marks(&store), budget);
-        links.founding = founding::load(&store).or_else(|| map.map().founding().cloned());
+        let mut links =
+            Links::new(now.instant, me, store.watermark(), suspicion::load_watermarks(&store), budget);
+        links.bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
         let (me, leader_hints) = (store.node(), Default::default());
         let mut node = Self {
             budget,
@@ -109,7 +110,7 @@ impl Node {
             router: Router::default(),
             clients: Clients::default(),
             metadata: MetadataHost::new(snapshot_after_bytes),
-            ledgers: Ledgers::new(snapshot_after_bytes),
+            coordinator_shards: CoordinatorShards::new(snapshot_after_bytes),
             reporter: Reporter::new(now.instant),
             counters: Counters::default(),
             commit_waits: CommitWaits::new(),
@@ -118,9 +119,9 @@ impl Node {
             excused_bytes: usize::MAX,
             was_reluctant: false,
             started_at: now.instant,
-            strained_until: now.instant,
+            overloaded_until: now.instant,
             tick_at: now.instant,
-            chores_at: now.instant,
+            maintenance_at: now.instant,
             config,
         };
         node.excuse_replayed();
@@ -147,15 +148,15 @@ impl Node {
     pub(crate) fn send_all(&mut self, net: &mut dyn Network) -> Instant {
         let due = self.flush_answers(net);
         if self.base.suspicion.may_speak(&self.base.store) {
-            self.base.links.flush(self.base.store.mark(), self.map.map(), net);
+            self.base.links.flush(self.base.store.watermark(), self.map.map(), net);
         }
         due
     }
 
     /// The last turn `took` this long, and whoever runs the node cannot give it the time that its work needs.
     /// Producers are asked to keep less in flight, and the disk is not blamed.
-    pub fn on_strain(&mut self, took: Duration) {
-        self.strained_until = self.base.now.instant + took + STRAIN_LASTS;
+    pub fn on_overload(&mut self, took: Duration) {
+        self.overloaded_until = self.base.now.instant + took + OVERLOAD_LASTS;
         self.base.links.syncs.excuse(took);
     }
 
@@ -167,7 +168,7 @@ impl Node {
 
     /// Whether stopping now would cost no election.
     pub fn may_stop(&self) -> bool {
-        !self.groups().any(|group| group.could_hand_over(&self.base.links))
+        !self.groups().any(|group| group.could_transfer_leadership(&self.base.links))
     }
 
     pub(crate) fn set_time(&mut self, now: Now) {
@@ -175,8 +176,8 @@ impl Node {
         self.base.links.set_time(now.instant);
     }
 
-    pub(crate) fn is_strained(&self) -> bool {
-        self.base.now.instant < self.strained_until
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.base.now.instant < self.overloaded_until
     }
 
     fn follow_store(&mut self, net: &mut dyn Network) {
@@ -239,7 +240,7 @@ impl Endpoint for Node {
         let is_root = self.metadata.is_in_office();
         wake_at = wake_at.min(self.map.turn(now.instant, self.base.me, is_root, &mut self.base.links));
         self.turn_partitions();
-        wake_at = wake_at.min(self.turn_ledgers());
+        wake_at = wake_at.min(self.turn_coordinator_shards());
         wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());
 
         self.warn_clients_if_slow();

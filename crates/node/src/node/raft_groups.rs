@@ -1,4 +1,4 @@
-//! The node's Raft groups taken together, be they partitions, ledgers or the metadata group.
+//! The node's Raft groups taken together, be they partitions, coordinator shards or the metadata group.
 
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::LogId;
@@ -11,16 +11,16 @@ impl Node {
         self.partitions
             .active()
             .map(|replica| &replica.group)
-            .chain(self.metadata.seat.group())
-            .chain(self.ledgers.groups())
+            .chain(self.metadata.membership.group())
+            .chain(self.coordinator_shards.groups())
     }
 
     /// Acts on one group, which is then advanced in the next turn.
     pub(crate) fn with_group(&mut self, id: LogId, act: impl FnOnce(&mut Group, &mut Surroundings<'_>)) {
         let group = match id {
             LogId::Partition(id) => self.partitions.touch(id).map(|replica| &mut replica.group),
-            LogId::Metadata => self.metadata.seat.group_mut(),
-            LogId::Ledger(shard) => self.ledgers.group_mut(shard),
+            LogId::Metadata => self.metadata.membership.group_mut(),
+            LogId::CoordinatorShard(shard) => self.coordinator_shards.group_mut(shard),
             LogId::Map => None,
         };
         if let Some(group) = group {
@@ -37,9 +37,9 @@ impl Node {
         chosen.into_iter().for_each(|id| self.with_group(id, |group, _| act(group)));
     }
 
-    pub(crate) fn reconcile_seats(&mut self) {
+    pub(crate) fn reconcile_memberships(&mut self) {
         let map = self.map.map();
-        self.metadata.seat.reconcile(map.voters(), map, &mut self.base);
-        self.ledgers.reconcile(map, &mut self.base);
+        self.metadata.membership.reconcile(map.voters(), map, &mut self.base);
+        self.coordinator_shards.reconcile(map, &mut self.base);
     }
 }

@@ -6,7 +6,7 @@ use tidelog_replica::{Effect, Outlook, Replica, Signal};
 
 use super::Visible;
 use crate::Node;
-use crate::message::{PeerMessage, Petition};
+use crate::message::{ControllerRequest, PeerMessage};
 use crate::tables::Tables;
 
 /// After a start every replica has megabytes to replay, and a node that did all that at once would be silent.
@@ -34,12 +34,12 @@ impl Node {
 
     fn advance_replica(&mut self, id: PartitionId) {
         let (now, map, partitions) = (self.base.now.instant, self.map.map(), &mut self.partitions);
-        let Some(hosted) = partitions.hosted.get_mut(&id).filter(|hosted| !hosted.is_dissolving) else {
+        let Some(hosted) = partitions.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing) else {
             return;
         };
         hosted.is_ready = false;
         let replica = &mut hosted.replica;
-        if hosted.dissolve_at != Instant::NEVER
+        if hosted.finalize_at != Instant::NEVER
             && let Standing::Sealed(partition) = map.standing(id)
         {
             partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));
@@ -52,8 +52,8 @@ impl Node {
         partitions.waiting_bytes += replica.waiting_bytes();
 
         let seen = Visible::of(replica);
-        let (before, should_dissolve) =
-            (std::mem::replace(&mut hosted.seen, seen), now >= hosted.dissolve_at);
+        let (before, should_finalize) =
+            (std::mem::replace(&mut hosted.seen, seen), now >= hosted.finalize_at);
         self.carry_out_effects(id);
         if seen != before {
             self.feeds.on_supply_changed(now, id);
@@ -64,8 +64,8 @@ impl Node {
         if (seen.is_leading && !seen.is_reserved) != (before.is_leading && !before.is_reserved) {
             self.reporter.report_soon(now);
         }
-        if should_dissolve {
-            self.dissolve(id);
+        if should_finalize {
+            self.finalize(id);
         }
         self.partitions.schedule(id);
     }
@@ -86,7 +86,7 @@ impl Node {
     /// It answers for a replica that it has yet to hear of, too. A frozen one has no time to spare.
     fn answer_roll_call(&mut self, id: PartitionId, intent: &Intent) {
         if self.partitions.hosted.get(&id).is_none_or(|hosted| hosted.replica.frozen_by().is_none()) {
-            self.signal(intent.decider, None, &Signal::Present(intent.id, id, self.base.me));
+            self.signal(intent.coordinator, None, &Signal::Present(intent.id, id, self.base.me));
         }
     }
 
@@ -95,8 +95,8 @@ impl Node {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Answer(caller, frame) => self.answer(caller, frame),
-                Effect::Forward(leader, errand) => self.forward(Some(leader), errand),
-                Effect::Redirect(errand) => self.redirect(errand),
+                Effect::Forward(leader, request) => self.forward(Some(leader), request),
+                Effect::Redirect(request) => self.redirect(request),
                 Effect::Committed(block) => {
                     self.counters.count_block(
                         &block,
@@ -106,7 +106,9 @@ impl Node {
                 }
                 Effect::Waited(wait) => self.commit_waits.record(wait),
                 Effect::Signal(to, replicas, signal) => self.signal(to, replicas.as_deref(), &signal),
-                Effect::Outcome(intent, decision) => self.petition(0, Petition::Outcome(intent, decision)),
+                Effect::Outcome(intent, decision) => {
+                    self.ask_controller(0, ControllerRequest::Outcome(intent, decision))
+                }
             }
         }
         self.partitions.effects = effects;

@@ -15,7 +15,7 @@ use crate::suspicion::registered_at;
 const RECOVERY_FIRST_FOR: Duration = Duration::from_secs(8);
 
 impl Node {
-    /// Has the partition's file copied or mended from its other replicas.
+    /// Has the partition's file copied or repaired from its other replicas.
     pub(super) fn fetch_file(&mut self, id: PartitionId) {
         let partition = match self.map.map().standing(id) {
             Standing::Open(partition) | Standing::Sealed(partition) => Some(partition.clone()),
@@ -58,7 +58,7 @@ impl Node {
     /// safe here, and may let another holder delete it.
     pub(crate) fn lacking(&self) -> impl Iterator<Item = PartitionId> {
         let lingering =
-            self.partitions.hosted.iter().filter(|(_, hosted)| hosted.dissolve_at != Instant::NEVER);
+            self.partitions.hosted.iter().filter(|(_, hosted)| hosted.finalize_at != Instant::NEVER);
         let short = lingering.filter(|(_, hosted)| !hosted.replica.is_final()).map(|(id, _)| *id);
         self.archive.lacking().chain(short)
     }

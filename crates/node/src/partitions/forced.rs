@@ -27,7 +27,7 @@ impl Node {
             // No log survived, so there is no file to fetch: every holder makes an empty one.
             store.remove(LogId::Partition(id));
         }
-        if !Wreck::read(&spec, last_index, store).dissolve(partition, store) {
+        if !Wreck::read(&spec, last_index, store).finalize(partition, store) {
             self.fetch_file(id);
         }
     }

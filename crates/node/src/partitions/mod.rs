@@ -13,7 +13,7 @@ use std::collections::BinaryHeap;
 
 use tidelog_control::Remains;
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
-use tidelog_replica::{Effect, Errand, Phase, Replica};
+use tidelog_replica::{Effect, PartitionRequest, Phase, Replica};
 
 #[derive(Default)]
 pub(crate) struct Partitions {
@@ -26,7 +26,7 @@ pub(crate) struct Partitions {
     effects: Vec<Effect>,
     /// What is left of those that are being sealed by force, and the write that makes each durable.
     remains: FastMap<PartitionId, (u64, Remains)>,
-    /// The memory held by errands that wait at any of them.
+    /// The memory held by requests that wait at any of them.
     pub waiting_bytes: usize,
     /// Sealed files that the map has no place for here, kept until the map is known to be recent.
     spared: Vec<PartitionId>,
@@ -39,9 +39,9 @@ struct Hosted {
     /// Its earliest entry in `timers`.
     wake_at: Instant,
     /// When to turn it into a file, once the map shows it sealed.
-    dissolve_at: Instant,
+    finalize_at: Instant,
     /// Its log is being turned into a file, and it only answers what it holds.
-    is_dissolving: bool,
+    is_finalizing: bool,
     /// What its readers and the controller last had reason to believe.
     seen: Visible,
 }
@@ -75,27 +75,27 @@ impl Partitions {
 
     /// The replicas that still take part in their groups.
     pub fn active(&self) -> impl Iterator<Item = &Replica> {
-        self.hosted.values().filter(|hosted| !hosted.is_dissolving).map(|hosted| &hosted.replica)
+        self.hosted.values().filter(|hosted| !hosted.is_finalizing).map(|hosted| &hosted.replica)
     }
 
     pub fn active_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.hosted.values_mut().filter(|hosted| !hosted.is_dissolving).map(|hosted| &mut hosted.replica)
+        self.hosted.values_mut().filter(|hosted| !hosted.is_finalizing).map(|hosted| &mut hosted.replica)
     }
 
     /// A replica that is about to be given something, and so will be advanced in the next turn.
     pub fn touch(&mut self, id: PartitionId) -> Option<&mut Replica> {
-        let hosted = self.hosted.get_mut(&id).filter(|hosted| !hosted.is_dissolving)?;
+        let hosted = self.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing)?;
         if !std::mem::replace(&mut hosted.is_ready, true) {
             self.ready.push(id);
         }
         Some(&mut hosted.replica)
     }
 
-    /// Gives the errand back if its replica cannot take it.
-    pub fn submit(&mut self, now: Instant, errand: Errand) -> Option<Errand> {
-        let bytes = errand.bytes();
-        let Some(replica) = self.touch(errand.partition()) else { return Some(errand) };
-        let refused = replica.submit(now, errand);
+    /// Gives the request back if its replica cannot take it.
+    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
+        let bytes = request.bytes();
+        let Some(replica) = self.touch(request.partition()) else { return Some(request) };
+        let refused = replica.submit(now, request);
         self.waiting_bytes += if refused.is_none() { bytes } else { 0 };
         refused
     }
@@ -134,7 +134,7 @@ impl Partitions {
         if hosted.replica.group.awaits_disk() && !std::mem::replace(&mut hosted.awaits_disk, true) {
             self.awaiting_disk.push(id);
         }
-        let wake_at = hosted.replica.wake_at().min(hosted.dissolve_at);
+        let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
         if wake_at < hosted.wake_at {
             hosted.wake_at = wake_at;
             self.timers.push(Reverse((wake_at, id)));

@@ -40,7 +40,7 @@ impl Node {
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
         touched.partitions.into_iter().for_each(|id| self.reconcile(id));
-        self.reconcile_seats();
+        self.reconcile_memberships();
         self.clients.should_be_warned |= !self.base.links.is_slow(self.base.me);
         self.base.links.follow(self.map.map(), self.config.rounds_from_nodes);
         self.base.suspicion.on_reconciled(self.map.map(), &mut self.base.store);
@@ -61,7 +61,7 @@ impl Node {
             Standing::Sealed(_) if is_placed_here => {
                 self.base.leader_hints.remove(&LogId::Partition(id));
                 if !has_file {
-                    self.begin_dissolving(id);
+                    self.begin_finalizing(id);
                 }
             }
             // A map that has gone back may not have got to where this node was given the file.
@@ -87,8 +87,8 @@ impl Node {
                 is_ready: false,
                 awaits_disk: false,
                 wake_at: Instant::NEVER,
-                dissolve_at: Instant::NEVER,
-                is_dissolving: false,
+                finalize_at: Instant::NEVER,
+                is_finalizing: false,
                 seen: Visible::default(),
             };
             self.partitions.hosted.insert(id, hosted);
@@ -113,32 +113,32 @@ impl Node {
         Some((Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas, opens_at }, trust))
     }
 
-    fn begin_dissolving(&mut self, id: PartitionId) {
+    fn begin_finalizing(&mut self, id: PartitionId) {
         if !self.partitions.hosted.contains_key(&id) && !self.base.store.has_log(LogId::Partition(id)) {
             return self.fetch_file(id);
         }
         self.host(id);
-        let dissolve_at = self.base.now.instant + LINGER;
+        let finalize_at = self.base.now.instant + LINGER;
         self.partitions
             .hosted
             .entry(id)
-            .and_modify(|hosted| hosted.dissolve_at = hosted.dissolve_at.min(dissolve_at));
+            .and_modify(|hosted| hosted.finalize_at = hosted.finalize_at.min(finalize_at));
     }
 
     /// Turns the replica's log into the sealed file. If the log falls short, it is kept until the file has
     /// been copied from another holder. Either way, this node never has less than it had.
-    pub(super) fn dissolve(&mut self, id: PartitionId) {
+    pub(super) fn finalize(&mut self, id: PartitionId) {
         let Standing::Sealed(partition @ Partition { ending: Some(ending), .. }) =
             self.map.map().standing(id)
         else {
             return;
         };
         let Some(hosted) = self.partitions.hosted.get_mut(&id) else { return };
-        hosted.dissolve_at = Instant::NEVER;
-        if hosted.replica.dissolve(partition, &mut self.base.store) {
-            hosted.is_dissolving = true;
+        hosted.finalize_at = Instant::NEVER;
+        if hosted.replica.finalize(partition, &mut self.base.store) {
+            hosted.is_finalizing = true;
         } else if hosted.replica.learn_ending(*ending) && !hosted.replica.is_final() {
-            hosted.dissolve_at = self.base.now.instant + REPLAY_WAIT;
+            hosted.finalize_at = self.base.now.instant + REPLAY_WAIT;
         } else {
             marks::reached("replica fell short of the seal");
             self.unhost(id);
@@ -162,7 +162,7 @@ impl Node {
     pub(super) fn unhost(&mut self, id: PartitionId) {
         let Some(mut hosted) = self.partitions.hosted.remove(&id) else { return };
         self.partitions.waiting_bytes -= hosted.replica.waiting_bytes();
-        hosted.replica.take_waiting().for_each(|errand| self.route(errand));
+        hosted.replica.take_waiting().for_each(|request| self.route(request));
         self.feeds.on_supply_changed(self.base.now.instant, id);
     }
 }

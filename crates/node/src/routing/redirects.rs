@@ -1,9 +1,9 @@
-//! Errands for a partition that has ended: saying which records in doubt it holds, and where the rest go.
+//! Requests for a partition that has ended: saying which records in doubt it holds, and where the rest go.
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{Batch, Caller, End, NodeFrame, Receipt, Refusal, Response, Routes, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, Batch, Caller, End, NodeFrame, Refusal, Response, Routes};
 use tidelog_protocol::{FastMap, marks};
-use tidelog_replica::{Errand, Question, Task};
+use tidelog_replica::{PartitionRequest, Question, Task};
 
 use crate::Node;
 
@@ -16,40 +16,40 @@ pub(super) struct Redirects {
 }
 
 impl Node {
-    /// Deals with an errand for a partition that has ended.
-    pub(crate) fn redirect(&mut self, errand: Errand) {
-        let id = errand.partition();
-        let is_at_home = errand.is_at_home();
-        let batch = match errand.task {
+    /// Deals with a request for a partition that has ended.
+    pub(crate) fn redirect(&mut self, request: PartitionRequest) {
+        let id = request.partition();
+        let is_at_entry_node = request.is_at_entry_node();
+        let batch = match request.task {
             Task::Write(batch) => batch,
             // Asked again, it will find the child.
             Task::Ask(_, _, Question::LastKeySeq(_)) => {
-                return self.answer(errand.caller, errand.unavailable());
+                return self.answer(request.caller, request.unavailable());
             }
             Task::Ask(call, _, Question::End) => {
                 let end = self.succession(id).map(|(_, succession)| Response::End(End::Sealed(succession)));
                 let end = end.ok_or_else(|| Refusal::NotFound(format!("partition {id} no longer exists")));
-                return self.answer(errand.caller, NodeFrame::Reply(call, end));
+                return self.answer(request.caller, NodeFrame::Reply(call, end));
             }
         };
-        let verdict = match self.map.map().standing(id) {
-            Standing::Gone if self.map.map().stream(batch.stream).is_none() => Verdict::StreamDeleted,
+        let status = match self.map.map().standing(id) {
+            Standing::Gone if self.map.map().stream(batch.stream).is_none() => AckStatus::StreamDeleted,
             _ if let Some(next_seq) =
                 self.partitions.replica(id).and_then(|it| it.final_count(batch.session.producer)) =>
             {
-                Verdict::Sealed { next_seq, routes: self.routes_for(&batch) }
+                AckStatus::Sealed { next_seq, routes: self.routes_for(&batch) }
             }
             // Nobody else has seen this batch, so nobody need be asked whether they stored it.
-            _ if batch.fresh && is_at_home => {
-                Verdict::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
+            _ if batch.fresh && is_at_entry_node => {
+                AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(&batch) }
             }
             // A forced seal may have lost records that readers saw, so its file cannot say "not stored".
             Standing::Sealed(_) if !self.map.map().is_condemned(id) => {
-                return self.settle(errand.caller, errand.hops, batch);
+                return self.settle(request.caller, request.hops, batch);
             }
-            _ => Verdict::Forgotten { routes: self.routes_for(&batch) },
+            _ => AckStatus::Forgotten { routes: self.routes_for(&batch) },
         };
-        self.send_redirect(errand.caller, &batch, verdict);
+        self.send_redirect(request.caller, &batch, status);
     }
 
     /// Asks the sealed file, here or on another holder, how many of the session's records it has.
@@ -62,7 +62,7 @@ impl Node {
             self.router.redirects.counting.insert(self.base.last_ticket, (caller, probe));
             self.base.store.count_saved(self.base.last_ticket, session.partition, session.producer);
         } else {
-            self.ask_another_holder(Errand { caller, hops, task: Task::Write(probe) });
+            self.ask_another_holder(PartitionRequest { caller, hops, task: Task::Write(probe) });
         }
     }
 
@@ -75,25 +75,25 @@ impl Node {
                 self.send_redirect(
                     caller,
                     &probe,
-                    Verdict::Sealed { next_seq, routes: self.routes_for(&probe) },
+                    AckStatus::Sealed { next_seq, routes: self.routes_for(&probe) },
                 );
             }
             None => self.answer(
                 caller,
-                NodeFrame::Receipt(Receipt { session: probe.session, verdict: Verdict::Unavailable }),
+                NodeFrame::Ack(Ack { session: probe.session, status: AckStatus::Unavailable }),
             ),
         }
     }
 
-    fn ask_another_holder(&mut self, errand: Errand) {
-        let Standing::Sealed(partition) = self.map.map().standing(errand.partition()) else { return };
+    fn ask_another_holder(&mut self, request: PartitionRequest) {
+        let Standing::Sealed(partition) = self.map.map().standing(request.partition()) else { return };
         let holder = self.base.any_other(&partition.replicas);
-        self.forward(holder, errand);
+        self.forward(holder, request);
     }
 
-    fn send_redirect(&mut self, caller: Caller, batch: &Batch, verdict: Verdict) {
+    fn send_redirect(&mut self, caller: Caller, batch: &Batch, status: AckStatus) {
         self.counters.redirects += 1;
-        self.answer(caller, NodeFrame::Receipt(Receipt { session: batch.session, verdict }));
+        self.answer(caller, NodeFrame::Ack(Ack { session: batch.session, status }));
     }
 
     fn routes_for(&self, batch: &Batch) -> Routes {

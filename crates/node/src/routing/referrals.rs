@@ -2,25 +2,25 @@
 //!
 //! A cut that does not follow the zones leaves some groups with their majority on one side, and some on the
 //! other. No node can relay to both, but a client may well reach both. So a node that reaches no majority of a
-//! group names a member that it cannot reach. That is only advice, and the errand goes on as it would have.
+//! group names a member that it cannot reach. That is only advice, and the request goes on as it would have.
 
 use rand::seq::IndexedRandom;
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::wire::{Call, NodeFrame, Receipt, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, Call, NodeFrame};
 use tidelog_protocol::{Address, NodeId};
-use tidelog_replica::{Errand, Task};
+use tidelog_replica::{PartitionRequest, Task};
 
 use crate::Node;
 use crate::base::Base;
 
 impl Node {
-    /// Refers the client of `errand`, if there is cause. A write that is in trouble is followed by a probe.
-    pub(crate) fn refer_errand(&mut self, errand: &Errand) {
-        if !errand.is_question() || !self.may_refer() {
+    /// Refers the client of `request`, if there is cause. A write that is in trouble is followed by a probe.
+    pub(crate) fn refer_request(&mut self, request: &PartitionRequest) {
+        if !request.is_question() || !self.may_refer() {
             return;
         }
         let map = self.map.map();
-        let group = match map.standing(errand.partition()) {
+        let group = match map.standing(request.partition()) {
             Standing::Open(partition) | Standing::Sealed(partition) => &partition.replicas,
             Standing::Reserved(_, child) => &child.replicas,
             // Whoever has the voters has the newer map.
@@ -28,18 +28,18 @@ impl Node {
             Standing::Gone => return,
         };
         let Some(address) = beyond_cut(group, map, &mut self.base) else { return };
-        let referral = match &errand.task {
+        let referral = match &request.task {
             Task::Write(batch) => {
-                NodeFrame::Receipt(Receipt { session: batch.session, verdict: Verdict::Referral(address) })
+                NodeFrame::Ack(Ack { session: batch.session, status: AckStatus::Referral(address) })
             }
             Task::Ask(..) => NodeFrame::Referral(address),
         };
-        self.answer(errand.caller, referral);
+        self.answer(request.caller, referral);
     }
 
     /// The same for a call to the coordinator of this shard.
     pub(crate) fn refer_group_call(&mut self, call: Call, shard: u32) {
-        let Some(voters) = self.map.map().ledgers().get(shard as usize) else { return };
+        let Some(voters) = self.map.map().coordinator_shards().get(shard as usize) else { return };
         if self.may_refer()
             && let Some(address) = beyond_cut(voters, self.map.map(), &mut self.base)
         {
@@ -47,9 +47,9 @@ impl Node {
         }
     }
 
-    /// A strained node is late in hearing its peers, and clients that dialled would only add to the load.
+    /// An overloaded node is late in hearing its peers, and clients that dialled would only add to the load.
     fn may_refer(&self) -> bool {
-        !self.is_strained()
+        !self.is_overloaded()
     }
 }
 

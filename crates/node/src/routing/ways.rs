@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{LogId, NodeId, codec};
-use tidelog_replica::Errand;
+use tidelog_replica::PartitionRequest;
 
 use crate::base::Base;
 use crate::message::PeerMessage;
@@ -79,7 +79,7 @@ impl Base {
         guesses.clone().find(|node| !self.links.is_slow(*node)).or_else(|| guesses.next())
     }
 
-    /// One of the other `members`, for an errand that any would pass on. It is drawn from those that look best.
+    /// One of the other `members`, for a request that any would pass on. It is drawn from those that look best.
     pub fn any_other(&mut self, members: &[NodeId]) -> Option<NodeId> {
         let Self { me, links, random, .. } = self;
         members.iter().copied().filter(|node| node != me && links.is_reachable(*node)).min_by_key(|node| {
@@ -88,9 +88,9 @@ impl Base {
         })
     }
 
-    /// A neighbour, for an errand whose home reaches no replica. Only the home's own links may be at fault.
-    pub fn way_round(&mut self, errand: &Errand) -> Option<NodeId> {
-        if !errand.is_at_home() {
+    /// A neighbour, for a request whose entry node reaches no replica. Only the entry node's own links may be at fault.
+    pub fn way_round(&mut self, request: &PartitionRequest) -> Option<NodeId> {
+        if !request.is_at_entry_node() {
             return None;
         }
         self.any_other(&self.links.connected().collect::<Vec<_>>())

@@ -23,7 +23,7 @@ pub struct Caller {
     /// The client's connection there.
     pub conn: ConnId,
     /// The node that acts for that one, in a very large cluster. Answers go back through it.
-    pub broker: Option<NodeId>,
+    pub relay: Option<NodeId>,
 }
 
 /// A call that is waiting for its answer.
@@ -38,7 +38,7 @@ pub struct Call {
 /// A question. Each is safe to ask twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Some of the nodes, for a client to spread its connections over, and to turn to if its home fails. It
+    /// Some of the nodes, for a client to spread its connections over, and to turn to if its entry node fails. It
     /// is answered again whenever nodes have come or gone, for as long as the connection lasts.
     Members,
     /// Where one node is.
@@ -67,8 +67,8 @@ pub enum Request {
     },
     /// Something for the controller.
     Admin(AdminRequest),
-    /// Founds a cluster. It is answered with [`AdminResponse::Done`].
-    Found(Founding),
+    /// Bootstraps a cluster. It is answered with [`AdminResponse::Done`].
+    Bootstrap(Bootstrap),
     /// Who the node is, whether or not it is part of a cluster.
     Identify,
     /// Something for a consumer group's coordinator.
@@ -89,7 +89,7 @@ pub enum Request {
 pub struct Members {
     /// The zone of the node that is speaking.
     pub zone: String,
-    /// It reaches no majority of the metadata group's voters. Either they are down, or it is a poor home.
+    /// It reaches no majority of the metadata group's voters. Either they are down, or it is a poor entry node.
     pub is_cut_off: bool,
     /// In random order. It may be among them itself.
     pub contacts: Vec<Contact>,
@@ -140,13 +140,13 @@ pub struct Identity {
     pub member: Member,
     /// Its zone, which is empty if it was given none.
     pub zone: String,
-    /// How its cluster was founded, if it has one.
-    pub founding: Option<Founding>,
+    /// How its cluster was bootstrapped, if it has one.
+    pub bootstrap: Option<Bootstrap>,
 }
 
-/// The birth certificate of a cluster. It names incarnations, so a wiped founder cannot found it again.
+/// The birth certificate of a cluster. It names incarnations, so a wiped bootstrap node cannot bootstrap it again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Founding {
+pub struct Bootstrap {
     /// The cluster's name.
     pub cluster: crate::ClusterId,
     /// The first voters of its metadata group.
@@ -159,7 +159,7 @@ pub enum Refusal {
     /// Whoever could answer is out of reach just now. Ask again, perhaps another node.
     #[error("{0}")]
     Unavailable(String),
-    /// The node has not founded or joined a cluster yet.
+    /// The node has not bootstrapped or joined a cluster yet.
     #[error("this node is not part of a cluster yet: run `tidelog init`, or check its --seeds")]
     NoCluster,
     /// The stream does not exist, or no longer does.

@@ -37,7 +37,7 @@ pub enum ClientFrame {
     Unsubscribe(SubscriptionId),
     /// Asks for a [`NodeFrame::Pong`], to tell a quiet node from a lost one.
     Ping,
-    /// Asks for the next so many receipts to be sent together, if they all come soon.
+    /// Asks for the next so many acks to be sent together, if they all come soon.
     Gather(u8),
 }
 
@@ -48,7 +48,7 @@ pub enum NodeFrame {
     /// any client can be told that its version is unknown.
     Goodbye(String),
     /// What became of a batch.
-    Receipt(Receipt),
+    Ack(Ack),
     /// The answer to a call.
     Reply(CallId, Result<Response, Refusal>),
     /// News of a subscription.

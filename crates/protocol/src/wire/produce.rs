@@ -1,4 +1,4 @@
-//! Writing: numbered batches, and the receipts that settle them.
+//! Writing: numbered batches, and the acks that settle them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use crate::{Address, HashRange, NodeId, Offset, PartitionId, ProducerId, StreamI
 /// One producer's dealings with one partition, in which its records are numbered from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session {
-    /// Means nothing to nodes. It lets a shared connection find the producer that a receipt is for.
+    /// Means nothing to nodes. It lets a shared connection find the producer that an ack is for.
     pub tag: u32,
     /// The partition.
     pub partition: PartitionId,
@@ -36,22 +36,22 @@ pub struct Batch {
     pub records: Bytes,
 }
 
-/// The answer to a [`Batch`]. Receipts may be lost, repeated or reordered.
+/// The answer to a [`Batch`]. Acks may be lost, repeated or reordered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct Ack {
     /// Whose batch it answers.
     pub session: Session,
     /// What became of it.
-    pub verdict: Verdict,
+    pub status: AckStatus,
 }
 
 /// What became of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum AckStatus {
     /// Every number below `next_seq` is committed.
     Committed {
         /// The numbers from here on were appended for this very batch, and are described below.
-        /// Lower ones were appended earlier, and this receipt does not say where.
+        /// Lower ones were appended earlier, and this ack does not say where.
         first_seq: u64,
         /// One past the last number decided.
         next_seq: u64,
@@ -61,8 +61,8 @@ pub enum Verdict {
         skipped: Vec<(u64, Skip)>,
         /// Who leads, for a producer that would rather not be relayed.
         leader: NodeId,
-        /// A node on the way is short of processor time. If the receipt is late, keep less in flight.
-        is_strained: bool,
+        /// A node on the way is short of processor time. If the ack is late, keep less in flight.
+        is_overloaded: bool,
     },
     /// The leader lacks earlier numbers. Send again from this one. Those below it are in its log,
     /// which does not mean that they are committed.
@@ -108,7 +108,7 @@ pub enum Verdict {
     Referral(Address),
 }
 
-impl Verdict {
+impl AckStatus {
     /// Whether it sends the producer on to other partitions.
     pub fn is_redirect(&self) -> bool {
         matches!(self, Self::Sealed { .. } | Self::Bounced { .. } | Self::Forgotten { .. })

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::parcel::{Parcel, SHARED_FROM_BYTES};
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Page, PageWriter};
 
@@ -114,9 +114,9 @@ impl Subscriber {
     pub fn push(&self, push: Push, net: &mut dyn Network) {
         match &NodeFrame::Push(self.key.1, push) {
             frame @ NodeFrame::Push(_, Push::Page(page)) if page.bytes.len() >= SHARED_FROM_BYTES => {
-                let mut parcel = Parcel::default();
-                parcel.add(frame, std::iter::once(&page.bytes));
-                parcel.send(&(), self.key.0, net);
+                let mut frame_buffer = FrameBuffer::default();
+                frame_buffer.add(frame, std::iter::once(&page.bytes));
+                frame_buffer.send(&(), self.key.0, net);
             }
             frame => net.send(self.key.0, frame),
         }

@@ -34,7 +34,7 @@ impl Replica {
 
     /// Starts turning the log into the partition's sealed file, if it is complete and matches what was
     /// published. The replica must not be advanced afterwards.
-    pub fn dissolve(&mut self, partition: &Partition, store: &mut Store) -> bool {
-        self.is_final() && self.state.dissolve(partition, store)
+    pub fn finalize(&mut self, partition: &Partition, store: &mut Store) -> bool {
+        self.is_final() && self.state.finalize(partition, store)
     }
 }

@@ -1,4 +1,4 @@
-//! A partition's Raft group, the state that it builds, and the errands that wait for it.
+//! A partition's Raft group, the state that it builds, and the requests that wait for it.
 
 mod ending;
 mod serving;
@@ -13,7 +13,7 @@ use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, Produce
 use crate::appender::Appender;
 use crate::reshard::{Resharding, Turn};
 use crate::state::{Command, Phase, State, UNREADABLE};
-use crate::{Effect, Errand, Load, Outlook, Signal, Spec, Tuning};
+use crate::{Effect, Load, Outlook, PartitionRequest, Signal, Spec, Tuning};
 
 /// What a leader keeps for one term.
 struct Lead {
@@ -21,7 +21,7 @@ struct Lead {
     appender: Appender,
     resharding: Resharding,
     /// Questions that wait for a majority to confirm this leader.
-    confirming: VecDeque<(Round, Errand)>,
+    confirming: VecDeque<(Round, PartitionRequest)>,
 }
 
 /// One replica of a partition that has not yet become a sealed file.
@@ -32,8 +32,8 @@ pub struct Replica {
     tuning: Tuning,
     state: State,
     lead: Option<Lead>,
-    /// Errands, and since when each has waited.
-    waiting: VecDeque<(Instant, Errand)>,
+    /// Requests, and since when each has waited.
+    waiting: VecDeque<(Instant, PartitionRequest)>,
     waiting_bytes: usize,
     /// How long they may.
     hold_time: Duration,
@@ -96,7 +96,9 @@ impl Replica {
             let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
             lead.resharding.advance(&mut turn);
         }
-        self.state.keys.note_changes(self.lead.as_ref().is_some_and(|lead| lead.resharding.is_bequeathing()));
+        self.state
+            .keys
+            .note_changes(self.lead.as_ref().is_some_and(|lead| lead.resharding.is_transferring_state()));
         self.serve_waiting(outlook, around, effects);
         if self.lead.is_some() {
             self.commit(around, effects);
@@ -145,9 +147,9 @@ impl Replica {
 
     /// When [`advance`](Self::advance) next has work, if nothing else happens.
     pub fn wake_at(&self) -> Instant {
-        let errands = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
+        let requests = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
-        self.group.wake_at().min(errands).min(self.propose_at).min(resharding)
+        self.group.wake_at().min(requests).min(self.propose_at).min(resharding)
     }
 
     /// What never changes about it.
@@ -201,7 +203,7 @@ impl Replica {
         self.producer_table_bytes() + self.key_table_bytes()
     }
 
-    /// The memory that waiting errands hold.
+    /// The memory that waiting requests hold.
     pub fn waiting_bytes(&self) -> usize {
         self.waiting_bytes
     }

@@ -1,16 +1,16 @@
-//! Errands: waiting through an election or a reshard, and then going into the log, on to the leader, or back.
+//! Requests: waiting through an election or a reshard, and then going into the log, on to the leader, or back.
 
 use std::time::Duration;
 
 use tidelog_consensus::Surroundings;
-use tidelog_protocol::wire::{End, NodeFrame, Receipt, Response};
+use tidelog_protocol::wire::{Ack, End, NodeFrame, Response};
 use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
 
 use super::{Lead, Replica};
-use crate::{Effect, Errand, Outlook, Phase, Question, Task};
+use crate::{Effect, Outlook, PartitionRequest, Phase, Question, Task};
 
-/// How long an errand waits for an election or a reshard before it is turned away.
+/// How long a request waits for an election or a reshard before it is turned away.
 pub(super) const HOLD_TIME: Duration = Duration::from_millis(1000);
 /// A large entry takes two syncs, and each may queue behind another. A queue that stands still for no longer
 /// than that shows a slow disk, and no overload.
@@ -28,7 +28,7 @@ const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
 const CROWDED_BYTES: usize = 32 << 20;
 /// A leader whose followers are in reach but do not answer keeps its place, and confirms nothing.
 const MAX_CONFIRMING: usize = 16 << 10;
-/// Probes and repeats make no entry, so the limits on entries do not bound their receipts.
+/// Probes and repeats make no entry, so the limits on entries do not bound their acks.
 const MAX_UNACKNOWLEDGED_DRAFTS: usize = 256;
 
 impl Lead {
@@ -38,23 +38,23 @@ impl Lead {
 }
 
 impl Replica {
-    /// Queues an errand for the next [`advance`](Self::advance), or gives it back if too much is waiting.
-    pub fn submit(&mut self, now: Instant, errand: Errand) -> Option<Errand> {
+    /// Queues a request for the next [`advance`](Self::advance), or gives it back if too much is waiting.
+    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
         if self.waiting_bytes >= MAX_WAITING_BYTES {
             marks::reached("partition's queue is full");
-            return Some(errand);
+            return Some(request);
         }
-        self.waiting_bytes += errand.bytes();
-        self.waiting.push_back((now, errand));
+        self.waiting_bytes += request.bytes();
+        self.waiting.push_back((now, request));
         None
     }
 
     pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         while let Some(lead) = &mut self.lead
-            && let Some((_, errand)) =
+            && let Some((_, request)) =
                 lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
         {
-            match &errand.task {
+            match &request.task {
                 Task::Ask(id, _, question) if self.may_tell_end() => {
                     let response = match question {
                         Question::End => Response::End(End::Open(self.state.next_offset)),
@@ -62,10 +62,10 @@ impl Replica {
                             Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
                         }
                     };
-                    effects.push(Effect::Answer(errand.caller, NodeFrame::Reply(*id, Ok(response))));
+                    effects.push(Effect::Answer(request.caller, NodeFrame::Reply(*id, Ok(response))));
                 }
-                _ if self.is_final() => effects.push(Effect::Redirect(errand)),
-                _ => effects.extend(self.submit(now, errand).map(|it| Effect::Answer(it.caller, it.busy()))),
+                _ if self.is_final() => effects.push(Effect::Redirect(request)),
+                _ => effects.extend(self.submit(now, request).map(|it| Effect::Answer(it.caller, it.busy()))),
             }
         }
     }
@@ -97,7 +97,7 @@ impl Replica {
         if self.is_final() {
             effects.extend(self.take_waiting().map(Effect::Redirect));
         } else if let Some(leader) = self.group.leader().filter(|leader| *leader != me) {
-            effects.extend(self.take_waiting().map(|errand| Effect::Forward(leader, errand)));
+            effects.extend(self.take_waiting().map(|request| Effect::Forward(leader, request)));
         } else {
             self.begin_confirming();
             while self.takes_writes() && self.has_room_for_an_entry(around) {
@@ -110,11 +110,12 @@ impl Replica {
         if self.takes_writes() {
             self.hold_time = HOLD_TIME.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
         }
-        while let Some((_, errand)) = self.waiting.pop_front_if(|(since, _)| *since + self.hold_time <= now) {
-            marks::reached("errand waited too long");
-            self.waiting_bytes -= errand.bytes();
-            let answer = if self.takes_writes() { errand.busy() } else { errand.unavailable() };
-            effects.push(Effect::Answer(errand.caller, answer));
+        while let Some((_, request)) = self.waiting.pop_front_if(|(since, _)| *since + self.hold_time <= now)
+        {
+            marks::reached("request waited too long");
+            self.waiting_bytes -= request.bytes();
+            let answer = if self.takes_writes() { request.busy() } else { request.unavailable() };
+            effects.push(Effect::Answer(request.caller, answer));
         }
         self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }
@@ -122,10 +123,10 @@ impl Replica {
     fn begin_confirming(&mut self) {
         while self.may_tell_end()
             && let Some(lead) = self.lead.as_mut().filter(|lead| lead.has_room_for_answers())
-            && let Some((_, errand)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
+            && let Some((_, request)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
         {
-            self.waiting_bytes -= errand.bytes();
-            lead.confirming.push_back((self.group.confirm_leadership(), errand));
+            self.waiting_bytes -= request.bytes();
+            lead.confirming.push_back((self.group.confirm_leadership(), request));
         }
     }
 
@@ -151,7 +152,7 @@ impl Replica {
             && self.group.entries_in_flight() < limit
     }
 
-    /// Turns the errands at the front of the queue into one entry.
+    /// Turns the requests at the front of the queue into one entry.
     fn propose_entry(
         &mut self,
         outlook: Outlook<'_>,
@@ -160,33 +161,33 @@ impl Replica {
     ) {
         let (Some(lead), Some(&(since, _))) = (&mut self.lead, self.waiting.front()) else { return };
         let (mut count, mut bytes) = (0, 0);
-        for (_, errand) in &self.waiting {
+        for (_, request) in &self.waiting {
             if bytes >= FULL_ENTRY_BYTES {
                 break;
             }
-            (count, bytes) = (count + 1, bytes + errand.bytes());
+            (count, bytes) = (count + 1, bytes + request.bytes());
         }
         self.waiting_bytes -= bytes;
-        let record_bytes = bytes - count * size_of::<Errand>();
+        let record_bytes = bytes - count * size_of::<PartitionRequest>();
         let mut draft = lead.appender.draft(&self.state, record_bytes, &outlook);
-        for (_, errand) in self.waiting.drain(..count) {
-            let Task::Write(batch) = &errand.task else {
-                lead.confirming.push_back((self.group.confirm_leadership(), errand));
+        for (_, request) in self.waiting.drain(..count) {
+            let Task::Write(batch) = &request.task else {
+                lead.confirming.push_back((self.group.confirm_leadership(), request));
                 continue;
             };
             let added =
-                lead.appender.add(&mut draft, (errand.caller, batch), (&self.spec, &self.state), around);
-            if let Err(verdict) = added {
-                let receipt = Receipt { session: batch.session, verdict };
-                effects.push(Effect::Answer(errand.caller, NodeFrame::Receipt(receipt)));
+                lead.appender.add(&mut draft, (request.caller, batch), (&self.spec, &self.state), around);
+            if let Err(status) = added {
+                let ack = Ack { session: batch.session, status };
+                effects.push(Effect::Answer(request.caller, NodeFrame::Ack(ack)));
             }
         }
         lead.appender.propose(draft, since, &mut self.group, around);
     }
 
-    /// Gives up every errand that is waiting.
-    pub fn take_waiting(&mut self) -> impl Iterator<Item = Errand> {
+    /// Gives up every request that is waiting.
+    pub fn take_waiting(&mut self) -> impl Iterator<Item = PartitionRequest> {
         self.waiting_bytes = 0;
-        self.waiting.drain(..).map(|(_, errand)| errand)
+        self.waiting.drain(..).map(|(_, request)| request)
     }
 }

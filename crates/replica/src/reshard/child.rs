@@ -18,10 +18,10 @@ pub(super) struct AsChild {
 
 impl AsChild {
     pub fn on_prepare(intent: &Intent, turn: &mut Turn<'_>) {
-        turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.spec.id));
+        turn.signal(intent, intent.coordinator, Signal::Prepared(intent.id, turn.spec.id));
     }
 
-    pub fn on_bequeath(&mut self, intent: Intent, piece: Piece) {
+    pub fn on_transfer_state(&mut self, intent: Intent, piece: Piece) {
         self.intent = Some(intent);
         self.pieces.retain(|earlier| earlier.source.0 != piece.source.0);
         self.pieces.push(piece);
@@ -34,7 +34,7 @@ impl AsChild {
     pub fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Command> {
         let (intent, state) = (self.intent.as_ref()?, turn.state);
         if state.phase != Phase::Reserved {
-            turn.signal(intent, intent.decider, Signal::Opened(intent.id, turn.spec.id));
+            turn.signal(intent, intent.coordinator, Signal::Opened(intent.id, turn.spec.id));
             *self = Self::default();
             return None;
         }

@@ -1,17 +1,17 @@
 //! Splits, merges and rolls, as the leaders of the partitions involved carry them out.
 //!
-//! The *decider* (the only parent, or the left one) drives. Its log holds the single commit point. The
-//! *partner* (a merge's right parent) and the children only answer, and never give up on their own.
+//! The *coordinator* (the only parent, or the left one) drives. Its log holds the single commit point. The
+//! *participant* (a merge's right parent) and the children only answer, and never give up on their own.
 //!
 //! All that matters is in the logs. What is here is a leader's notes, and its successor starts without
 //! them, so every signal may be lost or repeated. `docs/resharding.md` tells the whole story.
 
-mod bequest;
 mod child;
-mod decider;
+mod coordinator;
 mod expiry;
-mod partner;
+mod participant;
 mod roll_call;
+mod state_transfer;
 
 use std::time::Duration;
 
@@ -19,11 +19,11 @@ use bytes::Bytes;
 use tidelog_consensus::Group;
 use tidelog_protocol::{Instant, Intent, PartitionId, codec};
 
-use self::bequest::Bequest;
 use self::child::AsChild;
-use self::decider::AsDecider;
+use self::coordinator::AsCoordinator;
 use self::expiry::Expiry;
-use self::partner::AsPartner;
+use self::participant::AsParticipant;
+use self::state_transfer::StateTransfer;
 use crate::state::{Command, State};
 use crate::{Effect, Outlook, Phase, Signal, Spec, Tuning};
 
@@ -53,10 +53,10 @@ impl Turn<'_> {
 /// A leader's notes on the reshards that its partition is part of.
 #[derive(Default)]
 pub(crate) struct Resharding {
-    decider: AsDecider,
-    partner: AsPartner,
+    coordinator: AsCoordinator,
+    participant: AsParticipant,
     child: AsChild,
-    bequest: Option<Bequest>,
+    state_transfer: Option<StateTransfer>,
     expiry: Expiry,
     /// The index of the last command proposed. One is in flight at a time.
     proposed: u64,
@@ -65,40 +65,42 @@ pub(crate) struct Resharding {
 impl Resharding {
     pub fn on_signal(&mut self, signal: Signal, turn: &mut Turn<'_>) {
         match signal {
-            Signal::Prepare { intent, .. } if intent.partner == Some(turn.spec.id) => {
-                self.partner.on_prepare(intent.id)
+            Signal::Prepare { intent, .. } if intent.participant == Some(turn.spec.id) => {
+                self.participant.on_prepare(intent.id)
             }
             Signal::Prepare { intent, .. } => AsChild::on_prepare(&intent, turn),
-            Signal::Freeze(intent) => self.partner.on_freeze(intent),
-            Signal::Decided(intent, decision) => self.partner.on_decided(intent, decision),
-            Signal::Bequeath(intent, piece) => self.child.on_bequeath(intent, piece),
+            Signal::Freeze(intent) => self.participant.on_freeze(intent),
+            Signal::Decided(intent, decision) => self.participant.on_decided(intent, decision),
+            Signal::TransferState(intent, piece) => self.child.on_transfer_state(intent, piece),
             Signal::Inherited { child, source, reached, leader } => {
-                if let Some(bequest) = self.bequest.as_mut().filter(|bequest| bequest.is_from(source)) {
-                    bequest.on_inherited(turn.now, child, reached, leader);
+                if let Some(state_transfer) =
+                    self.state_transfer.as_mut().filter(|state_transfer| state_transfer.is_from(source))
+                {
+                    state_transfer.on_inherited(turn.now, child, reached, leader);
                 }
             }
             Signal::Open(intent, start, last_pieces) => self.child.on_open(intent, start, last_pieces),
-            Signal::Prepared(intent, from) => self.decider.on_prepared(intent, from),
-            Signal::Frozen(intent, ending, piece) => self.decider.on_frozen(intent, (ending, piece)),
+            Signal::Prepared(intent, from) => self.coordinator.on_prepared(intent, from),
+            Signal::Frozen(intent, ending, piece) => self.coordinator.on_frozen(intent, (ending, piece)),
             Signal::Opened(intent, child) => {
-                self.decider.on_opened(intent, child);
-                self.bequest.iter_mut().for_each(|bequest| bequest.on_opened(child));
+                self.coordinator.on_opened(intent, child);
+                self.state_transfer.iter_mut().for_each(|state_transfer| state_transfer.on_opened(child));
             }
-            Signal::Decide(intent) => self.decider.on_demand(intent, turn),
-            Signal::Overdue(intent) => self.decider.on_overdue(intent, turn),
+            Signal::Decide(intent) => self.coordinator.on_demand(intent, turn),
+            Signal::Overdue(intent) => self.coordinator.on_overdue(intent, turn),
             Signal::Present(intent, partition, node) => {
-                self.decider.on_present(turn.now, intent, partition, node)
+                self.coordinator.on_present(turn.now, intent, partition, node)
             }
         }
     }
 
     pub fn advance(&mut self, turn: &mut Turn<'_>) {
-        self.mind_bequest(turn);
-        let bequest = self.bequest.as_ref();
+        self.mind_state_transfer(turn);
+        let state_transfer = self.state_transfer.as_ref();
         let wanted = [
             self.child.advance(turn),
-            self.partner.advance(bequest, turn),
-            self.decider.advance(bequest, turn),
+            self.participant.advance(state_transfer, turn),
+            self.coordinator.advance(state_transfer, turn),
             self.expiry.advance(turn),
         ];
         if let Some(command) = wanted.into_iter().flatten().next()
@@ -109,26 +111,27 @@ impl Resharding {
         }
     }
 
-    /// A parent bequeaths for as long as it is in an intent.
-    fn mind_bequest(&mut self, turn: &mut Turn<'_>) {
+    /// A parent transfers its state for as long as it is in an intent.
+    fn mind_state_transfer(&mut self, turn: &mut Turn<'_>) {
         // Once sealed, the log is enough to go on with, however far behind this node's map may be.
         let intent = match &turn.state.phase {
             Phase::Sealed(intent, _) => {
-                Some(intent).filter(|it| it.decider == turn.spec.id && !turn.outlook.is_published)
+                Some(intent).filter(|it| it.coordinator == turn.spec.id && !turn.outlook.is_published)
             }
             Phase::Reserved => None,
             Phase::Open | Phase::Frozen(..) => turn.outlook.intent,
         };
-        self.bequest.take_if(|bequest| intent.is_none_or(|intent| intent.id != bequest.intent().id));
+        self.state_transfer
+            .take_if(|state_transfer| intent.is_none_or(|intent| intent.id != state_transfer.intent().id));
         // The command in flight may be an expiry, which moves every row.
-        if self.bequest.is_none() && !self.holds_writes(turn.group) {
-            self.bequest = intent.map(|intent| Bequest::begin(intent, turn));
+        if self.state_transfer.is_none() && !self.holds_writes(turn.group) {
+            self.state_transfer = intent.map(|intent| StateTransfer::begin(intent, turn));
         }
-        self.bequest.iter_mut().for_each(|bequest| bequest.advance(turn));
+        self.state_transfer.iter_mut().for_each(|state_transfer| state_transfer.advance(turn));
     }
 
-    pub fn is_bequeathing(&self) -> bool {
-        self.bequest.is_some()
+    pub fn is_transferring_state(&self) -> bool {
+        self.state_transfer.is_some()
     }
 
     /// Whether a command is in flight. It may be a seal, so nothing may be appended behind it.
@@ -137,7 +140,11 @@ impl Resharding {
     }
 
     pub fn wake_at(&self) -> Instant {
-        let bequest = self.bequest.as_ref().map_or(Instant::NEVER, Bequest::wake_at);
-        self.decider.wake_at().min(self.partner.wake_at()).min(bequest).min(self.expiry.wake_at())
+        let state_transfer = self.state_transfer.as_ref().map_or(Instant::NEVER, StateTransfer::wake_at);
+        self.coordinator
+            .wake_at()
+            .min(self.participant.wake_at())
+            .min(state_transfer)
+            .min(self.expiry.wake_at())
     }
 }

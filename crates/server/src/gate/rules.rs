@@ -5,8 +5,8 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, Batch, ClientFrame, GroupChange, GroupRequest, NodeFrame, Push, Receipt,
-    Refusal, Request, Verdict,
+    Ack, AckStatus, AdminChange, AdminRequest, Batch, ClientFrame, GroupChange, GroupRequest, NodeFrame,
+    Push, Refusal, Request,
 };
 use tidelog_protocol::{Credential, CredentialId, PartitionId, Right, StreamId};
 
@@ -26,7 +26,7 @@ impl<'a> Bearer<'a> {
         let refusal = match &mut frame {
             ClientFrame::Produce(batches) => {
                 batches.retain(|batch| {
-                    self.may_produce(batch).map_err(|why| refusals.push(receipt(batch, why))).is_ok()
+                    self.may_produce(batch).map_err(|why| refusals.push(ack(batch, why))).is_ok()
                 });
                 None
             }
@@ -85,7 +85,7 @@ impl<'a> Bearer<'a> {
                 | AdminChange::DeleteStream(name)
                 | AdminChange::Reshard(name, _),
             )) => self.on_name(Right::Admin, Some(name)),
-            Request::Admin(_) | Request::Found(_) => self.on_name(Right::Admin, None),
+            Request::Admin(_) | Request::Bootstrap(_) => self.on_name(Right::Admin, None),
         }
     }
 
@@ -131,8 +131,8 @@ fn behind() -> Refusal {
 }
 
 /// Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
-fn receipt(batch: &Batch, why: Refusal) -> NodeFrame {
-    let verdict =
-        if let Refusal::Denied(reason) = why { Verdict::Denied(reason) } else { Verdict::Unavailable };
-    NodeFrame::Receipt(Receipt { session: batch.session, verdict })
+fn ack(batch: &Batch, why: Refusal) -> NodeFrame {
+    let status =
+        if let Refusal::Denied(reason) = why { AckStatus::Denied(reason) } else { AckStatus::Unavailable };
+    NodeFrame::Ack(Ack { session: batch.session, status })
 }

@@ -12,7 +12,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidelog_node::Vitals;
+use tidelog_node::Metrics;
 
 use super::health::SILENT;
 use crate::NodeHandle;
@@ -24,7 +24,7 @@ const WAIT_BUCKETS_S: [f64; 13] =
 
 struct Figures {
     commit_waits: Waits,
-    vitals: Vitals,
+    metrics: Metrics,
     traffic: Traffic,
     connections: usize,
     busy: Duration,
@@ -34,7 +34,7 @@ struct Figures {
 pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
     let figures = node.look_at_loop(|node_loop| Figures {
         commit_waits: Waits(node_loop.node().commit_waits()),
-        vitals: node_loop.node().vitals(),
+        metrics: node_loop.node().metrics(),
         traffic: node_loop.sockets.traffic(),
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
@@ -59,18 +59,18 @@ impl Figures {
         for (name, help, level) in self.gauges() {
             registry.register(name, help, ConstGauge::new(level as i64));
         }
-        if let Some(problems) = self.vitals.cluster_problems {
+        if let Some(problems) = self.metrics.cluster_problems {
             let help = "Reasons why the cluster is not healthy. Only the metadata group's leader has this";
             registry.register("cluster_problems", help, ConstGauge::new(problems as i64));
         }
-        let help = "Time from a write reaching its leader here to its receipt, for each log entry";
+        let help = "Time from a write reaching its leader here to its ack, for each log entry";
         registry.register("commit_wait_seconds", help, self.commit_waits.clone());
         encode(&mut text, &registry).expect("a string takes any write");
         text
     }
 
     fn counters(&self) -> impl IntoIterator<Item = (&str, &str, u64)> {
-        let (node, disk, traffic) = (self.vitals.counters, self.vitals.disk, self.traffic);
+        let (node, disk, traffic) = (self.metrics.counters, self.metrics.disk, self.traffic);
         [
             ("batches", "Batches taken from this node's own clients", node.batches),
             ("saved_records", "Records committed in partitions that this node led", node.records_saved),
@@ -79,7 +79,7 @@ impl Figures {
             ("busy_refusals", "Writes refused because a queue or the disk was full", node.busy),
             ("elections_won", "Times that this node became a partition's leader", node.elections_won),
             ("metadata_requests", "Reports and calls served for the metadata group", node.metadata_requests),
-            ("reshards", "Splits, merges and rolls begun in the whole cluster", self.vitals.reshards_begun),
+            ("reshards", "Splits, merges and rolls begun in the whole cluster", self.metrics.reshards_begun),
             ("wal_syncs", "Synced writes to the write-ahead log", disk.wal_syncs),
             ("wal_written_bytes", "Bytes written to the write-ahead log", disk.wal_bytes),
             ("file_written_bytes", "Bytes written to any other file", disk.file_bytes),
@@ -93,30 +93,34 @@ impl Figures {
     }
 
     fn gauges(&self) -> impl IntoIterator<Item = (&str, &str, usize)> {
-        let vitals = self.vitals;
+        let metrics = self.metrics;
         [
-            ("ready", "Whether this node is in a cluster and not stopping", vitals.is_ready.into()),
-            ("controller", "Whether it leads the metadata group", vitals.is_controller.into()),
-            ("disk_full", "Whether its disk has no room for records", vitals.is_disk_full.into()),
-            ("strained", "Whether it is short of processor time", vitals.is_strained.into()),
-            ("map_index", "How far its copy of the cluster map has got", vitals.map_index as usize),
-            ("open_partitions", "The whole cluster's open partitions, by that map", vitals.open_partitions),
-            ("pending_reshards", "The whole cluster's unfinished reshards", vitals.pending_reshards),
-            ("open_replicas", "Its replicas of partitions that are not files yet", vitals.replicas),
-            ("sealed_files", "The sealed partitions that it holds", vitals.sealed_files),
-            ("lacking_files", "The files that it has yet to fetch or mend", vitals.lacking_files),
-            ("leading_groups", "The Raft groups that it leads", vitals.leading),
-            ("leaderless_groups", "Its Raft groups that know of no leader", vitals.leaderless),
-            ("recovering_groups", "Its Raft groups that are catching up after a start", vitals.recovering),
+            ("ready", "Whether this node is in a cluster and not stopping", metrics.is_ready.into()),
+            ("controller", "Whether it leads the metadata group", metrics.is_controller.into()),
+            ("disk_full", "Whether its disk has no room for records", metrics.is_disk_full.into()),
+            ("overloaded", "Whether it is short of processor time", metrics.is_overloaded.into()),
+            ("map_index", "How far its copy of the cluster map has got", metrics.map_index as usize),
+            ("open_partitions", "The whole cluster's open partitions, by that map", metrics.open_partitions),
+            ("pending_reshards", "The whole cluster's unfinished reshards", metrics.pending_reshards),
+            ("open_replicas", "Its replicas of partitions that are not files yet", metrics.replicas),
+            ("sealed_files", "The sealed partitions that it holds", metrics.sealed_files),
+            ("lacking_files", "The files that it has yet to fetch or repair", metrics.lacking_files),
+            ("leading_groups", "The Raft groups that it leads", metrics.leading),
+            ("leaderless_groups", "Its Raft groups that know of no leader", metrics.leaderless),
+            ("recovering_groups", "Its Raft groups that are catching up after a start", metrics.recovering),
             ("connections", "Its connections, other than HTTP", self.connections),
-            ("clients", "Its connections to clients", vitals.clients),
-            ("peers", "The nodes that it is connected to", vitals.peers),
-            ("subscriptions", "Its readers' subscriptions", vitals.subscriptions),
-            ("buffered_bytes", "Memory held by records on their way to peers or disk", vitals.buffered_bytes),
-            ("key_table_bytes", "Memory held by the keys that have a key_seq", vitals.key_table_bytes),
-            ("key_table_limit_bytes", "How far that may grow", vitals.key_table_limit_bytes),
-            ("refusing_new_keys", "Whether it has got there", vitals.refuses_new_keys.into()),
-            ("producer_table_bytes", "Memory held by producers' sessions", vitals.producer_table_bytes),
+            ("clients", "Its connections to clients", metrics.clients),
+            ("peers", "The nodes that it is connected to", metrics.peers),
+            ("subscriptions", "Its readers' subscriptions", metrics.subscriptions),
+            (
+                "buffered_bytes",
+                "Memory held by records on their way to peers or disk",
+                metrics.buffered_bytes,
+            ),
+            ("key_table_bytes", "Memory held by the keys that have a key_seq", metrics.key_table_bytes),
+            ("key_table_limit_bytes", "How far that may grow", metrics.key_table_limit_bytes),
+            ("refusing_new_keys", "Whether it has got there", metrics.refuses_new_keys.into()),
+            ("producer_table_bytes", "Memory held by producers' sessions", metrics.producer_table_bytes),
         ]
     }
 }

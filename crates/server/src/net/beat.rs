@@ -18,7 +18,7 @@ const OFFBEAT_PERCENT: u32 = 60;
 /// How much of a period a node waits for the writes that the others have passed on.
 const RELAYING_PERCENT: u32 = 20;
 /// How long active clients are counted before the period is reconsidered.
-const CENSUS_TIME: Duration = Duration::from_millis(250);
+const COUNT_TIME: Duration = Duration::from_millis(250);
 
 pub(super) struct Beat {
     longest: Duration,
@@ -31,8 +31,8 @@ pub(super) struct Beat {
     /// The last beat, in periods since the Unix epoch.
     last_beat: u128,
     /// Numbers the present count, so that each client is counted once.
-    census: u32,
-    census_ends_at: Instant,
+    count: u32,
+    count_ends_at: Instant,
     active_clients: u32,
 }
 
@@ -53,8 +53,8 @@ impl Beat {
             lull_at: Instant(0),
             owes_offbeat: false,
             last_beat: 0,
-            census: 1,
-            census_ends_at: Instant(0),
+            count: 1,
+            count_ends_at: Instant(0),
             active_clients: 0,
         }
     }
@@ -69,16 +69,16 @@ impl Beat {
 
     /// Counts a client that is being read or written, unless `counted_in` shows that it has been.
     pub fn count(&mut self, counted_in: &mut u32) {
-        self.active_clients += u32::from(std::mem::replace(counted_in, self.census) != self.census);
+        self.active_clients += u32::from(std::mem::replace(counted_in, self.count) != self.count);
     }
 
     /// Fits the period to the crowd. Periods halve, so that nodes with different ones still share beats.
     pub fn adapt(&mut self, now: Instant) {
-        if now >= self.census_ends_at {
+        if now >= self.count_ends_at {
             let justified = PERIOD_PER_CLIENT * std::mem::take(&mut self.active_clients);
             let mut periods = [1, 2, 4].into_iter().map(|divisor| self.longest / divisor);
             self.period = periods.find(|period| *period <= justified).unwrap_or_default();
-            (self.census, self.census_ends_at) = (self.census.wrapping_add(1), now + CENSUS_TIME);
+            (self.count, self.count_ends_at) = (self.count.wrapping_add(1), now + COUNT_TIME);
         }
     }
 

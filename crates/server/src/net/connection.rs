@@ -7,9 +7,9 @@ use tidelog_protocol::inbox::Inbox;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{CredentialId, Instant};
 
-use super::couriers::Loan;
 use super::outbox::Outbox;
 use super::transport::{ReadBuffers, Transport};
+use super::writer_threads::WriteJob;
 
 /// A client that leaves this much unread is not listened to until it has caught up.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
@@ -58,7 +58,7 @@ pub(super) struct Connection {
     pub is_held: bool,
     /// What it has to send must not wait for one.
     pub is_hurried: bool,
-    /// What a courier is sending for it. Nothing else may be written until that is back.
+    /// What a writer thread is sending for it. Nothing else may be written until that is back.
     pub lent_bytes: usize,
     /// The last of the beat's counts that it was active in.
     pub counted_in: u32,
@@ -129,8 +129,8 @@ impl Connection {
         is_due && self.party == Party::Client
     }
 
-    /// Packs all that it has to send for a courier, if one could send it.
-    pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<Loan>> {
+    /// Packs all that it has to send for a writer thread, if one could send it.
+    pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<WriteJob>> {
         let is_free = self.writable && self.lent_bytes == 0;
         let Some(transport) = self.transport.as_mut().filter(|it| is_free && it.is_flushed()) else {
             return Ok(None);
@@ -138,10 +138,10 @@ impl Connection {
         let Some(bytes) = self.outbox.take() else { return Ok(None) };
         let (socket, bytes) = transport.pack(bytes)?;
         self.lent_bytes = bytes.len();
-        Ok(Some(Loan { conn, socket, bytes }))
+        Ok(Some(WriteJob { conn, socket, bytes }))
     }
 
-    /// Its loan has come back, holding `unsent`. Says how large it was.
+    /// Its write job has come back, holding `unsent`. Says how large it was.
     pub fn take_back(&mut self, unsent: Vec<u8>) -> usize {
         if let Some(transport) = self.transport.as_mut().filter(|_| !unsent.is_empty()) {
             transport.take_back(unsent);

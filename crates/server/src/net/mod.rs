@@ -3,18 +3,17 @@
 //! System calls are the cost, so a turn makes at most one read and one write for each ready connection,
 //! and none for the others. Every read lands in one shared buffer, and an idle connection holds none.
 //!
-//! What a turn reads is bounded by a [`Ration`]. A crowd of clients is served on a [`Beat`].
+//! What a turn reads is bounded by a [`ReadBudget`]. A crowd of clients is served on a [`Beat`].
 
 mod beat;
 mod connection;
-mod couriers;
 mod crowd;
 mod delivery;
 mod door;
 mod listener;
 mod nonblocking;
 mod outbox;
-mod ration;
+mod read_budget;
 mod receiving;
 mod resolver;
 mod sending;
@@ -23,6 +22,7 @@ mod table;
 mod tests;
 mod tls;
 mod transport;
+mod writer_threads;
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
@@ -37,17 +37,17 @@ use crate::mailbox::MAIL;
 use beat::Beat;
 use crowd::{CROWD, Crowd};
 use door::{DOOR, Door};
-use ration::Ration;
+use read_budget::ReadBudget;
 use receiving::NODE_SLICE_BYTES;
 use table::Table;
 use transport::ReadBuffers;
 
 pub(crate) use beat::Stroke;
-pub(crate) use couriers::Couriers;
 pub(crate) use door::Limits;
 pub(crate) use listener::listen;
 pub(crate) use resolver::{Resolver, resolve};
 pub(crate) use tls::Keys;
+pub(crate) use writer_threads::WriterThreads;
 
 const EVENTS_PER_TURN: usize = 2048;
 
@@ -76,12 +76,12 @@ pub(crate) struct Sockets {
     /// Clients whose answers wait for the next stroke.
     held: Vec<ConnId>,
     answers_are_due: bool,
-    couriers: Couriers,
+    writer_threads: WriterThreads,
     door: Door,
     table: Table,
     buffers: ReadBuffers,
     relieved: bool,
-    pub ration: Ration,
+    pub read_budget: ReadBudget,
 }
 
 impl Sockets {
@@ -89,7 +89,7 @@ impl Sockets {
         poll: Poll,
         listener: TcpListener,
         resolver: Resolver,
-        couriers: Couriers,
+        writer_threads: WriterThreads,
         limits: Limits,
         keys: Option<Keys>,
         longest_beat: Duration,
@@ -103,11 +103,11 @@ impl Sockets {
             beat: Beat::new(longest_beat),
             held: Vec::new(),
             answers_are_due: false,
-            couriers,
+            writer_threads,
             events: Events::with_capacity(EVENTS_PER_TURN),
             buffers: ReadBuffers { wire: vec![0; NODE_SLICE_BYTES], decrypted: Vec::new() },
             relieved: false,
-            ration: Ration::default(),
+            read_budget: ReadBudget::default(),
         })
     }
 

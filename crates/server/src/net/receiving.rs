@@ -37,7 +37,7 @@ impl Sockets {
     fn hear_nodes(&mut self, now: Now, service: &mut impl Service) {
         for _ in 0..self.table.readable_nodes.len() {
             let Some(conn) = self.table.readable_nodes.pop_front() else { return };
-            self.hear(now, conn, self.ration.of(NODE_SLICE_BYTES), service);
+            self.hear(now, conn, self.read_budget.of(NODE_SLICE_BYTES), service);
         }
     }
 
@@ -49,8 +49,9 @@ impl Sockets {
         let mut spent_bytes = 0;
         for _ in 0..waiting {
             let Some(conn) = self.table.readable_clients.pop_front() else { return };
-            spent_bytes += self.hear(now, conn, self.ration.of(slice_bytes), service).max(READ_COST_BYTES);
-            if spent_bytes >= self.ration.of(CLIENT_BYTES_PER_TURN) {
+            spent_bytes +=
+                self.hear(now, conn, self.read_budget.of(slice_bytes), service).max(READ_COST_BYTES);
+            if spent_bytes >= self.read_budget.of(CLIENT_BYTES_PER_TURN) {
                 return;
             }
         }

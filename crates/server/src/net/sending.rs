@@ -1,4 +1,4 @@
-//! Sending what a turn has produced. Nodes and readers get theirs at once. Receipts come back from the leaders
+//! Sending what a turn has produced. Nodes and readers get theirs at once. Acks come back from the leaders
 //! in dribs and drabs, and a send is dear, so a crowd's wait for the next stroke of the beat.
 
 use std::io;
@@ -7,7 +7,7 @@ use tidelog_protocol::net::{ConnId, Network};
 
 use super::Sockets;
 use super::connection::Party;
-use super::couriers::{Loan, MIN_LOANS};
+use super::writer_threads::{MIN_WRITE_JOBS, WriteJob};
 
 /// This much is sent without waiting for a stroke. The endpoint then gets another turn, as it may have been
 /// holding back.
@@ -17,7 +17,7 @@ impl Sockets {
     /// Writes at most once to each connection.
     pub fn flush(&mut self) -> io::Result<()> {
         self.relieved = false;
-        self.take_back_loans();
+        self.take_back_write_jobs();
         let (mut to_write, mut clients) = (std::mem::take(&mut self.table.to_write), Vec::new());
         for conn in to_write.drain(..) {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
@@ -55,28 +55,28 @@ impl Sockets {
     }
 
     fn write_to_clients(&mut self, clients: Vec<ConnId>) -> io::Result<()> {
-        let use_couriers = clients.len() >= MIN_LOANS && self.couriers.are_available();
-        let mut loans = Vec::new();
+        let use_writer_threads = clients.len() >= MIN_WRITE_JOBS && self.writer_threads.are_available();
+        let mut write_jobs = Vec::new();
         for conn in clients {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.is_held = false;
-            match if use_couriers { connection.lend(conn) } else { Ok(None) } {
-                Ok(Some(loan)) => loans.push(loan),
+            match if use_writer_threads { connection.lend(conn) } else { Ok(None) } {
+                Ok(Some(write_job)) => write_jobs.push(write_job),
                 Ok(None) => self.write(conn),
                 Err(error) => self.table.fail(conn, &error),
             }
         }
-        self.couriers.dispatch(loans)
+        self.writer_threads.dispatch(write_jobs)
     }
 
-    fn take_back_loans(&mut self) {
-        for Loan { conn, bytes, .. } in self.couriers.returns() {
+    fn take_back_write_jobs(&mut self) {
+        for WriteJob { conn, bytes, .. } in self.writer_threads.returns() {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             let was_all_sent = bytes.is_empty();
             self.table.traffic.sent_bytes += connection.take_back(bytes) as u64;
             if !was_all_sent {
                 // Only the loop's own write may decide that the socket is full. The event that says it has
-                // room again could have come and gone while the loan was on its way back.
+                // room again could have come and gone while the write job was on its way back.
                 self.write(conn);
             } else if connection.backlog() > 0 {
                 self.table.hurry(conn);

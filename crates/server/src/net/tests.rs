@@ -65,10 +65,10 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<Conn
         let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { closed });
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (mailbox, _) = Mailbox::<()>::new(poll.registry()).unwrap();
-        let (resolver, couriers) =
-            (Resolver::new(runtime.handle().clone(), &mailbox), Couriers::new(&mailbox));
+        let (resolver, writer_threads) =
+            (Resolver::new(runtime.handle().clone(), &mailbox), WriterThreads::new(&mailbox));
         let mut sockets =
-            Sockets::new(poll, listener, resolver, couriers, limits, None, Duration::from_millis(12))
+            Sockets::new(poll, listener, resolver, writer_threads, limits, None, Duration::from_millis(12))
                 .unwrap();
         loop {
             sockets.wait(&clock, Instant::NEVER).unwrap();
@@ -141,7 +141,7 @@ fn a_client_hears_from_the_node_while_its_frame_trickles_in() {
     client.shutdown(Shutdown::Both).unwrap();
 }
 
-/// Mostly small enough for a courier, and now and then too large to wait for the beat.
+/// Mostly small enough for a writer thread, and now and then too large to wait for the beat.
 fn crowd_body(client: usize, round: usize) -> Vec<u8> {
     let bytes = [9, 200, 3_000, 70, 24_000, 1, 11_000][(client + round) % 7];
     let bytes = if (client + round).is_multiple_of(61) { 150_000 } else { bytes };
@@ -154,7 +154,7 @@ fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
     const CLIENTS: usize = 160;
     const ROUNDS: usize = 150;
     let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
-    // Accepted sockets inherit this, so that they fill in the middle of a courier's loan.
+    // Accepted sockets inherit this, so that they fill in the middle of a writer thread's write job.
     socket2::SockRef::from(&listener).set_send_buffer_size(64 << 10).unwrap();
     let limits = Limits { connections: 1000, connections_for_clients: 1000, ..ROOMY };
     let (address, closures) = serve_on(listener, limits);
@@ -181,15 +181,15 @@ fn a_crowd_gets_every_byte_in_order_while_some_stop_reading_and_some_leave() {
     assert!(closures.try_recv().is_err(), "one of the crowd was closed");
 }
 
-/// A crowd seldom catches a loan on its way, so this plays the courier.
-fn half_send_a_loan(connection: &mut Connection) {
+/// A crowd seldom catches a write job on its way, so this plays the writer thread.
+fn half_send_a_write_job(connection: &mut Connection) {
     connection.outbox.buffer().extend(b"first ");
-    let mut loan = connection.lend(ConnId(1)).unwrap().unwrap();
+    let mut write_job = connection.lend(ConnId(1)).unwrap().unwrap();
     connection.outbox.buffer().extend(b"second");
     assert!(connection.lend(ConnId(1)).unwrap().is_none());
     assert_eq!(connection.write().unwrap(), 0);
-    let unsent = loan.bytes.split_off(3);
-    (&*loan.socket).write_all(&loan.bytes).unwrap();
+    let unsent = write_job.bytes.split_off(3);
+    (&*write_job.socket).write_all(&write_job.bytes).unwrap();
     connection.take_back(unsent);
     assert!(connection.lend(ConnId(1)).unwrap().is_none());
     connection.write().unwrap();
@@ -211,14 +211,14 @@ fn read_twelve_bytes(mut stream: impl Read) -> [u8; 12] {
 }
 
 #[test]
-fn nothing_overtakes_a_loan_that_is_out_or_has_come_back_half_sent() {
+fn nothing_overtakes_a_write_job_that_is_out_or_has_come_back_half_sent() {
     let (client, mut connection) = connected(None);
-    half_send_a_loan(&mut connection);
+    half_send_a_write_job(&mut connection);
     assert_eq!(&read_twelve_bytes(client), b"first second");
 }
 
 #[test]
-fn a_loan_that_has_come_back_half_sent_is_not_encrypted_twice() {
+fn a_write_job_that_has_come_back_half_sent_is_not_encrypted_twice() {
     let authority = Authority::generate().unwrap();
     let keys = Keys::new(&authority.issue("127.0.0.1").unwrap()).unwrap();
     let (socket, mut connection) = connected(Some(keys.accept().unwrap()));
@@ -229,7 +229,7 @@ fn a_loan_that_has_come_back_half_sent_is_not_encrypted_twice() {
         connection.read(Instant(0), &mut buffers, 4096).unwrap();
         connection.write().unwrap();
     }
-    half_send_a_loan(&mut connection);
+    half_send_a_write_job(&mut connection);
     assert_eq!(&client.join().unwrap(), b"first second");
 }
 

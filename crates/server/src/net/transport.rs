@@ -20,7 +20,7 @@ const TLS_OVERHEAD_BYTES: usize = 32;
 pub(super) struct Transport {
     socket: Arc<TcpStream>,
     session: Option<Box<Session>>,
-    /// What a courier brought back. It is ready for the wire, and nothing may overtake it.
+    /// What a writer thread brought back. It is ready for the wire, and nothing may overtake it.
     returned: Vec<u8>,
 }
 

@@ -36,7 +36,7 @@ pub(crate) struct Known {
 pub(crate) struct Lineage {
     /// The most advanced map that any node has had.
     pub map: Map,
-    /// Of the metadata group or of a ledger, since the founding.
+    /// Of the metadata group or of a coordinator shard, since the bootstrap.
     pub have_voters_changed: bool,
     /// The operator has asked for a forced seal.
     pub is_force_allowed: bool,
@@ -57,8 +57,9 @@ impl Lineage {
         let agrees = *self.digests.entry(map.index()).or_insert(digest) == digest;
         require!(Agreement, agrees, "there are two different maps at index {}", map.index());
         if map.index() > self.map.index() {
-            let are_same = (self.map.voters(), self.map.ledgers()) == (map.voters(), map.ledgers());
-            self.have_voters_changed |= !are_same && self.map.founding().is_some();
+            let are_same = (self.map.voters(), self.map.coordinator_shards())
+                == (map.voters(), map.coordinator_shards());
+            self.have_voters_changed |= !are_same && self.map.bootstrap().is_some();
             self.map = map.clone();
             let ids = (1..).map(PartitionId).take_while(|id| map.standing(*id) != Standing::Unborn);
             ids.into_iter().try_for_each(|id| self.update(now, id, map))?;

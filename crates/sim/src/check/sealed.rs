@@ -55,7 +55,7 @@ impl Checker {
         Ok(())
     }
 
-    /// The map's outcome of each reshard is the decider's.
+    /// The map's outcome of each reshard is the coordinator's.
     pub(super) fn check_outcomes(&self) -> Checked {
         for known in self.lineage.iter() {
             let id = known.partition.id;

@@ -118,9 +118,9 @@ impl Net {
         self.cuts.insert((from, to));
     }
 
-    /// Mends the links that `is_mended` picks.
-    pub fn mend(&mut self, is_mended: impl Fn(Host, Host) -> bool) {
-        self.cuts.retain(|&(from, to)| !is_mended(from, to));
+    /// Reconnects the links that `is_reconnected` picks.
+    pub fn reconnect(&mut self, is_reconnected: impl Fn(Host, Host) -> bool) {
+        self.cuts.retain(|&(from, to)| !is_reconnected(from, to));
     }
 
     pub fn process_started(&mut self, host: Host) {

@@ -24,7 +24,7 @@ enum Plan {
     Ruin(usize, MemoryDisk),
     /// A rollback that leaves no trace is promised to be safe only under the strict setting. That setting
     /// in turn waits for every member after a start, so under it no incarnation may be lost.
-    /// Nor may a seat, since a voter without any log answers nobody, so this ends if the voters change.
+    /// Nor may a membership, since a voter without any log answers nobody, so this ends if the voters change.
     RollBack(usize, MemoryDisk),
 }
 
@@ -75,7 +75,7 @@ fn ruin(world: &mut World, node: usize, backup: &mut MemoryDisk, random: &mut Ra
     match random.random_range(0..10) {
         0..2 => {
             // To bring the old incarnation back would be to lose the new one, and a group may count both.
-            let mut voters = world.map().ledgers().iter().flatten().chain(world.map().voters());
+            let mut voters = world.map().coordinator_shards().iter().flatten().chain(world.map().voters());
             if voters.any(|voter| world.node_of(*voter) == Some(node)) {
                 *backup = MemoryDisk::new();
             }

@@ -1,6 +1,6 @@
 //! One seed's run: a cluster, a workload and a storm of faults, all drawn from the seed.
 //!
-//! 1. A cluster is founded.
+//! 1. A cluster is bootstrapped.
 //! 2. The [`workload`] and the [`nemesis`] act in turn, for some seconds.
 //! 3. Only [majorities] are healed, and writes must resume within five seconds.
 //! 4. Everything is healed, and everything must be answered, delivered and repaired.
@@ -48,11 +48,11 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     let mut random = Random::seed_from_u64(seed);
     let setup = Setup::draw(&mut random);
     let nodes = random.one_of([1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7]);
-    let founders = if nodes >= 5 && random.chance(0.4) { 5 } else { nodes.min(3) };
-    tracing::info!("{nodes} nodes, {founders} founders, {setup:?}");
+    let bootstrap_nodes = if nodes >= 5 && random.chance(0.4) { 5 } else { nodes.min(3) };
+    tracing::info!("{nodes} nodes, {bootstrap_nodes} bootstrap nodes, {setup:?}");
 
     let mut world = World::new(setup.clone(), random.random());
-    world.found(nodes, founders)?;
+    world.bootstrap(nodes, bootstrap_nodes)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
     let mut nemesis = Nemesis::new(&mut world, bad_disks, random.fork());
@@ -71,7 +71,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     workload::end_drains(&mut world)?;
     world.settle()?;
     let can_spare_one =
-        workload.replicas >= 3 && world.nodes().len() > founders.max(workload.replicas.into());
+        workload.replicas >= 3 && world.nodes().len() > bootstrap_nodes.max(workload.replicas.into());
     if can_spare_one && !setup.config.strict_recovery && random.chance(0.15) {
         world.scrap(random.one_of(world.nodes()));
         majorities::demand_writes_now(&mut world, &workload, &mut random)?;

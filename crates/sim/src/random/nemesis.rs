@@ -81,7 +81,7 @@ enum Event {
     Ambush(usize),
     Start(usize),
     Resume(Host),
-    Mend(Vec<Host>, Vec<Host>),
+    Reconnect(Vec<Host>, Vec<Host>),
     RepairDisk(usize),
     /// The second half of a betrayal, with the node that has fallen behind.
     Betray(usize),
@@ -143,7 +143,7 @@ impl Nemesis {
                 Event::Start(node) => self.restart(world, node)?,
                 Event::Betray(laggard) => self.betray(world, laggard)?,
                 Event::Resume(host) => world.resume(host),
-                Event::Mend(one, other) => world.mend(&one, &other),
+                Event::Reconnect(one, other) => world.reconnect(&one, &other),
                 Event::RepairDisk(node) => {
                     world.repair_disk(node);
                     world.start(node)?;
@@ -233,7 +233,7 @@ impl Nemesis {
             1 => world.cut_one_way(&other, &one),
             _ => world.cut(&one, &other),
         }
-        Event::Mend(one, other)
+        Event::Reconnect(one, other)
     }
 
     fn restart(&mut self, world: &mut World, node: usize) -> Checked {

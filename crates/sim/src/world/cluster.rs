@@ -1,11 +1,11 @@
-//! Founding a cluster, administering it, and looking into its nodes.
+//! Bootstrapping a cluster, administering it, and looking into its nodes.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::ReaderOptions;
-use tidelog_client::machine::founding_for;
+use tidelog_client::machine::bootstrap_for;
 use tidelog_control::Map;
 use tidelog_node::{Config, Node};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
@@ -22,26 +22,26 @@ use crate::{Glimpse, Host, broken, require};
 const RECOVERY_TIME: Duration = secs(30);
 
 impl World {
-    /// Starts `nodes` nodes, founds a cluster of the first `founders`, and waits for the rest to join.
-    pub fn found(&mut self, nodes: usize, founders: usize) -> Checked {
+    /// Starts `nodes` nodes, bootstraps a cluster of the first `bootstrap_nodes`, and waits for the rest to join.
+    pub fn bootstrap(&mut self, nodes: usize, bootstrap_nodes: usize) -> Checked {
         for _ in 0..nodes {
-            self.add_node(founders)?;
+            self.add_node(bootstrap_nodes)?;
         }
         let mut identities = Vec::new();
-        for node in 0..founders {
-            self.seat_operator(Some(node));
+        for node in 0..bootstrap_nodes {
+            self.connect_operator(Some(node));
             let Ok(Response::Identify(identity)) = self.ask(Request::Identify)? else {
                 broken!(Sanity, "n{node} does not say who it is");
             };
             identities.push(identity);
         }
-        let founding = founding_for(&identities).expect("none of them is in a cluster");
-        for node in 0..founders {
-            self.seat_operator(Some(node));
-            let answer = self.ask(Request::Found(founding.clone()))?;
-            require!(Sanity, answer.is_ok(), "n{node} does not found the cluster: {answer:?}");
+        let bootstrap = bootstrap_for(&identities).expect("none of them is in a cluster");
+        for node in 0..bootstrap_nodes {
+            self.connect_operator(Some(node));
+            let answer = self.ask(Request::Bootstrap(bootstrap.clone()))?;
+            require!(Sanity, answer.is_ok(), "n{node} does not bootstrap the cluster: {answer:?}");
         }
-        self.seat_operator(None);
+        self.connect_operator(None);
         let has_joined =
             |world: &Self| world.map().nodes().filter(|node| node.boot_since > 0).count() == nodes;
         require!(Recovery, self.run_until(RECOVERY_TIME, has_joined)?, "some node never joins");

@@ -22,7 +22,7 @@ impl World {
         self.sealed_partitions().into_iter().find_map(|id| self.file_trouble(id))
     }
 
-    /// Replicas mend each other byte for byte, so every holder must come to have the very same file.
+    /// Replicas repair each other byte for byte, so every holder must come to have the very same file.
     pub(super) fn file_trouble(&self, id: PartitionId) -> Option<String> {
         let Standing::Sealed(partition) = self.map().standing(id) else { return None };
         let holders = partition.replicas.iter().filter_map(|holder| self.node_of(*holder));

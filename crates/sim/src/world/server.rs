@@ -183,7 +183,7 @@ impl World {
         drop(sockets);
         process.turn_ends_at = moment.real + took;
         if took >= LONG_TURN {
-            process.node.on_strain(took);
+            process.node.on_overload(took);
         }
         process.begin_jobs(
             moment.real,

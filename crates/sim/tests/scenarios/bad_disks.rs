@@ -23,7 +23,9 @@ impl Kept {
         match self {
             Self::Records => P1.into(),
             Self::Metadata => METADATA,
-            Self::GroupState => LogId::Ledger(reset_group(s).shard(s.map().ledgers().len() as u32)),
+            Self::GroupState => {
+                LogId::CoordinatorShard(reset_group(s).shard(s.map().coordinator_shards().len() as u32))
+            }
         }
     }
 
@@ -46,7 +48,7 @@ fn reset_group(s: &Stage) -> GroupRequest {
 
 /// What `c` knows of the writes that `b` has forgotten.
 #[derive(Clone, Copy)]
-enum Witness {
+enum Observer {
     /// It was down.
     None,
     /// It missed the entries, but has heard from `b` since.
@@ -54,11 +56,11 @@ enum Witness {
 }
 
 /// Leaves `a` dead, `c` running, and `b` with an old disk and yet to start.
-fn roll_back(s: &mut Stage, kept: Kept, how: Restoration, witness: Witness) -> [usize; 3] {
+fn roll_back(s: &mut Stage, kept: Kept, how: Restoration, observer: Observer) -> [usize; 3] {
     let log = kept.log(s);
     let [a, b, c] = s.members(log);
     let lag = s.hold(appends(log).to(c));
-    if let Witness::None = witness {
+    if let Observer::None = observer {
         s.kill(c);
     }
     let backup = s.back_up(b);
@@ -85,7 +87,7 @@ fn refuses_without(s: &mut Stage, a: usize, kept: Kept) {
 fn a_copied_folder_does_not_elect_a_laggard() {
     for kept in EVERY_KIND {
         Scenario::of(3, 1).reaches("demoted replica caught up").play(|s| {
-            let [a, b, _] = roll_back(s, kept, Restoration::Files, Witness::None);
+            let [a, b, _] = roll_back(s, kept, Restoration::Files, Observer::None);
             s.start(b);
             refuses_without(s, a, kept);
         });
@@ -96,7 +98,7 @@ fn a_copied_folder_does_not_elect_a_laggard() {
 fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
     for kept in EVERY_KIND {
         Scenario::of(3, 1).play(|s| {
-            let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Witness::Lagging);
+            let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Observer::Lagging);
             s.start(b);
             refuses_without(s, a, kept);
         });
@@ -106,7 +108,7 @@ fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
 #[test]
 fn an_exposed_disk_loses_power_before_it_has_noted_that() {
     Scenario::of(3, 1).play(|s| {
-        let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Witness::Lagging);
+        let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Observer::Lagging);
         s.start(b);
         s.stall_disk(b, ms(500));
         s.wait(ms(400));
@@ -117,14 +119,14 @@ fn an_exposed_disk_loses_power_before_it_has_noted_that() {
 }
 
 #[test]
-fn a_witness_comes_forward_after_the_rollback_has_been_made_good() {
+fn an_observer_comes_forward_after_the_rollback_has_been_made_good() {
     Scenario::of(4, 1).with_stream(|stream| stream.replicas = 3).play(|s| {
         let [a, b, c] = s.members(P1);
-        let (witness, backup) = (s.outsider(P1), s.back_up(b));
+        let (observer, backup) = (s.outsider(P1), s.back_up(b));
         s.save(Van(1));
         s.create("more");
         s.wait(secs(3));
-        s.kill(witness);
+        s.kill(observer);
         s.restore(b, &backup, Restoration::Blocks);
         s.start(b);
         s.wait(secs(1));
@@ -132,7 +134,7 @@ fn a_witness_comes_forward_after_the_rollback_has_been_made_good() {
         s.start(b);
         s.wait(secs(1));
         s.cut_power(a);
-        s.start(witness);
+        s.start(observer);
         s.wait(secs(1));
         s.kill(c);
         s.start(c);
@@ -141,14 +143,14 @@ fn a_witness_comes_forward_after_the_rollback_has_been_made_good() {
 }
 
 #[test]
-fn a_witness_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
+fn an_observer_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
     Scenario::of(8, 1).play(|s| {
         let [b, a, _] = s.members(P1);
-        let (witness, backup) = (s.outsider(P1), s.back_up(b));
-        s.write_through(witness);
+        let (observer, backup) = (s.outsider(P1), s.back_up(b));
+        s.write_through(observer);
         s.save(Van(1));
         s.wait(secs(3));
-        s.kill(witness);
+        s.kill(observer);
         s.write_through(a);
         for is_rolled_back in [false, true, false] {
             s.kill(b);
@@ -159,10 +161,10 @@ fn a_witness_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
             s.save(Van(1));
             s.wait(secs(2));
         }
-        s.start(witness);
+        s.start(observer);
         s.wait(secs(4));
         s.cut_power(a);
-        s.write_through(witness);
+        s.write_through(observer);
         s.save(Van(1));
     });
 }
@@ -204,7 +206,7 @@ fn an_old_disk_has_never_heard_of_the_partition() {
 #[test]
 fn a_rollback_that_leaves_no_trace_loses_a_record() {
     Scenario::of(3, 1).play_and_break(Promise::Agreement, |s| {
-        let [_, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Witness::None);
+        let [_, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Observer::None);
         s.start(b);
         s.save(Van(1));
     });
@@ -214,7 +216,7 @@ fn a_rollback_that_leaves_no_trace_loses_a_record() {
 fn strict_recovery_survives_a_rollback_that_leaves_no_trace() {
     for kept in EVERY_KIND {
         Scenario::of(3, 1).with_nodes(|node| node.strict_recovery = true).play(|s| {
-            let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Witness::None);
+            let [a, b, _] = roll_back(s, kept, Restoration::Blocks, Observer::None);
             s.start(b);
             refuses_without(s, a, kept);
         });
@@ -222,7 +224,7 @@ fn strict_recovery_survives_a_rollback_that_leaves_no_trace() {
 }
 
 #[test]
-fn the_only_witness_restarts_and_forgets() {
+fn the_only_observer_restarts_and_forgets() {
     Scenario::of(3, 1).play(|s| {
         let [a, b, c] = s.members(P1);
         s.kill(c);
@@ -232,7 +234,8 @@ fn the_only_witness_restarts_and_forgets() {
         s.restore(b, &backup, Restoration::Blocks);
 
         // Only `c` gets to ask for votes.
-        let candidacies = s.hold(raft_to(Purpose::Stand, P1).from(a).or(raft_to(Purpose::Stand, P1).from(b)));
+        let candidacies =
+            s.hold(raft_to(Purpose::Campaign, P1).from(a).or(raft_to(Purpose::Campaign, P1).from(b)));
         s.cut(&[Host::Node(a)], &[Host::Node(c)]);
         [a, b, c].into_iter().for_each(|node| s.start(node));
         s.wait(secs(3));
@@ -241,7 +244,7 @@ fn the_only_witness_restarts_and_forgets() {
     });
 }
 
-/// Its word is the only evidence, since it has restarted and forgotten `b`'s marks.
+/// Its word is the only evidence, since it has restarted and forgotten `b`'s watermarks.
 #[test]
 fn a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
@@ -321,7 +324,7 @@ fn an_old_disk_meets_the_leader_that_it_helped_to_depose() {
         s.cut_power(c);
         s.restore(b, &backup, Restoration::Files);
 
-        s.mend(&[Host::Node(deposed)], &[Host::Node(b)]);
+        s.reconnect(&[Host::Node(deposed)], &[Host::Node(b)]);
         s.hold(raft_to(Purpose::Inquiry, P1));
         s.start(b);
         s.resume(Host::Node(deposed));
@@ -335,7 +338,7 @@ fn an_old_disk_meets_the_leader_that_it_helped_to_depose() {
 fn an_old_disk_is_asked_for_a_second_vote_in_one_term() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
         let [old, a, b, c, d] = s.members(P1);
-        let stand = || raft_to(Purpose::Stand, P1);
+        let stand = || raft_to(Purpose::Campaign, P1);
         s.hold(stand().except(stand().from(a).to(b)).except(stand().from(a).to(d)).except(stand().from(c)));
         s.hold(stand().from(c).to(a).or(stand().from(c).to(d)).or(appends(P1).from(c).to(a)));
         let (second_candidacy, last_vote) =

@@ -45,22 +45,22 @@ fn a_leader_hands_over_while_every_disk_is_slow() {
         s.slow_all_disks(ms(300));
         s.start_traffic();
         s.wait(secs(3));
-        let second_tries = s.count(raft_to(Purpose::TrialVote, P1));
+        let second_tries = s.count(raft_to(Purpose::PreVote, P1));
         s.shut_down(leader);
         let has_successor = |world: &World| world.leader_of(P1.into()).is_some_and(|it| it != leader);
         let is_smooth = s.comes_true(ms(300) * 9, has_successor) && second_tries.get() == 0;
-        s.expect(Promise::Majority, is_smooth, "the handover has failed");
+        s.expect(Promise::Majority, is_smooth, "the leadership transfer has failed");
         s.slow_all_disks(ms(1));
     });
 }
 
 #[test]
-fn every_handover_to_one_node_fails() {
+fn every_leader_transfer_to_one_node_fails() {
     Scenario::of(3, 3).play(|s| {
         let idle = restart_a_leader(s);
         let acks = PARTITIONS.map(|id| s.hold(acks(id).from(idle)));
         s.save_everywhere();
-        let orders = s.count(Mail::about(|gist| matches!(gist, Gist::HandOver)));
+        let orders = s.count(Mail::about(|gist| matches!(gist, Gist::TransferLeadership)));
         s.wait(secs(50));
         // The controller's orders to its own node are not seen.
         s.assume(orders.get() > 0);

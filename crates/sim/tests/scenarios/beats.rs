@@ -10,8 +10,8 @@ const BEAT: Duration = Duration::from_millis(150);
 #[test]
 fn a_trickle_of_writes_makes_an_entry_a_beat() {
     Scenario::of(4, 1).with_beat(BEAT).reaches("write waited for the beat").play(|s| {
-        let (home, leader) = (s.outsider(P1), s.leader(P1));
-        s.write_through(home);
+        let (entry_node, leader) = (s.outsider(P1), s.leader(P1));
+        s.write_through(entry_node);
         s.wait(BEAT * 5);
         s.save(Van(0));
         let answers = s.count(acks(P1).to(leader));
@@ -33,10 +33,10 @@ fn a_trickle_of_writes_makes_an_entry_a_beat() {
 #[test]
 fn a_write_that_meets_a_reshard_waits_for_no_beat() {
     Scenario::of(4, 1).with_beat(BEAT).play(|s| {
-        let home = s.outsider(P1);
-        s.write_through(home);
+        let entry_node = s.outsider(P1);
+        s.write_through(entry_node);
         s.wait(BEAT * 5);
-        // Its receipt comes just after a beat, so the next write has most of one to wait.
+        // Its ack comes just after a beat, so the next write has most of one to wait.
         s.save(Van(1));
         let (sent_at, write) = (s.now(), s.send(Van(1)));
         s.wait(ms(5));

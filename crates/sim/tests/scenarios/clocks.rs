@@ -26,8 +26,8 @@ fn expect_it_kept(s: &mut Stage) {
 fn a_controller_whose_clock_is_slow_is_elected_in_mid_reshard() {
     Scenario::of(5, 1).with_stream(keep_for_a_day).play(|s| {
         let [old, slow, _] = s.members(METADATA);
-        let decider = s.leader(P1);
-        s.assume(decider != old && decider != slow);
+        let coordinator = s.leader(P1);
+        s.assume(coordinator != old && coordinator != slow);
         s.skew_clock(Host::Node(slow), -YEAR_MS);
         s.save(Van(1));
         let outcomes = s.hold(outcomes());
@@ -171,16 +171,16 @@ fn a_leader_whose_clock_is_fast_is_one_of_only_two_nodes() {
 }
 
 #[test]
-fn a_verdict_is_lost_and_the_key_expires_before_the_producer_can_ask_again() {
+fn a_status_is_lost_and_the_key_expires_before_the_producer_can_ask_again() {
     Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(2))).play(|s| {
         s.let_keys_expire(secs(2));
-        let [_, home, _] = s.members(P1);
-        s.write_through(home);
+        let [_, entry_node, _] = s.members(P1);
+        s.write_through(entry_node);
         s.save(Van(2));
-        let verdicts = s.hold(answers());
+        let statuses = s.hold(answers());
         let write = s.send(numbered());
         s.wait(secs(8));
-        s.lift(verdicts);
+        s.lift(statuses);
         s.answer_to(write);
     });
 }
@@ -189,14 +189,14 @@ fn a_verdict_is_lost_and_the_key_expires_before_the_producer_can_ask_again() {
 fn the_same_when_expiry_is_then_switched_off_and_the_partition_rolls() {
     Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(2))).play(|s| {
         s.let_keys_expire(secs(2));
-        let [_, home, _] = s.members(P1);
-        s.write_through(home);
+        let [_, entry_node, _] = s.members(P1);
+        s.write_through(entry_node);
         s.save(Van(2));
-        let (verdicts, gateway) = (s.hold(answers()), s.gateway());
+        let (statuses, gateway) = (s.hold(answers()), s.gateway());
         let write = s.send(numbered());
         s.wait(ms(50));
         s.pause(gateway);
-        s.lift(verdicts);
+        s.lift(statuses);
         s.wait(secs(8));
         s.administer(AdminChange::ConfigureStream(STREAM.into(), Default::default()));
         s.rolled(P1);

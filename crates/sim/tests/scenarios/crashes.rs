@@ -1,4 +1,4 @@
-//! Each participant crashes at each step of a split and of a merge, under load.
+//! Each party crashes at each step of a split and of a merge, under load.
 //!
 //! The victim stays down. The reshard must finish or roll back, and writes resume, within five seconds.
 
@@ -6,12 +6,12 @@ use crate::script::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Victim {
-    DecidersLeader,
-    DecidersFollower,
-    PartnersLeader,
+    CoordinatorsLeader,
+    CoordinatorsFollower,
+    ParticipantsLeader,
     ChildsLeader,
     Controller,
-    ProducersHome,
+    ProducersEntryNode,
     /// They all come back a second later.
     Everyone,
 }
@@ -45,7 +45,7 @@ fn crash_at_every_step(kind: Kind, victim: Victim) {
 }
 
 fn crash_at(s: &mut Stage, kind: Kind, step: Step, victim: Victim, crash: Crash) {
-    let ([decider, follower, _], partner) = (s.members(P1), s.leader(P2));
+    let ([coordinator, follower, _], participant) = (s.members(P1), s.leader(P2));
     let controller = s.leader(METADATA);
     s.start_traffic();
 
@@ -53,12 +53,12 @@ fn crash_at(s: &mut Stage, kind: Kind, step: Step, victim: Victim, crash: Crash)
     s.reach(&reshard, step);
     let preferred = s.nodes_of(&reshard.0.children[0].replicas)[0];
     let victims = match victim {
-        Victim::DecidersLeader => vec![decider],
-        Victim::DecidersFollower => vec![follower],
-        Victim::PartnersLeader => vec![partner],
+        Victim::CoordinatorsLeader => vec![coordinator],
+        Victim::CoordinatorsFollower => vec![follower],
+        Victim::ParticipantsLeader => vec![participant],
         Victim::ChildsLeader => vec![s.leader_of(reshard.child().into()).unwrap_or(preferred)],
         Victim::Controller => vec![controller],
-        Victim::ProducersHome => vec![s.home_of_traffic()],
+        Victim::ProducersEntryNode => vec![s.entry_node_of_traffic()],
         Victim::Everyone => s.nodes().collect(),
     };
     for node in &victims {
@@ -91,17 +91,17 @@ macro_rules! tests {
 }
 
 tests! {
-    a_split_loses_the_parents_leader: Split, DecidersLeader;
-    a_split_loses_a_follower_of_the_parent: Split, DecidersFollower;
+    a_split_loses_the_parents_leader: Split, CoordinatorsLeader;
+    a_split_loses_a_follower_of_the_parent: Split, CoordinatorsFollower;
     a_split_loses_a_childs_leader: Split, ChildsLeader;
     a_split_loses_the_controller: Split, Controller;
-    a_split_loses_a_producers_home: Split, ProducersHome;
+    a_split_loses_a_producers_entry_node: Split, ProducersEntryNode;
     a_split_loses_every_node: Split, Everyone;
-    a_merge_loses_the_deciders_leader: Merge, DecidersLeader;
-    a_merge_loses_a_follower_of_the_decider: Merge, DecidersFollower;
-    a_merge_loses_the_partners_leader: Merge, PartnersLeader;
+    a_merge_loses_the_coordinators_leader: Merge, CoordinatorsLeader;
+    a_merge_loses_a_follower_of_the_coordinator: Merge, CoordinatorsFollower;
+    a_merge_loses_the_participants_leader: Merge, ParticipantsLeader;
     a_merge_loses_the_childs_leader: Merge, ChildsLeader;
     a_merge_loses_the_controller: Merge, Controller;
-    a_merge_loses_a_producers_home: Merge, ProducersHome;
+    a_merge_loses_a_producers_entry_node: Merge, ProducersEntryNode;
     a_merge_loses_every_node: Merge, Everyone;
 }

@@ -8,8 +8,8 @@ use crate::script::*;
 
 #[derive(Clone, Copy, Debug)]
 enum Leader {
-    Decider,
-    Partner,
+    Coordinator,
+    Participant,
     Child,
     Controller,
 }
@@ -25,12 +25,12 @@ fn cut_at_every_step(ends: [Leader; 2]) {
 }
 
 fn cut_at(s: &mut Stage, ends: [Leader; 2], step: Step) {
-    let [decider, partner, controller] = [P1.into(), P2.into(), METADATA].map(|log| s.leader(log));
+    let [coordinator, participant, controller] = [P1.into(), P2.into(), METADATA].map(|log| s.leader(log));
     s.start_traffic();
     let merge = s.merge(P1, P2);
     let [one, other] = ends.map(|end| match end {
-        Leader::Decider => decider,
-        Leader::Partner => partner,
+        Leader::Coordinator => coordinator,
+        Leader::Participant => participant,
         Leader::Child => s.nodes_of(&merge.0.children[0].replicas)[0],
         Leader::Controller => controller,
     });
@@ -42,35 +42,35 @@ fn cut_at(s: &mut Stage, ends: [Leader; 2], step: Step) {
 }
 
 #[test]
-fn the_decider_cannot_reach_the_childs_leader() {
-    cut_at_every_step([Leader::Decider, Leader::Child]);
+fn the_coordinator_cannot_reach_the_childs_leader() {
+    cut_at_every_step([Leader::Coordinator, Leader::Child]);
 }
 
 #[test]
-fn the_decider_cannot_reach_the_partners_leader() {
-    cut_at_every_step([Leader::Decider, Leader::Partner]);
+fn the_coordinator_cannot_reach_the_participants_leader() {
+    cut_at_every_step([Leader::Coordinator, Leader::Participant]);
 }
 
 #[test]
-fn the_decider_cannot_reach_the_controller() {
-    cut_at_every_step([Leader::Decider, Leader::Controller]);
+fn the_coordinator_cannot_reach_the_controller() {
+    cut_at_every_step([Leader::Coordinator, Leader::Controller]);
 }
 
 #[test]
-fn the_partner_cannot_reach_the_childs_leader() {
-    cut_at_every_step([Leader::Partner, Leader::Child]);
+fn the_participant_cannot_reach_the_childs_leader() {
+    cut_at_every_step([Leader::Participant, Leader::Child]);
 }
 
 #[test]
 fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
-    Scenario::of(5, 2).play(|s| cut_at(s, [Leader::Decider, Leader::Child], Step::Sealing));
+    Scenario::of(5, 2).play(|s| cut_at(s, [Leader::Coordinator, Leader::Child], Step::Sealing));
 }
 
 #[test]
 fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
     let scenario = Scenario::of(12, 1).with_nodes(|node| node.tuning.piece_bytes = 512);
     scenario.play(|s| {
-        let decider = s.leader(P1);
+        let coordinator = s.leader(P1);
         for van in 0..200 {
             s.save(Reading { key_seq: Some(0), ..Van(van).into() });
         }
@@ -78,12 +78,12 @@ fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
         s.reach(&roll, Step::Sealing);
         let [leader, follower, _] = s.members(roll.child());
         let parents: [_; 3] = s.members(P1);
-        s.assume(!parents.contains(&leader) && follower != decider);
+        s.assume(!parents.contains(&leader) && follower != coordinator);
         let others: Vec<_> =
             s.nodes().filter(|it| ![leader, follower].contains(it)).map(Host::Node).collect();
         s.cut(&[Host::Node(leader)], &others);
         s.reach(&roll, Step::Sealed);
-        s.kill(decider);
+        s.kill(coordinator);
         s.write_through(follower);
         s.save(Van(1));
     });
@@ -91,7 +91,7 @@ fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
 
 #[test]
 fn the_link_to_the_controller_fails_just_as_the_parent_seals() {
-    Scenario::of(5, 2).play(|s| cut_at(s, [Leader::Decider, Leader::Controller], Step::Sealing));
+    Scenario::of(5, 2).play(|s| cut_at(s, [Leader::Coordinator, Leader::Controller], Step::Sealing));
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn followers_lose_their_leader_by_turns_and_it_commits_nothing() {
             let ends = ([Host::Node(leader)], [Host::Node(follower)]);
             s.cut(&ends.0, &ends.1);
             s.wait(ms(850));
-            s.mend(&ends.0, &ends.1);
+            s.reconnect(&ends.0, &ends.1);
             s.wait(ms(400));
         }
         s.expect(Promise::Majority, s.answer(write).is_some(), "the leader is still in the way");
@@ -125,13 +125,13 @@ fn a_leader_that_has_resigned_is_still_in_reach_of_one_follower() {
 }
 
 #[test]
-fn a_home_hears_the_leader_that_has_resigned_and_not_its_successor() {
+fn an_entry_node_hears_the_leader_that_has_resigned_and_not_its_successor() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
-        let [old, home, new, a, b] = s.members(P1);
-        s.write_through(home);
+        let [old, entry_node, new, a, b] = s.members(P1);
+        s.write_through(entry_node);
         s.save(Van(1));
-        s.hold(raft_to(Purpose::Stand, P1).except(raft(P1).from(new)));
-        s.cut(&[Host::Node(home)], &[Host::Node(new)]);
+        s.hold(raft_to(Purpose::Campaign, P1).except(raft(P1).from(new)));
+        s.cut(&[Host::Node(entry_node)], &[Host::Node(new)]);
         s.cut(&[Host::Node(old)], &[new, a, b].map(Host::Node));
         s.save(Van(1));
     });
@@ -146,7 +146,7 @@ fn set_up_rivals(s: &mut Stage) -> [usize; 2] {
     s.set_weather(Weather { latency: ms(10), jitter: ms(0), ..Weather::FAIR });
     // The first in line takes no part, and only `a` counts it.
     s.hold(raft(P1).from(first).or(raft(P1).to(first)));
-    s.hold(raft_to(Purpose::Stand, P1).from(voter));
+    s.hold(raft_to(Purpose::Campaign, P1).from(voter));
     s.cut(&[Host::Node(first)], &[Host::Node(b)]);
     [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
     [first, a, b, voter].into_iter().for_each(|node| s.start(node));
@@ -158,10 +158,10 @@ fn two_candidates_each_think_that_they_are_second_in_line() {
     let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
     scenario.play(|s| {
         let rivals = set_up_rivals(s);
-        // Trial votes are lost until both get theirs at once. Votes that had been held for long would make
+        // Pre-votes are lost until both get theirs at once. Votes that had been held for long would make
         // the links look slow, and the wait for that would break the tie.
         let is_tied = (0..20_000).any(|_| {
-            let votes = rivals.map(|rival| s.hold(raft_to(Purpose::TrialVote, P1).to(rival)));
+            let votes = rivals.map(|rival| s.hold(raft_to(Purpose::PreVote, P1).to(rival)));
             s.wait(ms(4));
             let is_tied = votes.iter().all(|trap| s.has_caught(*trap));
             votes.into_iter().for_each(|trap| if is_tied { s.release(trap) } else { s.lift(trap) });
@@ -173,10 +173,10 @@ fn two_candidates_each_think_that_they_are_second_in_line() {
 }
 
 #[test]
-fn two_candidates_get_seconds_of_trial_votes_at_once() {
+fn two_candidates_get_seconds_of_pre_votes_at_once() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
         set_up_rivals(s);
-        let votes = s.hold(raft_to(Purpose::TrialVote, P1));
+        let votes = s.hold(raft_to(Purpose::PreVote, P1));
         s.wait(secs(3));
         s.release(votes);
         s.save(Van(1));
@@ -184,12 +184,12 @@ fn two_candidates_get_seconds_of_trial_votes_at_once() {
 }
 
 #[test]
-fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
+fn a_stalled_leader_is_an_entry_node_and_cannot_hear_its_successor() {
     Scenario::of(3, 1).play(|s| {
         let [old, new, other] = s.members(P1);
         s.write_through(old);
         s.save(Van(1));
-        s.hold(raft_to(Purpose::Stand, P1).from(other));
+        s.hold(raft_to(Purpose::Campaign, P1).from(other));
         s.stall_disk(old, secs(20));
         let write = s.send(Van(1));
         // Both followers hear that it is committed, so there is nothing more to tell them.
@@ -200,11 +200,11 @@ fn a_stalled_leader_is_a_home_and_cannot_hear_its_successor() {
 }
 
 #[test]
-fn an_operators_home_is_a_voter_that_cannot_reach_the_controller() {
+fn an_operators_entry_node_is_a_voter_that_cannot_reach_the_controller() {
     Scenario::of(3, 1).play(|s| {
-        let [controller, home, _] = s.members(METADATA);
-        s.seat_operator(Some(home));
-        s.cut(&[Host::Node(home)], &[Host::Node(controller)]);
+        let [controller, entry_node, _] = s.members(METADATA);
+        s.connect_operator(Some(entry_node));
+        s.cut(&[Host::Node(entry_node)], &[Host::Node(controller)]);
         s.create("afterwards");
     });
 }
@@ -222,7 +222,7 @@ fn cut_off_in_pairs(s: &mut Stage) {
 }
 
 #[test]
-fn most_homes_are_cut_off_from_the_few_nodes_that_matter() {
+fn most_entry_nodes_are_cut_off_from_the_few_nodes_that_matter() {
     Scenario::of(12, 1).play(|s| {
         let mut fleet = Fleet::start(s, 48, 0);
         cut_off_in_pairs(s);
@@ -232,28 +232,28 @@ fn most_homes_are_cut_off_from_the_few_nodes_that_matter() {
 }
 
 #[test]
-fn most_homes_are_cut_off_from_the_controller() {
+fn most_entry_nodes_are_cut_off_from_the_controller() {
     Scenario::of(12, 1).play(|s| {
         cut_off_in_pairs(s);
         for stream in 0..16 {
-            s.seat_operator(None);
+            s.connect_operator(None);
             s.create(&format!("stream-{stream}"));
         }
     });
 }
 
 #[test]
-fn a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
+fn an_entry_node_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
     Scenario::of(4, 1).play(|s| {
-        let ([leader, follower, adrift], home) = (s.members(P1), s.outsider(P1));
-        s.write_through(home);
+        let ([leader, follower, adrift], entry_node) = (s.members(P1), s.outsider(P1));
+        s.write_through(entry_node);
         s.save(Van(1));
         s.cut(&[Host::Node(adrift)], &[leader, follower].map(Host::Node));
-        s.cut(&[Host::Node(home)], &[Host::Node(leader)]);
+        s.cut(&[Host::Node(entry_node)], &[Host::Node(leader)]);
         s.save(Van(1));
         // Every write is lost, so the producer goes on probing, and each probe is one more draw.
-        let wasted = s.count(errands(P1).from(home).to(adrift));
-        let writes = s.hold(errands(P1).from(follower));
+        let wasted = s.count(requests(P1).from(entry_node).to(adrift));
+        let writes = s.hold(requests(P1).from(follower));
         let write = s.send(Van(1));
         s.wait(secs(4));
         s.lift(writes);
@@ -263,16 +263,17 @@ fn a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others() {
 }
 
 #[test]
-fn a_home_reaches_no_other_replica() {
+fn an_entry_node_reaches_no_other_replica() {
     for is_replica in [true, false] {
         let scenario = Scenario::of(5, 1);
         scenario.variant(format!("is a replica: {is_replica}")).play(|s| {
             let members: [_; 3] = s.members(P1);
-            let home = if is_replica { members[0] } else { s.outsider(P1) };
-            s.write_through(home);
+            let entry_node = if is_replica { members[0] } else { s.outsider(P1) };
+            s.write_through(entry_node);
             s.save(Van(1));
-            let others: Vec<_> = members.into_iter().filter(|node| *node != home).map(Host::Node).collect();
-            s.cut(&[Host::Node(home)], &others);
+            let others: Vec<_> =
+                members.into_iter().filter(|node| *node != entry_node).map(Host::Node).collect();
+            s.cut(&[Host::Node(entry_node)], &others);
             s.save(Van(1));
         });
     }
@@ -281,8 +282,8 @@ fn a_home_reaches_no_other_replica() {
 #[test]
 fn votes_take_half_a_second_to_come_back() {
     Scenario::of(4, 1).play(|s| {
-        let ([leader, a, b], home) = (s.members(P1), s.outsider(P1));
-        s.write_through(home);
+        let ([leader, a, b], entry_node) = (s.members(P1), s.outsider(P1));
+        s.write_through(entry_node);
         s.save(Van(1));
         [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(260)));
         s.kill(leader);

@@ -13,7 +13,7 @@ fn fill(s: &mut Stage) {
     some_records(s);
     s.rolled(P1);
     some_records(s);
-    s.dissolved(P1);
+    s.finalized(P1);
 }
 
 fn damage_each(s: &mut Stage, node: usize, damage: Damage, picks: impl Fn(&FileName) -> bool) {
@@ -26,7 +26,7 @@ fn damage_each(s: &mut Stage, node: usize, damage: Damage, picks: impl Fn(&FileN
 fn a_node_is_wiped_again_and_again_before_its_files_are_copied() {
     Scenario::of(3, 1).play(|s| {
         let last = (0..4).fold(P1, |parent, _| s.rolled(parent));
-        s.dissolved(P1);
+        s.finalized(P1);
         let [_, _, node] = s.members(last);
         for _ in 0..20 {
             s.wipe(node);
@@ -107,7 +107,7 @@ fn each_replicas_log_is_cut_in_turn() {
 }
 
 #[test]
-fn a_leader_can_neither_read_nor_mend_what_its_only_follower_lacks() {
+fn a_leader_can_neither_read_nor_repair_what_its_only_follower_lacks() {
     Scenario::of(3, 1).play(|s| {
         let [leader, good, laggard] = s.members(P1);
         s.kill(laggard);
@@ -131,7 +131,7 @@ fn healthy_waits_for_a_restarted_node_to_read_its_files() {
     Scenario::of(3, 1).with_nodes(|node| node.archive.check_bytes_per_s = 256 << 10).play(|s| {
         fill(s);
         s.rolled(P2);
-        s.dissolved(P2);
+        s.finalized(P2);
         s.kill(0);
         s.damage(0, Some(FileName::Sealed(P2)), Damage::Flip);
         s.start(0);
@@ -140,7 +140,7 @@ fn healthy_waits_for_a_restarted_node_to_read_its_files() {
 }
 
 fn unchecked_files(world: &World, node: usize) -> usize {
-    world.node(node).unwrap().vitals().unchecked_files
+    world.node(node).unwrap().metrics().unchecked_files
 }
 
 /// Found on real processes, like the next: `journal/bugs/checking-files-held-up-a-restart.md`.
@@ -204,7 +204,7 @@ fn a_file_is_damaged_along_with_the_map_that_names_it() {
         s.isolate(0);
         s.start(0);
         s.wait(secs(1));
-        s.mend_all();
+        s.reconnect_all();
         expect_whole_once_healthy(s);
     });
 }
@@ -215,7 +215,7 @@ fn a_segment_rots_just_before_it_is_sealed() {
         (0..24).for_each(|_| s.save_everywhere());
         damage_each(s, 0, Damage::Flip, |file| *file == FileName::Segment(P1));
         s.rolled(P1);
-        s.dissolved(P1);
+        s.finalized(P1);
         expect_whole_once_healthy(s);
     });
 }

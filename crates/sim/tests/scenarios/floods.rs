@@ -27,7 +27,7 @@ fn more_is_written_during_an_outage_than_a_partition_can_queue() {
 fn more_calls_come_at_once_than_the_controller_can_queue() {
     Scenario::of(3, 1).reaches("controller's queue is full").play(|s| {
         let leader = s.leader(METADATA);
-        s.seat_operator(Some(leader));
+        s.connect_operator(Some(leader));
         let trap = s.hold(acks(METADATA));
         let calls: Vec<_> = (0..4200).map(|_| s.call(Request::Admin(AdminRequest::Status))).collect();
         s.wait(ms(100));
@@ -42,10 +42,10 @@ fn more_calls_come_at_once_than_the_controller_can_queue() {
 fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
     Scenario::of(3, 1).play(|s| {
         (0..100).fold(P1, |parent, _| s.rolled(parent));
-        let [leader, home, other] = s.members(METADATA);
+        let [leader, entry_node, other] = s.members(METADATA);
         s.kill(other);
         s.set_weather(Weather { bytes_per_ms: 500, window_bytes: 64 << 10, ..Weather::FAIR });
-        s.seat_operator(Some(home));
+        s.connect_operator(Some(entry_node));
         for _ in 0..400 {
             s.call(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));
         }
@@ -58,9 +58,9 @@ fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
 #[test]
 fn calls_pile_up_in_an_outage() {
     Scenario::of(4, 1).play(|s| {
-        let home = s.outsider(P1);
-        s.seat_operator(Some(home));
-        let (relayed, outage) = (s.count(errands(P1).from(home)), s.hold(answers()));
+        let entry_node = s.outsider(P1);
+        s.connect_operator(Some(entry_node));
+        let (relayed, outage) = (s.count(requests(P1).from(entry_node)), s.hold(answers()));
         let calls: Vec<_> = (0..600).map(|_| s.call(Request::End(P1))).collect();
         s.wait(secs(1));
         let repeats = relayed.get() - calls.len();

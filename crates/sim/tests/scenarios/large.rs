@@ -2,15 +2,15 @@
 
 use crate::script::*;
 
-/// It has brokers, as a cluster of hundreds would.
-fn with_brokers(partitions: u32) -> Scenario {
+/// It has relays, as a cluster of hundreds would.
+fn with_relays(partitions: u32) -> Scenario {
     Scenario::of(72, partitions)
         .in_zones(3)
-        .with_nodes(|config| config.brokers_beyond_nodes = 0)
-        .reaches("errand went through a broker")
+        .with_nodes(|config| config.relays_beyond_nodes = 0)
+        .reaches("request went through a relay")
 }
 
-/// Gateways whose homes have had the time to choose their brokers.
+/// Gateways whose entry nodes have had the time to choose their relays.
 fn settled_fleet(s: &mut Stage) -> Fleet {
     let mut fleet = Fleet::start(s, 24, 2);
     s.wait(secs(1));
@@ -19,8 +19,8 @@ fn settled_fleet(s: &mut Stage) -> Fleet {
 }
 
 #[test]
-fn writes_go_through_brokers_while_their_partitions_reshard() {
-    with_brokers(2).play(|s| {
+fn writes_go_through_relays_while_their_partitions_reshard() {
+    with_relays(2).play(|s| {
         let mut fleet = settled_fleet(s);
         let split = s.split(P1);
         for _ in 0..8 {
@@ -33,8 +33,8 @@ fn writes_go_through_brokers_while_their_partitions_reshard() {
 }
 
 #[test]
-fn a_third_of_the_brokers_are_cut_off_with_writes_in_their_hands() {
-    with_brokers(8).play(|s| {
+fn a_third_of_the_relays_are_cut_off_with_writes_in_their_hands() {
+    with_relays(8).play(|s| {
         let mut fleet = settled_fleet(s);
         let (zone, rest): (Vec<_>, Vec<_>) = s.nodes().partition(|node| node % 3 == 2);
         let hosts = |nodes: Vec<usize>| nodes.into_iter().map(Host::Node).collect::<Vec<_>>();
@@ -46,11 +46,13 @@ fn a_third_of_the_brokers_are_cut_off_with_writes_in_their_hands() {
 }
 
 #[test]
-fn writes_that_trickle_in_through_many_homes_make_an_entry_a_round() {
+fn writes_that_trickle_in_through_many_entry_nodes_make_an_entry_a_round() {
     Scenario::of(18, 1).play(|s| {
         let leader = s.leader(P1);
-        let producers: Vec<_> =
-            s.nodes().flat_map(|home| s.add_gateway(&[STREAM], Default::default(), Some(home))).collect();
+        let producers: Vec<_> = s
+            .nodes()
+            .flat_map(|entry_node| s.add_gateway(&[STREAM], Default::default(), Some(entry_node)))
+            .collect();
         s.wait(secs(1));
         let answers = s.count(acks(P1).to(leader));
         for (producer, van) in producers.iter().cycle().zip(0..200) {

@@ -8,7 +8,7 @@ fn merging() -> Scenario {
     Scenario::of(5, 2)
 }
 
-/// Has a merge rolled back because its `Freeze` is held up. The partner hears nothing of that either.
+/// Has a merge rolled back because its `Freeze` is held up. The participant hears nothing of that either.
 fn abort_unheard(s: &mut Stage) -> [tidelog_sim::Trap; 2] {
     s.assume_apart(P1, P2);
     let traps = [signals!(Freeze), signals!(Decided)].map(|mail| s.hold(mail));
@@ -40,8 +40,8 @@ fn a_thaw_and_a_freeze_arrive_during_the_next_merge() {
 fn a_new_leader_goes_from_a_void_freeze_to_a_live_one_in_one_turn() {
     merging().play(|s| {
         let [leader, heir, other] = s.members(P2);
-        let decider = s.leader(P1);
-        s.assume(heir != decider);
+        let coordinator = s.leader(P1);
+        s.assume(heir != coordinator);
         let [late_freeze, _] = abort_unheard(s);
         let freeze = s.hold(signals!(Freeze));
         let merge = s.merge(P1, P2);
@@ -53,7 +53,7 @@ fn a_new_leader_goes_from_a_void_freeze_to_a_live_one_in_one_turn() {
         s.reach(&merge, Step::Sealing);
         // The heir has both freezes, and comes back knowing only that the first was committed.
         s.hold(appends(P2).from(leader));
-        s.hold(raft_to(Purpose::Stand, P2).from(other));
+        s.hold(raft_to(Purpose::Campaign, P2).from(other));
         s.cut_power(heir);
         s.start(heir);
         s.wait(ms(100));
@@ -96,7 +96,7 @@ fn a_freeze_arrives_after_its_thaw() {
         s.catch(thaw);
         s.wait(ms(20));
 
-        // Nobody could tell the partner a second time.
+        // Nobody could tell the participant a second time.
         s.hold(signals!(Decided));
         s.release(late_freeze);
         s.wait(ms(20));
@@ -105,11 +105,11 @@ fn a_freeze_arrives_after_its_thaw() {
 }
 
 #[test]
-fn a_freeze_arrives_after_its_decider_has_dissolved() {
+fn a_freeze_arrives_after_its_coordinator_has_finalized() {
     merging().reaches("frozen parent learnt of the abort from the map").play(|s| {
         let [late_freeze, _] = abort_unheard(s);
         s.rolled(P1);
-        s.dissolved(P1);
+        s.finalized(P1);
         s.deliver(late_freeze);
         s.wait(ms(20));
         s.save_everywhere();
@@ -118,16 +118,16 @@ fn a_freeze_arrives_after_its_decider_has_dissolved() {
 
 /// No message makes a replica. Only the node's own map does, and that never goes back.
 #[test]
-fn a_dissolved_child_is_reserved_and_opened_again() {
+fn a_finalized_child_is_reserved_and_opened_again() {
     Scenario::of(5, 1).play(|s| {
         let duplicates = s.copy(Mail::about(|_| true));
         let child = s.rolled(P1);
         s.save(Van(1));
         s.rolled(child);
-        s.dissolved(child);
+        s.finalized(child);
         s.release(duplicates);
         let is_back = s.comes_true(secs(1), |world| world.replicas_of(child.into()).count() > 0);
-        s.expect(Promise::Sealed, !is_back, "a dissolved partition has a replica again");
+        s.expect(Promise::Sealed, !is_back, "a finalized partition has a replica again");
         s.save(Van(1));
     });
 }

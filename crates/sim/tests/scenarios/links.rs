@@ -146,7 +146,7 @@ fn a_file_is_deleted_while_a_node_that_wants_it_is_out_of_touch() {
         .play(|s| {
             s.save(Van(1));
             s.rolled(P1);
-            s.dissolved(P1);
+            s.finalized(P1);
             s.wait(secs(1));
             let [_, node, _] = s.members(METADATA);
             s.kill(node);

@@ -66,7 +66,7 @@ fn a_follower_has_no_memory_for_more_producers() {
         let writes: Vec<_> = (0..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)).collect();
         writes.into_iter().for_each(|write| _ = s.saved(write));
         s.wait(secs(15));
-        let held_bytes = s.node(follower).expect("it is running").vitals().producer_table_bytes;
+        let held_bytes = s.node(follower).expect("it is running").metrics().producer_table_bytes;
         s.expect(Promise::Overload, held_bytes == 0, "producers that have gone are still remembered");
     });
 }
@@ -83,7 +83,7 @@ fn many_idle_partitions_are_each_sent_a_batch_that_gets_stuck() {
             s.send(Reading { padding_bytes: 500_000, ..van.into() });
             s.wait(ms(50));
         }
-        let most_bytes = s.nodes().filter_map(|node| Some(s.node(node)?.vitals().buffered_bytes)).max();
+        let most_bytes = s.nodes().filter_map(|node| Some(s.node(node)?.metrics().buffered_bytes)).max();
         s.expect(
             Promise::Overload,
             most_bytes < Some(10 << 20),

@@ -8,8 +8,8 @@ use crate::script::*;
 
 /// Saves a first record for a van of `P1`, through a node that has to relay.
 fn relayed(s: &mut Stage) -> Van {
-    let (home, van) = (s.outsider(P1), s.van_in(P1));
-    s.write_through(home);
+    let (entry_node, van) = (s.outsider(P1), s.van_in(P1));
+    s.write_through(entry_node);
     s.save(van);
     van
 }
@@ -27,12 +27,12 @@ fn learn_routes_from_p2(s: &mut Stage) {
 fn a_write_is_stored_but_times_out_and_its_partition_ends() {
     Scenario::of(5, 2).play(|s| {
         let van = relayed(s);
-        let home = s.outsider(P1);
+        let entry_node = s.outsider(P1);
         let leader = s.leader(P1);
-        let silence = s.hold(answers().from(leader).to(home));
+        let silence = s.hold(answers().from(leader).to(entry_node));
         let write = s.send(van);
         s.catch(silence);
-        let probes = s.hold(errands(P1));
+        let probes = s.hold(requests(P1));
         s.lift(silence);
         s.rolled(P1);
         learn_routes_from_p2(s);
@@ -63,14 +63,14 @@ fn a_replica_without_the_seal_is_asked_what_is_stored() {
 fn a_copy_of_a_stored_batch_reaches_a_node_that_knows_of_the_seal() {
     Scenario::of(5, 1).play(|s| {
         let van = relayed(s);
-        let (duplicate, silence) = (s.copy(errands(P1)), s.hold(answers()));
+        let (duplicate, silence) = (s.copy(requests(P1)), s.hold(answers()));
         let write = s.send(van);
         s.catch(silence);
         s.lift(duplicate);
         let gateway = s.gateway();
         s.pause(gateway);
         s.rolled(P1);
-        s.dissolved(P1);
+        s.finalized(P1);
         s.wait(ms(100));
         s.lift(silence);
         s.deliver(duplicate);
@@ -84,7 +84,7 @@ fn a_copy_of_a_stored_batch_reaches_a_node_that_knows_of_the_seal() {
 fn a_record_is_in_doubt_at_the_grandparent() {
     Scenario::of(5, 2).reaches("producer held a key that is in doubt elsewhere").play(|s| {
         let van = relayed(s);
-        let doubt = s.hold(errands(P1));
+        let doubt = s.hold(requests(P1));
         s.send(van);
         let child = s.rolled(P1);
         s.rolled(child);
@@ -100,7 +100,7 @@ fn a_record_is_in_doubt_at_the_grandparent() {
 fn a_record_that_was_given_up_arrives_after_the_next() {
     Scenario::of(4, 1).reaches("filler took a number").play(|s| {
         let van = relayed(s);
-        let late = s.hold(errands(P1));
+        let late = s.hold(requests(P1));
         let first = s.send_with(van, Some(ms(100)));
         let answer = s.answer_to(first);
         s.expect(Promise::Saved, answer == Answer::Unknown(Reason::Deadline), format_args!("{answer:?}"));
@@ -132,15 +132,15 @@ fn stale_routes_lead_back_to_a_forgotten_partition() {
 #[test]
 fn one_parent_seals_while_writes_to_the_other_are_in_flight() {
     Scenario::of(7, 2).play(|s| {
-        let ([left, right], home) = ([P1, P2].map(|parent| s.van_in(parent)), s.outsider(P2));
-        s.write_through(home);
+        let ([left, right], entry_node) = ([P1, P2].map(|parent| s.van_in(parent)), s.outsider(P2));
+        s.write_through(entry_node);
         s.save_everywhere();
         let leader = s.leader(P2);
         let unanswered = s.hold(answers().from(leader));
         let stored = s.send(right);
         s.catch(unanswered);
         s.lift(unanswered);
-        let in_flight = s.hold(errands(P2));
+        let in_flight = s.hold(requests(P2));
         let unstored = s.send(right);
 
         let merge = s.merge(P1, P2);
@@ -158,12 +158,12 @@ fn one_parent_seals_while_writes_to_the_other_are_in_flight() {
 #[test]
 fn the_child_seals_during_the_resend() {
     Scenario::of(7, 1).play(|s| {
-        let (van, home) = (relayed(s), s.outsider(P1));
-        let lost = s.hold(errands(P1));
+        let (van, entry_node) = (relayed(s), s.outsider(P1));
+        let lost = s.hold(requests(P1));
         let write = s.send(van);
         let child = s.rolled(P1);
-        s.assume(s.outsider(child) == home);
-        let resend = s.hold(errands(child));
+        s.assume(s.outsider(child) == entry_node);
+        let resend = s.hold(requests(child));
         s.lift(lost);
         s.catch(resend);
         let grandchild = s.rolled(child);
@@ -217,7 +217,7 @@ fn stale_maps_cost_one_redirect_each_and_nothing_of_the_controller() {
         s.wait(ms(100));
 
         let counters =
-            |s: &Stage| s.nodes().filter_map(|it| Some(s.node(it)?.vitals().counters)).collect::<Vec<_>>();
+            |s: &Stage| s.nodes().filter_map(|it| Some(s.node(it)?.metrics().counters)).collect::<Vec<_>>();
         let count = |s: &Stage| {
             counters(s).iter().fold((0, 0), |(a, b), it| (a + it.redirects, b + it.metadata_requests))
         };

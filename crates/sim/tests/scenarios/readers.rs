@@ -24,7 +24,7 @@ fn a_frozen_parent_is_asked_for_the_end_while_its_child_takes_writes() {
     Scenario::of(5, 2).play(|s| {
         s.assume_apart(P1, P2);
         s.assume_apart(P1, METADATA);
-        let ([left, right], partner) = ([P1, P2].map(|parent| s.van_in(parent)), s.leader(P2));
+        let ([left, right], participant) = ([P1, P2].map(|parent| s.van_in(parent)), s.leader(P2));
         let news = s.hold(signals!(Decided).or(outcomes()));
         let merge = s.merge(P1, P2);
         s.reach(&merge, Step::Opened);
@@ -32,7 +32,7 @@ fn a_frozen_parent_is_asked_for_the_end_while_its_child_takes_writes() {
         s.save(right);
 
         let range = s.range_of(P2);
-        let consumer = s.read_to_end_through(partner, range);
+        let consumer = s.read_to_end_through(participant, range);
         s.wait(ms(500));
         s.lift(news);
         s.stopped(consumer);
@@ -49,7 +49,7 @@ fn a_deposed_leader_is_asked_for_the_end() {
         s.resume(Host::Node(old));
         let consumer = s.read_to_end_through(old, HashRange::ALL);
         s.wait(ms(500));
-        s.mend_all();
+        s.reconnect_all();
         s.stopped(consumer);
     });
 }
@@ -69,7 +69,7 @@ fn an_empty_parent_stands_between_a_slow_grandparent_and_its_child() {
         let consumer = s.read(ReaderOptions::default());
         s.cut(&[Host::Consumer(consumer)], &holders);
         s.wait(secs(4));
-        s.mend_all();
+        s.reconnect_all();
         s.delivered(consumer, last);
     });
 }
@@ -155,7 +155,7 @@ fn a_checkpoint_is_taken_at_a_seal_or_just_before_one() {
 
         let split = s.split(P1);
         s.succeeds(&split);
-        s.dissolved(P1);
+        s.finalized(P1);
         let next = s.send(Van(1));
         for consumer in [at_the_seal, while_open] {
             s.resume_from_checkpoint(consumer);

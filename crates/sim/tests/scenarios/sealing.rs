@@ -70,7 +70,7 @@ fn an_abort_is_demanded_while_a_seal_is_proposed() {
 
 #[test]
 fn the_childrens_nodes_die_before_they_reserve() {
-    Scenario::of(9, 1).reaches("decider gave up on an intent").play(|s| {
+    Scenario::of(9, 1).reaches("coordinator gave up on an intent").play(|s| {
         let needed = [s.members::<3>(P1), s.members(METADATA)].concat();
         let doomed = s.split(P1);
         let mut spare = s.nodes_of(&doomed.0.children[0].replicas);
@@ -87,11 +87,11 @@ fn the_childrens_nodes_die_before_they_reserve() {
 }
 
 #[test]
-fn the_decider_never_hears_of_the_intent() {
+fn the_coordinator_never_hears_of_the_intent() {
     Scenario::of(5, 1).play(|s| {
         s.assume_apart(P1, METADATA);
-        let decider = s.leader(P1);
-        s.hold(map_news().to(decider));
+        let coordinator = s.leader(P1);
+        s.hold(map_news().to(coordinator));
         let split = s.split(P1);
         s.rolls_back(&split);
     });
@@ -178,8 +178,8 @@ fn a_lagging_replica_meets_an_aborted_merge_and_the_next_at_once() {
         s.assume_apart(P1, P2);
         s.start_traffic();
         let [leader, laggard, _] = s.members(P2);
-        let (decider, controller) = (s.leader(P1), s.leader(METADATA));
-        s.assume(laggard != decider && laggard != controller && decider != controller);
+        let (coordinator, controller) = (s.leader(P1), s.leader(METADATA));
+        s.assume(laggard != coordinator && laggard != controller && coordinator != controller);
         let lag = s.hold(appends(P2).or(map_news()).to(laggard));
 
         let frozen = s.hold(signals!(Frozen));

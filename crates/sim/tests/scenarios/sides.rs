@@ -90,12 +90,12 @@ fn both_sides_of_a_cut_lead_partitions() {
 }
 
 #[test]
-fn both_sides_of_a_cut_have_brokers() {
-    let scenario = Scenario::of(72, 16).with_nodes(|config| config.brokers_beyond_nodes = 0);
-    load_through_a_cut(scenario.variant("brokers".into()), false, secs(5));
+fn both_sides_of_a_cut_have_relays() {
+    let scenario = Scenario::of(72, 16).with_nodes(|config| config.relays_beyond_nodes = 0);
+    load_through_a_cut(scenario.variant("relays".into()), false, secs(5));
 }
 
-/// It must ask every leader where its partition ends, and no one home reaches them all.
+/// It must ask every leader where its partition ends, and no one entry node reaches them all.
 #[test]
 fn a_reader_opens_during_such_a_cut() {
     Scenario::of(24, 16).in_zones(3).play(|s| {

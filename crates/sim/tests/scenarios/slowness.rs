@@ -37,9 +37,9 @@ fn the_controllers_disk_stalls() {
 
 #[test]
 fn a_node_that_stays_slow_loses_its_replicas_and_its_clients() {
-    Scenario::of(5, 2).reaches("client left a slow home").play(|s| {
+    Scenario::of(5, 2).reaches("client left a slow entry node").play(|s| {
         s.start_traffic();
-        let slow = s.home_of_traffic();
+        let slow = s.entry_node_of_traffic();
         let id = s.id_of(slow).unwrap();
         for _ in 0..40 {
             s.stall_disk(slow, ms(400));
@@ -76,7 +76,7 @@ fn a_leader_dies_while_every_disk_is_slow() {
 }
 
 #[test]
-fn a_leaders_disk_stalls_while_a_follower_is_still_shunned() {
+fn a_leaders_disk_stalls_while_a_follower_is_still_quarantined() {
     Scenario::of(3, 1).play(|s| {
         let [leader, follower, _] = s.members(P1);
         s.start_traffic();
@@ -92,7 +92,7 @@ fn a_leaders_disk_stalls_while_a_follower_is_still_shunned() {
 #[test]
 fn every_disk_stalls_while_a_reshard_is_prepared() {
     for is_merge in [false, true] {
-        Scenario::of(3, 2).reaches("decider waited for slow participants").play(|s| {
+        Scenario::of(3, 2).reaches("coordinator waited for slow participants").play(|s| {
             let reshard = if is_merge { s.merge(P1, P2) } else { s.roll(P1) };
             s.until("every node has the intent", |world| {
                 world.nodes().all(|node| world.map_on(node).is_some_and(|map| map.intent_of(P1).is_some()))
@@ -153,9 +153,9 @@ fn restarted_voters_can_hear_a_longer_log_on_a_stalled_disk() {
         s.send(Van(1));
         s.wait(ms(20));
         s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
-        let votes = s.hold(raft_to(Purpose::Stand, P1).from(ahead).or(raft_to(Purpose::Vote, P1)));
+        let votes = s.hold(raft_to(Purpose::Campaign, P1).from(ahead).or(raft_to(Purpose::Vote, P1)));
         s.wait(secs(1));
-        s.mend_all();
+        s.reconnect_all();
         s.wait(secs(2));
         s.stall_disk(ahead, secs(20));
         [b, c].into_iter().for_each(|node| s.kill(node));
@@ -221,21 +221,21 @@ fn is_spared_while_slow(s: &mut Stage, group: LogId, slow_down: fn(&mut Stage, u
     slow_down(s, slow);
     while s.now() - began < secs(25) {
         let wait = fleet.round(s);
-        let (since, vitals) = (s.now() - began, s.node(slow).unwrap().vitals());
-        let is_shunned = !s.map().slow().is_empty();
-        let is_spared = is_shunned && wait < ms(50) && vitals.leading == 0 && vitals.subscriptions == 0;
-        let complaint = format_args!("after {since:?} a round takes {wait:?}, and it has {vitals:?}");
+        let (since, metrics) = (s.now() - began, s.node(slow).unwrap().metrics());
+        let is_quarantined = !s.map().slow().is_empty();
+        let is_spared = is_quarantined && wait < ms(50) && metrics.leading == 0 && metrics.subscriptions == 0;
+        let complaint = format_args!("after {since:?} a round takes {wait:?}, and it has {metrics:?}");
         s.expect(Promise::Recovery, since < secs(5) || is_spared, complaint);
         s.wait(ms(80));
     }
     s.calm();
     let is_back = s.comes_true(secs(10), |world| world.map().slow().is_empty());
-    s.expect(Promise::Recovery, is_back, "it is still shunned, though it has got better");
+    s.expect(Promise::Recovery, is_back, "it is still quarantined, though it has got better");
 }
 
 #[test]
 fn all_that_one_node_sends_is_late() {
-    for group in [P1.into(), METADATA, LogId::Ledger(0)] {
+    for group in [P1.into(), METADATA, LogId::CoordinatorShard(0)] {
         nine_nodes_with_a_short_quarantine()
             .variant(format!("the leader of {group:?}"))
             .on_seeds(3)
@@ -292,11 +292,13 @@ fn a_producer_sends_a_burst_while_every_disk_is_slow() {
             s.slow_all_disks(ms(700));
             s.save(Van(1));
             let gateway = s.gateway();
-            let home = s.cast_one(s.connected_to(gateway));
+            let entry_node = s.cast_one(s.connected_to(gateway));
             (0..200).for_each(|van| _ = s.send(Reading { padding_bytes: 16_000, ..Van(van).into() }));
-            let is_at_home = |world: &World| world.connected_to(gateway).eq([home]);
-            s.until("all are answered", |world| world.unanswered().next().is_none() || !is_at_home(world));
-            s.expect(Promise::Recovery, is_at_home(s), "it leaves a home that works");
+            let is_at_entry_node = |world: &World| world.connected_to(gateway).eq([entry_node]);
+            s.until("all are answered", |world| {
+                world.unanswered().next().is_none() || !is_at_entry_node(world)
+            });
+            s.expect(Promise::Recovery, is_at_entry_node(s), "it leaves an entry node that works");
             s.expect(Promise::Recovery, s.pool_stats().all(|it| it.busy == 0), "it is told to slow down");
             s.slow_all_disks(ms(1));
         });
@@ -333,7 +335,7 @@ fn a_new_streams_partitions_are_led_by_those_that_the_map_prefers() {
 #[test]
 fn a_reshard_on_slow_disks_costs_a_write_few_syncs() {
     const SYNC: Duration = ms(300);
-    // With two partitions, a producer gets no receipt at all while they merge.
+    // With two partitions, a producer gets no ack at all while they merge.
     for (is_merge, partitions, syncs) in [(true, 2, 11), (true, 4, 11), (false, 4, 9)] {
         let scenario = Scenario::of(5, partitions).with_nodes(|config| config.storage = Default::default());
         scenario.variant(format!("merge: {is_merge}, of {partitions}")).on_seeds(3).play(|s| {

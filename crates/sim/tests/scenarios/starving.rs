@@ -8,8 +8,8 @@ use tidelog_sim::{Producer, WriteId};
 use crate::script::*;
 
 /// Gateways that each carry the producers of many vans.
-fn crowded_gateways(s: &mut Stage, gateways: usize, home: Option<usize>) -> Vec<Producer> {
-    let producers = (0..gateways).flat_map(|_| s.add_gateway(&[STREAM; 500], Default::default(), home));
+fn crowded_gateways(s: &mut Stage, gateways: usize, entry_node: Option<usize>) -> Vec<Producer> {
+    let producers = (0..gateways).flat_map(|_| s.add_gateway(&[STREAM; 500], Default::default(), entry_node));
     let producers = producers.collect();
     s.wait(ms(100));
     producers
@@ -54,9 +54,13 @@ fn every_node_is_slow_to_greet_a_client() {
             s.wait(ms(2500));
             s.resume(Host::Node(first_back));
             s.wait(ms(10));
-            let homes: Vec<_> = s.connected_to(gateway).collect();
+            let entry_nodes: Vec<_> = s.connected_to(gateway).collect();
             s.expect(Promise::Overload, s.dials_of(gateway) == 3, "a node is dialled twice");
-            s.expect(Promise::Recovery, homes == [first_back], format_args!("it is connected to {homes:?}"));
+            s.expect(
+                Promise::Recovery,
+                entry_nodes == [first_back],
+                format_args!("it is connected to {entry_nodes:?}"),
+            );
             s.nodes().for_each(|node| s.resume(Host::Node(node)));
             write.into_iter().for_each(|write| _ = s.saved(write));
         });
@@ -71,7 +75,7 @@ fn a_starved_cluster_saves_nothing_for_two_seconds() {
         s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
         (0..).zip(&producers).for_each(|(van, it)| _ = s.write(*it, Van(van), None));
         s.until("the burst is saved", |world| world.unanswered().next().is_none());
-        let (dials, entries) = (s.dials_of(gateway), s.hold(errands(P1).or(appends(P1))));
+        let (dials, entries) = (s.dials_of(gateway), s.hold(requests(P1).or(appends(P1))));
         let write = s.write(producers[0], Van(0), None);
         s.wait(secs(2));
         s.expect(Promise::Overload, s.dials_of(gateway) == dials, "the client has moved");
@@ -83,12 +87,12 @@ fn a_starved_cluster_saves_nothing_for_two_seconds() {
 #[test]
 fn five_hundred_producers_wait_for_one_partition() {
     Scenario::of(4, 1).play(|s| {
-        let ([_, one, other], home) = (s.members(P1), s.outsider(P1));
-        let producers = crowded_gateways(s, 1, Some(home));
+        let ([_, one, other], entry_node) = (s.members(P1), s.outsider(P1));
+        let producers = crowded_gateways(s, 1, Some(entry_node));
         [one, other].into_iter().for_each(|follower| s.kill(follower));
         let writes: Vec<_> = (0..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)).collect();
         s.wait(ms(100));
-        let asked = s.count(errands(P1));
+        let asked = s.count(requests(P1));
         s.wait(secs(4));
         s.expect(Promise::Overload, asked.get() < 100, format_args!("they ask {} times", asked.get()));
         s.start(one);
@@ -99,13 +103,13 @@ fn five_hundred_producers_wait_for_one_partition() {
 #[test]
 fn five_hundred_producers_meet_full_disks() {
     Scenario::of(4, 1).play(|s| {
-        let (members, home) = (s.members::<3>(P1), s.outsider(P1));
-        let producers = crowded_gateways(s, 1, Some(home));
+        let (members, entry_node) = (s.members::<3>(P1), s.outsider(P1));
+        let producers = crowded_gateways(s, 1, Some(entry_node));
         members.into_iter().for_each(|node| s.fill_disk(node, 0));
         s.wait(secs(2));
         (0..).zip(producers).for_each(|(van, it)| _ = s.write(it, Van(van), None));
         s.wait(ms(100));
-        let asked = s.count(errands(P1));
+        let asked = s.count(requests(P1));
         s.wait(secs(4));
         s.expect(Promise::Overload, asked.get() < 100, format_args!("they ask {} times", asked.get()));
     });
@@ -132,7 +136,7 @@ fn a_child_is_slow_to_take_its_key_table() {
         let roll = s.roll(P1);
         s.assume_apart(P1, roll.child());
         let heir = s.leader(roll.child());
-        let pieces = s.count(signals!(Bequeath).to(heir));
+        let pieces = s.count(signals!(TransferState).to(heir));
         s.wait(secs(2));
         s.expect(Promise::Overload, pieces.get() <= 5, format_args!("it is sent {} pieces", pieces.get()));
         s.release(answers);
@@ -140,20 +144,20 @@ fn a_child_is_slow_to_take_its_key_table() {
     });
 }
 
-/// For 10 s, `nodes` get the processor for 5 ms at a time. Says when a node was first shunned.
+/// For 10 s, `nodes` get the processor for 5 ms at a time. Says when a node was first quarantined.
 fn run_in_snatches(s: &mut Stage, nodes: &[usize], waits_ms: &[u64]) -> Option<Duration> {
-    let (began, mut shunned_after) = (s.now(), None);
+    let (began, mut quarantined_after) = (s.now(), None);
     for wait_ms in waits_ms.iter().cycle() {
         nodes.iter().for_each(|node| s.pause(Host::Node(*node)));
         s.wait(ms(*wait_ms));
         nodes.iter().for_each(|node| s.resume(Host::Node(*node)));
         s.wait(ms(5));
-        shunned_after = shunned_after.or((!s.map().slow().is_empty()).then(|| s.now() - began));
+        quarantined_after = quarantined_after.or((!s.map().slow().is_empty()).then(|| s.now() - began));
         if s.now() - began >= secs(10) {
             break;
         }
     }
-    shunned_after
+    quarantined_after
 }
 
 const WAITS_MS: [u64; 5] = [150, 380, 220, 450, 300];
@@ -169,7 +173,7 @@ fn one_node_runs_only_in_snatches() {
             s.expect(
                 Promise::Recovery,
                 after.is_some_and(|it| it < secs(5)),
-                format_args!("shunned: {after:?}"),
+                format_args!("quarantined: {after:?}"),
             );
             let id = s.id_of(starved).unwrap();
             let stream = s.map().stream_named(STREAM).unwrap().id;
@@ -185,11 +189,11 @@ fn every_node_runs_only_in_snatches() {
         s.start_traffic();
         let nodes: Vec<_> = s.nodes().collect();
         let after = run_in_snatches(s, &nodes, &WAITS_MS);
-        let says_so = |world: &World, node| world.node(node).is_some_and(|it| it.vitals().is_strained);
+        let says_so = |world: &World, node| world.node(node).is_some_and(|it| it.metrics().is_overloaded);
         s.expect(Promise::Overload, s.nodes().all(|node| says_so(s, node)), "a starved node does not say so");
         s.wait(secs(3));
         s.expect(Promise::Overload, !s.nodes().any(|node| says_so(s, node)), "a node goes on saying so");
-        s.expect(Promise::Overload, after.is_none() && s.map().slow().is_empty(), "a node is shunned");
+        s.expect(Promise::Overload, after.is_none() && s.map().slow().is_empty(), "a node is quarantined");
     });
 }
 
@@ -204,6 +208,6 @@ fn a_node_has_a_hiccup_every_two_seconds() {
             s.resume(node);
             s.wait(ms(1500));
         }
-        s.expect(Promise::Overload, s.map().slow().is_empty(), "it is shunned");
+        s.expect(Promise::Overload, s.map().slow().is_empty(), "it is quarantined");
     });
 }

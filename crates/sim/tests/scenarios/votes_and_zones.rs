@@ -6,12 +6,12 @@ use tidelog_protocol::wire::AdminChange;
 use crate::script::*;
 
 /// The first three nodes are in one zone, the next three in another, and the three after in a third.
-fn three_zones(nodes: usize, founders: usize) -> Scenario {
-    Scenario::of(nodes, 1).in_zones(3).in_runs_of(3).founded_by(founders)
+fn three_zones(nodes: usize, bootstrap_nodes: usize) -> Scenario {
+    Scenario::of(nodes, 1).in_zones(3).in_runs_of(3).bootstrapped_by(bootstrap_nodes)
 }
 
 fn groups(world: &World) -> impl Iterator<Item = &[NodeId]> {
-    world.map().ledgers().iter().map(Vec::as_slice).chain([world.map().voters()])
+    world.map().coordinator_shards().iter().map(Vec::as_slice).chain([world.map().voters()])
 }
 
 fn needs_a_zone(world: &World) -> bool {
@@ -21,7 +21,7 @@ fn needs_a_zone(world: &World) -> bool {
     })
 }
 
-fn has_seats(world: &World, nodes: &[usize]) -> bool {
+fn has_members(world: &World, nodes: &[usize]) -> bool {
     groups(world).flatten().any(|id| world.node_of(*id).is_some_and(|node| nodes.contains(&node)))
 }
 
@@ -39,9 +39,9 @@ fn expect_spread(s: &mut Stage, voters: usize) {
 }
 
 #[test]
-fn a_zone_is_lost_as_soon_as_the_cluster_is_founded() {
+fn a_zone_is_lost_as_soon_as_the_cluster_is_bootstrapped() {
     three_zones(9, 9).play(|s| {
-        s.expect(Promise::Majority, !needs_a_zone(s), "one zone has most of the founders");
+        s.expect(Promise::Majority, !needs_a_zone(s), "one zone has most of the bootstrap nodes");
         (0..3).for_each(|node| s.cut_power(node));
         s.create("afterwards");
     });
@@ -50,7 +50,7 @@ fn a_zone_is_lost_as_soon_as_the_cluster_is_founded() {
 #[test]
 fn five_votes_are_spread_when_other_zones_join() {
     three_zones(5, 5).in_runs_of(5).play(|s| {
-        // One seat for each new zone would leave the first with three.
+        // One membership for each new zone would leave the first with three.
         (5..12).for_each(|_| s.join());
         expect_spread(s, 5);
         (0..5).for_each(|node| s.cut_power(node));
@@ -72,7 +72,7 @@ fn five_voters_become_three_when_a_drain_leaves_too_few_outside_one_zone() {
 fn five_voters_that_a_long_cut_has_made_fewer_become_five_again() {
     for (nodes, zones, parted) in [(5, 1, &[0, 1][..]), (7, 1, &[0, 1, 5]), (6, 3, &[0, 3])] {
         let scenario =
-            Scenario::of(nodes, 1).in_zones(zones).founded_by(nodes).variant(format!("{nodes} nodes"));
+            Scenario::of(nodes, 1).in_zones(zones).bootstrapped_by(nodes).variant(format!("{nodes} nodes"));
         scenario.play(|s| {
             s.assume(
                 groups(s)
@@ -81,7 +81,7 @@ fn five_voters_that_a_long_cut_has_made_fewer_become_five_again() {
             cut_off(s, parted);
             let has_shrunk = s.comes_true(secs(70), |world| groups(world).all(|it| it.len() < 5));
             s.assume(has_shrunk);
-            s.mend_all();
+            s.reconnect_all();
             let has_grown = s.comes_true(secs(30), |world| groups(world).all(|it| it.len() == 5));
             s.expect(Promise::Recovery, has_grown, "a passing cut has taken voters for good");
             s.wait(secs(1));
@@ -93,22 +93,22 @@ fn five_voters_that_a_long_cut_has_made_fewer_become_five_again() {
 
 #[test]
 fn a_zone_is_cut_off_for_long_and_another_is_lost_as_it_returns() {
-    for founders in [3, 9] {
-        let scenario = three_zones(9, founders).variant(format!("{founders} founders"));
+    for bootstrap_nodes in [3, 9] {
+        let scenario = three_zones(9, bootstrap_nodes).variant(format!("{bootstrap_nodes} bootstrap nodes"));
         scenario.play(|s| {
-            expect_spread(s, founders.min(5));
+            expect_spread(s, bootstrap_nodes.min(5));
             cut_off(s, &[0, 1, 2]);
             let is_exposed = s.comes_true(secs(20), needs_a_zone);
             s.expect(Promise::Majority, !is_exposed, "the cut has given one zone a majority");
             (3..6).for_each(|node| s.cut_power(node));
-            s.mend_all();
+            s.reconnect_all();
             s.create("afterwards");
         });
     }
 }
 
 #[test]
-fn a_lost_zone_gives_up_its_seats_when_it_is_drained_or_has_been_silent_for_long() {
+fn a_lost_zone_gives_up_its_memberships_when_it_is_drained_or_has_been_silent_for_long() {
     for is_drained in [false, true] {
         let scenario = three_zones(9, 9).variant(format!("drained: {is_drained}"));
         scenario.with_nodes(|config| config.control.forget_after = secs(30)).play(|s| {
@@ -118,8 +118,8 @@ fn a_lost_zone_gives_up_its_seats_when_it_is_drained_or_has_been_silent_for_long
                 s.administer(AdminChange::Drain(Host::Node(node).address()));
             }
             let limit = secs(if is_drained { 10 } else { 40 });
-            let have_moved = s.comes_true(limit, |world| !has_seats(world, &lost));
-            s.expect(Promise::Recovery, have_moved, "a zone that is lost for good keeps a seat");
+            let have_moved = s.comes_true(limit, |world| !has_members(world, &lost));
+            s.expect(Promise::Recovery, have_moved, "a zone that is lost for good keeps a membership");
         });
     }
 }
@@ -130,7 +130,7 @@ fn a_zone_is_lost_for_good_and_later_another_voter_dies() {
         expect_spread(s, 3);
         let lost = [0, 1, 2];
         lost.into_iter().for_each(|node| s.cut_power(node));
-        let have_moved = s.comes_true(secs(80), |world| !has_seats(world, &lost));
+        let have_moved = s.comes_true(secs(80), |world| !has_members(world, &lost));
         s.expect(Promise::Recovery, have_moved, "two voters of three are left with nothing to spare");
         s.wait(secs(2));
         let voter = s.leader(METADATA);
@@ -143,7 +143,7 @@ fn a_zone_is_lost_for_good_and_later_another_voter_dies() {
 fn the_only_node_of_a_zone_dies_and_then_another_of_three_voters() {
     Scenario::of(5, 1).in_zones(3).play(|s| {
         s.cut_power(2);
-        let has_moved = s.comes_true(secs(20), |world| !has_seats(world, &[2]));
+        let has_moved = s.comes_true(secs(20), |world| !has_members(world, &[2]));
         s.expect(Promise::Recovery, has_moved, "two voters are left to wait for one dead node");
         s.wait(secs(1));
         s.cut_power(0);

@@ -4,10 +4,10 @@ use crate::script::*;
 
 /// Three replicas, and a fourth node that relays every write to them.
 fn relayed(s: &mut Stage) -> usize {
-    let home = s.outsider(P1);
-    s.write_through(home);
+    let entry_node = s.outsider(P1);
+    s.write_through(entry_node);
     s.save(Van(1));
-    home
+    entry_node
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn every_node_loses_power_just_after_an_acknowledgement() {
 fn a_batch_overtakes_one_that_is_lost() {
     Scenario::of(4, 1).reaches("batch left a gap").play(|s| {
         relayed(s);
-        let lost = s.hold(errands(P1));
+        let lost = s.hold(requests(P1));
         s.send(Van(1));
         s.catch(lost);
         s.lift(lost);
@@ -50,7 +50,7 @@ fn a_batch_overtakes_one_that_is_lost() {
 fn a_batch_arrives_twice() {
     Scenario::of(4, 1).reaches("repeated record skipped").play(|s| {
         relayed(s);
-        let duplicate = s.copy(errands(P1));
+        let duplicate = s.copy(requests(P1));
         s.save(Van(1));
         s.release(duplicate);
         s.wait(ms(20));
@@ -135,7 +135,7 @@ fn a_deposed_leader_is_full_of_entries_that_never_committed() {
         s.write_through(new);
         s.save(Van(2));
         s.kill(3 - old - new);
-        s.mend_all();
+        s.reconnect_all();
         s.save(Van(2));
     });
 }

@@ -71,16 +71,18 @@ fn a_rack_is_cut_off_where_no_zones_are_named() {
     });
 }
 
-/// Each home has yet to learn who is dead. It must not cost a pool so long that it moves, and begins again.
+/// Each entry node has yet to learn who is dead. It must not cost a pool so long that it moves, and begins again.
 #[test]
-fn homes_relay_to_a_dead_zone_that_they_have_never_dialled() {
+fn entry_nodes_relay_to_a_dead_zone_that_they_have_never_dialled() {
     Scenario::of(60, 32).in_zones(ZONES).variant("cold".into()).play(|s| {
         let (zone, rest) = sides(s);
         zone.iter().for_each(|node| s.cut_power(*node));
         s.wait(secs(4));
         let began = s.now();
-        let producers: Vec<_> =
-            rest.iter().flat_map(|home| s.add_gateway(&[STREAM], Default::default(), Some(*home))).collect();
+        let producers: Vec<_> = rest
+            .iter()
+            .flat_map(|entry_node| s.add_gateway(&[STREAM], Default::default(), Some(*entry_node)))
+            .collect();
         let mut writes = Vec::new();
         for (producer, van) in producers.iter().cycle().zip(0..1600) {
             writes.extend(s.write(*producer, Van(van), None));

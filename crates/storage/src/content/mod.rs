@@ -11,7 +11,7 @@ use self::tail::Tail;
 use crate::segment::Chunk;
 use crate::{Entry, HardState};
 
-/// About what a chunk takes up, in memory or restated.
+/// About what a chunk takes up, in memory or checkpointed.
 const CHUNK_BYTES: usize = size_of::<Chunk>();
 
 /// All of a log but its entries.
@@ -45,7 +45,7 @@ impl Lost {
     }
 }
 
-/// A log as it is restated: its outline, and the entries that are in no chunk.
+/// A log as it is checkpointed: its outline, and the entries that are in no chunk.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Image {
     pub outline: Outline,

@@ -1,4 +1,4 @@
-//! Damage that reads have met, waiting to be reported and mended.
+//! Damage that reads have met, waiting to be reported and repaired.
 
 use std::collections::{BTreeMap, BTreeSet};
 

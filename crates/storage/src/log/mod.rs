@@ -168,7 +168,7 @@ impl Log {
             let old_file = state.snapshot_file();
             state.content.reset(Some(StoredSnapshot::inline(snapshot.clone())));
             (state.held_snapshot, state.unsaved_snapshot) = (Some(snapshot), None);
-            state.restate(shared);
+            state.checkpoint(shared);
             shared.delete_once_durable(old_file);
         });
     }

@@ -26,7 +26,7 @@ pub struct Usage {
     pub backlog_bytes: usize,
     /// The part of that which is waiting to be written.
     pub unwritten_bytes: usize,
-    /// Roughly what restating would write.
+    /// Roughly what checkpointing would write.
     pub carried_bytes: usize,
 }
 
@@ -167,14 +167,14 @@ impl State {
     }
 
     /// Frees the log of all its earlier ops.
-    pub fn restate(&self, shared: &Shared) {
+    pub fn checkpoint(&self, shared: &Shared) {
         assert!(self.is_synced(), "only the write-ahead log vouches for chunks that are not synced");
         self.record(Op::Log(self.id, Box::new(self.content.image())), shared);
     }
 
     /// Frees the log of all that refers to bytes after its last chunk, before those are written over.
-    pub fn restate_before_writing_file(&mut self, shared: &Shared) {
-        self.restate(shared);
+    pub fn checkpoint_before_writing_file(&mut self, shared: &Shared) {
+        self.checkpoint(shared);
         self.file_after_write = shared.wal.borrow().written();
     }
 

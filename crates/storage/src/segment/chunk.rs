@@ -147,7 +147,7 @@ impl Chunk {
             let seed = file.seed(self.region.at + within.start as u64);
             let (ours, theirs) = (ours.get_mut(within.clone())?, theirs.get(within)?);
             if !splice(ours, theirs, |bytes| piece::open(bytes, seed).is_ok()) {
-                // Ours may be missing altogether, and a third replica's may mend theirs.
+                // Ours may be missing altogether, and a third replica's may repair theirs.
                 ours.copy_from_slice(theirs);
             }
             piece::open(ours, seed).ok().map(<[u8]>::to_vec)

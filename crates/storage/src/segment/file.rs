@@ -9,7 +9,7 @@ use twox_hash::XxHash3_64;
 
 use crate::{Disk, FileName, Unreadable, piece};
 
-/// A run of pieces that is written, checked and mended as one.
+/// A run of pieces that is written, checked and repaired as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Region {
     pub at: u64,

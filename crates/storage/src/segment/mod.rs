@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Every byte is a function of the log alone, so all replicas write the same file, and any of them can
-//! mend another's. Everything here blocks, and runs in jobs.
+//! repair another's. Everything here blocks, and runs in jobs.
 
 mod chunk;
 mod file;

@@ -1,6 +1,6 @@
 //! Bringing a partition's file up to what it should be, with bytes from other replicas.
 //!
-//! Copying is mending a file that has nothing in it yet. Either way the regions are checked in turn, those
+//! Copying is repairing a file that has nothing in it yet. Either way the regions are checked in turn, those
 //! that fail are asked for, and nothing is written until it matches the checksum that the footer or the log
 //! has for it. So whoever answers need not be trusted, or even be intact.
 
@@ -52,7 +52,7 @@ pub enum Progress {
 pub struct Repair {
     pub(crate) file: SegmentFile,
     ending: Option<Ending>,
-    /// Where damage is known to be, so that it is mended first.
+    /// Where damage is known to be, so that it is repaired first.
     start_at: u64,
     window_bytes: usize,
     pub(crate) footer: Option<Footer>,
@@ -227,7 +227,7 @@ impl Repair {
             ours.copy_from_slice(theirs);
         }
         if !splice(ours, theirs, is_good) {
-            marks::reached("storage: a replica's bytes did not mend ours");
+            marks::reached("storage: a replica's bytes did not repair ours");
             return Ok(false);
         }
         file.disk.write(file.name, region.at, ours)?;

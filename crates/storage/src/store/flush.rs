@@ -7,10 +7,10 @@ use crate::Lane;
 use crate::error::WriteError;
 use crate::wal::{Op, Subject, Writer};
 
-/// The log is allowed to grow to this many times what it would cost to restate everything in it.
+/// The log is allowed to grow to this many times what it would cost to checkpoint everything in it.
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
-/// Restating is spread over many writes, so that no acknowledgement waits long behind it.
-const RESTATED_BYTES_A_WRITE: usize = 256 << 10;
+/// Checkpointing is spread over many writes, so that no acknowledgement waits long behind it.
+const CHECKPOINTED_BYTES_A_WRITE: usize = 256 << 10;
 const SEGMENT_SYNCS_AT_ONCE: usize = 8;
 
 /// A held write may wait for a chunk that is being synced, and then for its own.
@@ -81,7 +81,7 @@ impl Store {
         });
     }
 
-    /// Restates whatever holds on to old writes. It only ever adds to a write that is about to start, so
+    /// Checkpoints whatever holds on to old writes. It only ever adds to a write that is about to start, so
     /// an idle store stays idle.
     pub(super) fn free_old_writes(&mut self) {
         if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
@@ -90,14 +90,14 @@ impl Store {
         let overdue: Vec<_> =
             self.shared.wal.borrow().overdue(self.span_bytes() * 5 / 4).take(1024).collect();
         let (before, mut syncs) = (self.unsynced_bytes(), 0);
-        // A busy node's writes are large, and restating must keep up with them.
-        let budget = RESTATED_BYTES_A_WRITE.max(before / 2);
+        // A busy node's writes are large, and checkpointing must keep up with them.
+        let budget = CHECKPOINTED_BYTES_A_WRITE.max(before / 2);
         for subject in overdue {
             match subject {
                 Subject::Basics => self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone())),
                 Subject::Log(id) => self.logs[&id].change(|state, shared| {
                     if state.is_synced() {
-                        return state.restate(shared);
+                        return state.checkpoint(shared);
                     }
                     syncs += 1;
                     state.wants_sync = true;
@@ -110,7 +110,7 @@ impl Store {
         }
     }
 
-    /// A log that has just completed a chunk has the least to restate, so it does not wait to be overdue.
+    /// A log that has just completed a chunk has the least to checkpoint, so it does not wait to be overdue.
     pub(super) fn is_nearly_overdue(&self, log: LogId) -> bool {
         self.shared.wal.borrow().bytes_held_by(Subject::Log(log)) > self.span_bytes() * 3 / 4
     }

@@ -29,7 +29,7 @@ use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
 pub use self::scrub::{Glance, Scrubbed};
-use crate::basics::{Basics, Boot, Mark};
+use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
 use crate::log::Shared;
 use crate::wal::{Hold, Op, Writer};
@@ -54,9 +54,9 @@ pub enum Event {
     },
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
     Sealed(PartitionId),
-    /// Part of the partition's file cannot be read, and should be mended from another replica.
+    /// Part of the partition's file cannot be read, and should be repaired from another replica.
     Damaged(PartitionId),
-    /// For whoever mends and scrubs files.
+    /// For whoever repairs and scrubs files.
     Upkeep(Upkeep),
 }
 
@@ -129,13 +129,13 @@ impl Store {
     }
 
     /// Proof of the last durable write, for a peer to keep.
-    pub fn mark(&self) -> Mark {
-        Mark { boot: self.boot(), write: self.durable() }
+    pub fn watermark(&self) -> Watermark {
+        Watermark { boot: self.boot(), write: self.durable() }
     }
 
-    /// Checks one of this node's marks. `false` means that the disk has gone back in time.
-    pub fn has_written(&self, mark: Mark) -> bool {
-        self.basics.has_written(mark, self.durable())
+    /// Checks one of this node's watermarks. `false` means that the disk has gone back in time.
+    pub fn has_written(&self, watermark: Watermark) -> bool {
+        self.basics.has_written(watermark, self.durable())
     }
 
     /// The size of the changes that are not durable yet.
@@ -191,7 +191,7 @@ impl Store {
         let create = || {
             let log = Log::new(id, Image::default().into(), &self.shared);
             // The segment may still be that of an earlier log, whose removal is not durable.
-            log.change(|state, shared| state.restate_before_writing_file(shared));
+            log.change(|state, shared| state.checkpoint_before_writing_file(shared));
             log
         };
         self.logs.entry(id).or_insert_with(create).clone()

@@ -1,6 +1,6 @@
 //! Starting a store.
 //!
-//! An honest folder's write-ahead log is carried on. Any other is restated into new files, demotions
+//! An honest folder's write-ahead log is carried on. Any other is checkpointed into new files, demotions
 //! included, so that the same damage is never judged twice.
 
 use std::collections::BTreeSet;
@@ -127,7 +127,7 @@ fn record_boot(
     let Some(mut writer) = scan.writer(options, manifest).filter(|_| !salvage.is_broken) else {
         ops.extend(replay.logs.iter().map(|(id, content)| Op::Log(*id, Box::new(content.image()))));
         let (batch, bytes) = wal.take_all(ops);
-        let writer = Writer::found(disk.clone(), options, manifest.clone(), write, &batch)?;
+        let writer = Writer::bootstrap(disk.clone(), options, manifest.clone(), write, &batch)?;
         wal.on_durable(bytes, bytes as u64);
         return Ok((writer, wal));
     };

@@ -2,11 +2,11 @@
 //!
 //! A large entry ends its chunk, so where it will lie is known as soon as it is appended. A job *places* the
 //! chunks up to it there and syncs them. Meanwhile its write to the write-ahead log is held back, and then
-//! goes out with the entry *hollow*, beside a reference to the chunk. When the entries are committed the
+//! goes out with the entry *out of line*, beside a reference to the chunk. When the entries are committed the
 //! chunk is *settled*, and is from then on like any other.
 //!
 //! - Placing is only ever a short cut. An entry that is not placed stays in its write, whole.
-//! - Bytes that the write-ahead log may refer to are not written over until a restatement of the log, which
+//! - Bytes that the write-ahead log may refer to are not written over until a checkpoint of the log, which
 //!   has every unsettled entry whole, is durable.
 
 use tidelog_protocol::{LogPosition, PartitionId, marks};
@@ -78,7 +78,7 @@ impl State {
         let is_placed =
             |at: LogPosition| (after + 1..=last.index).contains(&at.index) && self.content.has(at);
         let chunks: Vec<_> = current.iter().map(|(_, chunk)| *chunk).collect();
-        shared.wal.borrow_mut().hollow(self.id, is_placed, &chunks);
+        shared.wal.borrow_mut().out_of_line(self.id, is_placed, &chunks);
         self.placed.extend(current);
     }
 
@@ -97,7 +97,7 @@ impl State {
         if self.placed.back().is_some_and(|(end, _)| self.sealing.is_some() || !self.content.has(*end)) {
             marks::reached("storage: placed chunk given up");
             self.placed.clear();
-            self.restate_before_writing_file(shared);
+            self.checkpoint_before_writing_file(shared);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Making whole again the entries that replay found [hollow](super::placing).
+//! Making whole again the entries that replay found [out of line](super::placing).
 
 use tidelog_protocol::marks;
 
@@ -13,12 +13,12 @@ pub fn refill(content: &mut Content, placed: &[Chunk], file: &SegmentFile) -> Re
     let first = image.outline.settled() + 1;
     for entry in placed.iter().flat_map(|chunk| read_exactly(chunk, file).unwrap_or_default()) {
         let held = entry.index.checked_sub(first).and_then(|at| image.entries.get_mut(at as usize));
-        if let Some(held) = held.filter(|held| held.is_hollow() && held.term == entry.term) {
-            marks::reached("storage: hollow entry refilled");
+        if let Some(held) = held.filter(|held| held.is_out_of_line() && held.term == entry.term) {
+            marks::reached("storage: out-of-line entry refilled");
             *held = entry;
         }
     }
-    let first_lost = image.entries.iter().find(|entry| entry.is_hollow()).map(|entry| entry.index);
+    let first_lost = image.entries.iter().find(|entry| entry.is_out_of_line()).map(|entry| entry.index);
     *content = image.into();
     let Some(first_lost) = first_lost else { return Ok(()) };
     marks::reached("storage: placed chunk lost");

@@ -1,4 +1,4 @@
-//! What it takes to keep files whole across nodes: lending their bytes, and mending them.
+//! What it takes to keep files whole across nodes: lending their bytes, and repairing them.
 //! When to do which, and whom to ask, is for the caller.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::{FileName, Lane, Unreadable};
 /// A step of a repair or a scrub covers about this many chunks.
 const WINDOW_CHUNKS: usize = 2;
 
-/// The results of lending, mending and scrubbing.
+/// The results of lending, repairing and scrubbing.
 #[derive(Debug)]
 pub enum Upkeep {
     /// The answer to [`Store::lend`].
@@ -42,8 +42,8 @@ impl Store {
         });
     }
 
-    /// Plans to mend the partition's sealed file if that is here, else to copy it if its `ending` is
-    /// given, else to mend its segment if there is one.
+    /// Plans to repair the partition's sealed file if that is here, else to copy it if its `ending` is
+    /// given, else to repair its segment if there is one.
     pub fn plan_repair(&mut self, id: PartitionId, ending: Option<Ending>) -> Option<Box<Repair>> {
         let window_bytes = self.window_bytes();
         let damaged_at = self.shared.damage.borrow().place(id);

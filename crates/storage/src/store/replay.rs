@@ -16,14 +16,14 @@ use crate::{Entry, Options};
 pub struct Replay {
     pub basics: Option<Basics>,
     pub logs: BTreeMap<LogId, Content>,
-    /// For each subject, the write that last restated it and how far into the replay that was.
+    /// For each subject, the write that last checkpointed it and how far into the replay that was.
     pub pins: BTreeMap<Subject, (u64, u64)>,
     pub travelled_bytes: u64,
     /// The last write that was needed and could not be read.
     pub last_lost: Option<u64>,
     /// Notes that outlived the basics that they belong with.
     pub stray_notes: BTreeMap<String, Bytes>,
-    /// The chunks that were placed and not settled, which is where the hollow entries are.
+    /// The chunks that were placed and not settled, which is where the out-of-line entries are.
     pub placed: BTreeMap<LogId, Vec<Chunk>>,
     /// Logs whose list of chunks has a gap. To go on would mean reading every later chunk into memory.
     cut_off: BTreeSet<LogId>,
@@ -47,10 +47,10 @@ impl Replay {
         Ok(replay)
     }
 
-    /// Whether a lost write may have changed the log since it was last restated.
+    /// Whether a lost write may have changed the log since it was last checkpointed.
     pub fn is_touched(&self, log: LogId) -> bool {
-        let restated = self.pins.get(&Subject::Log(log)).map_or(0, |(write, _)| *write);
-        self.last_lost.is_some_and(|lost| lost > restated)
+        let checkpointed = self.pins.get(&Subject::Log(log)).map_or(0, |(write, _)| *write);
+        self.last_lost.is_some_and(|lost| lost > checkpointed)
     }
 
     fn apply(&mut self, write: u64, op: Op, options: &Options) {
@@ -139,7 +139,7 @@ impl Replay {
         self.cut_off.remove(&log);
     }
 
-    /// An op for an unknown log is from before its restatement, unless that was in a lost write.
+    /// An op for an unknown log is from before its checkpoint, unless that was in a lost write.
     fn change(&mut self, log: LogId, change: impl FnOnce(&mut Content)) {
         if self.last_lost.is_some() {
             self.logs.entry(log).or_insert_with(|| Image::default().into());

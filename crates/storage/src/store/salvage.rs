@@ -107,7 +107,7 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snap
     (snapshots, lost)
 }
 
-/// Makes hollow entries whole, and says whether any was lost.
+/// Makes out-of-line entries whole, and says whether any was lost.
 fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> bool {
     replay.placed.retain(|id, chunks| replay.logs.contains_key(id) && !chunks.is_empty());
     let mut lost = false;

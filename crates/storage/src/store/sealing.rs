@@ -94,7 +94,7 @@ fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable
     state.cut_chunks(shared);
     if kept <= state.synced_chunks {
         (state.synced_chunks, state.wants_sync) = (kept, false);
-        state.restate_before_writing_file(shared);
+        state.checkpoint_before_writing_file(shared);
     }
     Ok(())
 }

@@ -65,7 +65,7 @@ impl Store {
                 chunks.extend(written);
                 if sync {
                     (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
-                    state.restate(shared);
+                    state.checkpoint(shared);
                 }
             });
             Ok(())

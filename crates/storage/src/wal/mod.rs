@@ -4,7 +4,7 @@
 //! time and the next takes whatever has gathered meanwhile, so a write that is on disk proves that all
 //! earlier ones were synced.
 //!
-//! Nothing stays in it for long. Each log is *restated* now and then, as one op that replaces all its
+//! Nothing stays in it for long. Each log is *checkpointed* now and then, as one op that replaces all its
 //! earlier ones, and each write names the oldest write that is still needed. Files older than that are
 //! written over.
 

@@ -12,10 +12,10 @@ use crate::{Entry, HardState};
 /// One change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
-    /// Restates all that belongs to no log.
+    /// Checkpoints all that belongs to no log.
     Basics(Basics),
     Note(String, Bytes),
-    /// Creates or restates a log.
+    /// Creates or checkpoints a log.
     Log(LogId, Box<Image>),
     /// Adds entries, in place of any from the same index on. As in Raft, `previous_term` proves that they
     /// follow on from what is there, which matters once a write has been lost.
@@ -29,7 +29,7 @@ pub enum Op {
     Demoted(LogId, bool),
     Snapshot(LogId, StoredSnapshot),
     Remove(LogId),
-    /// This write's hollow entries are in these chunks, which are synced.
+    /// This write's out-of-line entries are in these chunks, which are synced.
     Placed(LogId, Vec<Chunk>),
     /// The segment has these chunks after its `first` ones. They are synced, and their entries committed.
     Settled {

@@ -9,14 +9,14 @@ use super::{Batch, Op};
 use crate::segment::Chunk;
 use crate::{Entry, Options};
 
-/// What is restated as a whole.
+/// What is checkpointed as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
     Basics,
     Log(LogId),
 }
 
-/// Where a subject was last restated. It needs every write from there on.
+/// Where a subject was last checkpointed. It needs every write from there on.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Pin {
     write: u64,
@@ -95,7 +95,8 @@ impl Queue {
         self.add(op);
     }
 
-    /// Adds an op and holds its write. Any entries in it are expected to be [hollowed](Self::hollow) meanwhile.
+    /// Adds an op and holds its write. Any entries in it are expected to be [moved out of line](Self::out_of_line)
+    /// meanwhile.
     pub fn push_held(&mut self, op: Op) -> Hold {
         let bytes = op.bytes();
         self.push(op);
@@ -104,20 +105,20 @@ impl Queue {
     }
 
     /// Empties the waiting entries of `log` that are in `chunks`, and refers to those instead.
-    pub fn hollow(&mut self, log: LogId, is_placed: impl Fn(LogPosition) -> bool, chunks: &[Chunk]) {
+    pub fn out_of_line(&mut self, log: LogId, is_placed: impl Fn(LogPosition) -> bool, chunks: &[Chunk]) {
         for Waiting { batch, bytes, .. } in self.closed.iter_mut().chain([&mut self.open]) {
             let entries = batch.ops.iter_mut().flat_map(|op| match op {
                 Op::Append { log: owner, entries, .. } if *owner == log => &mut entries[..],
                 _ => &mut [],
             });
             let before = *bytes;
-            let is_wanted = |it: &&mut Entry| it.bytes() > 0 && !it.is_hollow();
+            let is_wanted = |it: &&mut Entry| it.bytes() > 0 && !it.is_out_of_line();
             for entry in entries
                 .filter(is_wanted)
                 .filter(|it| is_placed(LogPosition { term: it.term, index: it.index }))
             {
                 *bytes -= entry.bytes();
-                *entry = entry.hollow();
+                *entry = entry.out_of_line();
             }
             self.unsynced_bytes -= before - *bytes;
             batch.ops.extend((*bytes < before).then(|| Op::Placed(log, chunks.to_vec())));
@@ -139,12 +140,12 @@ impl Queue {
         self.open.batch.ops.push(op);
     }
 
-    /// Notes where replay found a subject restated.
+    /// Notes where replay found a subject checkpointed.
     pub fn pin(&mut self, subject: Subject, write: u64, travelled_bytes: u64) {
         self.repin(subject, Some(Pin { write, travelled_bytes }));
     }
 
-    /// How much of the log has been written since the subject was restated.
+    /// How much of the log has been written since the subject was checkpointed.
     pub fn bytes_held_by(&self, subject: Subject) -> u64 {
         self.pins.get(&subject).map_or(0, |pin| self.travelled_bytes - pin.travelled_bytes)
     }
@@ -183,7 +184,7 @@ impl Queue {
         self.travelled_bytes += disk_bytes;
     }
 
-    /// The oldest write needed is fixed here, since restatements in later writes may never be durable.
+    /// The oldest write needed is fixed here, since checkpoints in later writes may never be durable.
     fn close(&mut self) -> Waiting {
         let oldest_needed = self.oldest_first.first().map_or(self.next, |(pin, _)| pin.write);
         let mut write = std::mem::take(&mut self.open);

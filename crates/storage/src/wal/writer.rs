@@ -61,9 +61,9 @@ impl Writer {
         }
     }
 
-    /// Starts a log whose first write restates everything, in files that nothing refers to until that
+    /// Starts a log whose first write checkpoints everything, in files that nothing refers to until that
     /// write is durable. The files of `manifest` are left for the caller to remove.
-    pub fn found(
+    pub fn bootstrap(
         disk: Arc<dyn Disk>,
         options: &Options,
         mut manifest: Manifest,

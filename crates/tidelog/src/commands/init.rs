@@ -7,8 +7,10 @@ use crate::output;
 use crate::session::Session;
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "The nodes that --cluster names found the cluster, and all of them must be running. \
-    Others join through their --seeds. Doing it again changes nothing.")]
+#[command(
+    after_help = "The nodes that --cluster names bootstrap the cluster, and all of them must be running. \
+    Others join through their --seeds. Doing it again changes nothing."
+)]
 pub struct Args {
     #[command(flatten)]
     session: Session,
@@ -16,7 +18,7 @@ pub struct Args {
 
 pub async fn run(Args { session }: Args) -> Result<()> {
     let admin = session.admin()?;
-    let founding = admin.init().await?;
+    let bootstrap = admin.init().await?;
     // Whatever a script does next needs the metadata group, so wait for its first leader.
     let led = async {
         while admin.status().await.is_ok_and(|status| status.leader.is_none()) {
@@ -24,11 +26,13 @@ pub async fn run(Args { session }: Args) -> Result<()> {
         }
     };
     if tokio::time::timeout(session.timeout(), led).await.is_err() {
-        anyhow::bail!("the cluster is founded but has no leader: check that its nodes can reach each other");
+        anyhow::bail!(
+            "the cluster is bootstrapped but has no leader: check that its nodes can reach each other"
+        );
     }
-    let founders: Vec<_> = founding.voters.iter().map(|voter| &voter.address).collect();
+    let bootstrap_nodes: Vec<_> = bootstrap.voters.iter().map(|voter| &voter.address).collect();
     session.answer(
-        json!({"id": founding.cluster.to_string(), "founders": founders}),
-        format_args!("Cluster {} is founded by {}.", founding.cluster, output::list(&founders)),
+        json!({"id": bootstrap.cluster.to_string(), "bootstrap_nodes": bootstrap_nodes}),
+        format_args!("Cluster {} is bootstrapped by {}.", bootstrap.cluster, output::list(&bootstrap_nodes)),
     )
 }

@@ -61,10 +61,10 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> String {
         _ => "up",
     };
     let zone = if node.zone.is_empty() { "-" } else { &node.zone };
-    let seat = match &status.leader {
+    let role = match &status.leader {
         Some(leader) if leader == address => "leader",
         _ if status.voters.contains(address) => "voter",
         _ => "-",
     };
-    format!("{address}\t{state}\t{zone}\t{seat}\t{leads}\t{open_replicas}\t{sealed_replicas}\t{repairing}")
+    format!("{address}\t{state}\t{zone}\t{role}\t{leads}\t{open_replicas}\t{sealed_replicas}\t{repairing}")
 }

@@ -48,9 +48,9 @@ fn a_bit_is_flipped_in_the_files_of_every_node_at_once() {
     }
     cluster.up().unwrap();
     load.expect_writes_to_resume();
-    eventually("every copy is mended", || {
-        let is_mended = |folder: &Path| fs::read(folder.join(FIRST_SEALED)).unwrap() == sealed;
-        cluster.nodes().iter().all(|node| is_mended(&node.dir)).then_some(())
+    eventually("every copy is repaired", || {
+        let is_repaired = |folder: &Path| fs::read(folder.join(FIRST_SEALED)).unwrap() == sealed;
+        cluster.nodes().iter().all(|node| is_repaired(&node.dir)).then_some(())
     });
     load.check(&cluster);
 }
@@ -67,7 +67,7 @@ fn every_file_of_each_node_is_cut_in_turn() {
         }
         cluster.up().unwrap();
         load.expect_writes_to_resume();
-        eventually("the file is mended", || {
+        eventually("the file is repaired", || {
             (fs::read(folder.join(FIRST_SEALED)).ok()? == sealed).then_some(())
         });
         cluster.expect_healthy();

@@ -115,7 +115,7 @@ fn the_parents_leader_is_killed_in_mid_split() {
         let (line, began) = (format!("partition={} step={step}", parent["id"]), Instant::now());
         let leader = loop {
             match (leader..leader + 5).map(|n| n % 5).find(|&n| cluster.log(n).contains(&line)) {
-                Some(decider) => break decider,
+                Some(coordinator) => break coordinator,
                 None => assert!(began.elapsed() < PATIENCE, "no node has logged `{line}`"),
             }
         };
@@ -196,7 +196,7 @@ fn every_disk_is_wiped_in_turn() {
 }
 
 #[test]
-fn a_node_is_added_and_a_founder_is_drained() {
+fn a_node_is_added_and_a_bootstrap_node_is_drained() {
     let mut cluster = TestCluster::with_stream(3, 4);
     let mut load = Load::start(&cluster);
     reshard_a_little(&cluster);

@@ -11,7 +11,7 @@ fn doomed() -> (TestCluster, Value, Vec<usize>) {
     let mut cluster = TestCluster::with_stream(3, 1);
     cluster.add_nodes(3).unwrap();
     cluster.up().unwrap();
-    let (id, nodes) = eventually("the partition is on at most one founder", || {
+    let (id, nodes) = eventually("the partition is on at most one bootstrap node", || {
         let open = cluster.open().remove(0);
         let nodes = cluster.nodes_named(&open["replicas"]);
         if nodes.iter().filter(|node| **node < 3).count() <= 1 {

@@ -42,7 +42,7 @@ async fn fleet_rides_out_faults(routing: Routing) {
         let gateway = |n| gateways[n as usize % gateways.len()];
         pool.submit(records.iter().map(|(n, key, value)| (gateway(*n), *n, Write::new(key, value)))).await;
         pool.outcomes(&mut outcomes).await;
-        // Every node has its turn, so one of them is the pool's home.
+        // Every node has its turn, so one of them is the pool's entry node.
         let node = round as usize / 4;
         match round % 4 {
             0 => cluster.pause(node).unwrap(),

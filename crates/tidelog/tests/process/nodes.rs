@@ -1,4 +1,4 @@
-//! Starting, founding, watching and stopping nodes.
+//! Starting, bootstrapping, watching and stopping nodes.
 
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
@@ -50,7 +50,7 @@ fn cluster_up_restarts_the_dead_and_down_stops_whoever_runs() {
 }
 
 #[test]
-fn nodes_wait_to_be_founded_and_say_when_they_are_ready() {
+fn nodes_wait_to_be_bootstrapped_and_say_when_they_are_ready() {
     let mut cluster = TestCluster::planned(3);
     (0..3).for_each(|node| cluster.start(node).unwrap());
     let http = cluster.nodes()[0].http.clone();
@@ -62,8 +62,8 @@ fn nodes_wait_to_be_founded_and_say_when_they_are_ready() {
         cluster.tidelog("status --timeout 0.5").run().stderr.contains("tidelog init").then_some(())
     });
 
-    let founded = cluster.tidelog("init --json").json();
-    assert_eq!(cluster.tidelog("init --json").json(), founded, "a second init changes nothing");
+    let bootstrapped = cluster.tidelog("init --json").json();
+    assert_eq!(cluster.tidelog("init --json").json(), bootstrapped, "a second init changes nothing");
     eventually("the node is ready", || http_get(&http, "/readyz").contains(" 200 ").then_some(()));
     let metrics = http_get(&http, "/metrics");
     assert!(metrics.contains("\ntidelog_commit_wait_seconds_bucket{le=\"+Inf\"} "));

@@ -25,7 +25,7 @@ fn a_stream_splits_under_load_and_merges_when_it_ends() {
 }
 
 #[test]
-fn new_nodes_take_load_and_the_data_outlives_every_founder() {
+fn new_nodes_take_load_and_the_data_outlives_every_bootstrap_node() {
     let mut cluster = TestCluster::with_stream(3, 6);
     cluster.save_numbers(0..3000);
     let drain = |cluster: &TestCluster, node: usize| {

@@ -6,7 +6,7 @@ use tidelog_protocol::wire::{CallId, GroupKey, GroupRequest, GroupResponse, Requ
 use tidelog_protocol::{Instant, Offset, RangeMap};
 
 use crate::Error;
-use crate::machine::Home;
+use crate::machine::EntryNode;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
@@ -26,8 +26,13 @@ impl Finish {
     }
 
     /// Looks at the group's commits now and then, and says when it next needs to.
-    pub fn watch(&mut self, now: Instant, key: &GroupKey, home: &mut Home) -> Result<Instant, Error> {
-        if let Some(answer) = self.call.and_then(|call| home.take_answer(call)) {
+    pub fn watch(
+        &mut self,
+        now: Instant,
+        key: &GroupKey,
+        entry_node: &mut EntryNode,
+    ) -> Result<Instant, Error> {
+        if let Some(answer) = self.call.and_then(|call| entry_node.take_answer(call)) {
             let Response::Group(GroupResponse::Description(group)) = answer? else {
                 return Err(Error::Protocol);
             };
@@ -36,7 +41,7 @@ impl Finish {
             self.call = None;
         }
         if self.look_at <= now {
-            self.call = Some(home.call(Request::Group(GroupRequest::Describe(key.clone()))));
+            self.call = Some(entry_node.call(Request::Group(GroupRequest::Describe(key.clone()))));
             self.look_at = Instant::NEVER;
         }
         Ok(self.look_at)

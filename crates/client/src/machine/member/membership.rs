@@ -1,7 +1,7 @@
 //! One spell as a member of a group: its heartbeats, its lease, and what it has been assigned.
 //!
 //! One heartbeat is out at a time, and is repeated unchanged until it is answered. Each claims all that
-//! the last answer granted. So whatever the member may be delivering, the ledger has it as the owner,
+//! the last answer granted. So whatever the member may be delivering, the coordinator shard has it as the owner,
 //! unless it has dismissed the member, which it does only after the lease has run out.
 
 use tidelog_protocol::wire::{
@@ -11,7 +11,7 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap};
 
 use crate::Error;
-use crate::machine::Home;
+use crate::machine::EntryNode;
 
 /// An answer that the rest of the member must act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,9 +49,9 @@ struct Sent {
 }
 
 impl Membership {
-    pub fn new(label: &str, home: &mut Home) -> Self {
+    pub fn new(label: &str, entry_node: &mut EntryNode) -> Self {
         Self {
-            id: MemberId::random(home.random()),
+            id: MemberId::random(entry_node.random()),
             tenure: Tenure::Joining(label.into()),
             last_sent: 0,
             last_answered: 0,
@@ -116,7 +116,7 @@ impl Membership {
         in_use: impl Iterator<Item = HashRange>,
         processed: &RangeMap<Offset>,
         leaving: bool,
-        home: &mut Home,
+        entry_node: &mut EntryNode,
     ) {
         let holding: RangeMap<bool> = self.assigned.ranges().chain(in_use).collect();
         let runs = self.read.ranges().flat_map(|range| processed.within(range));
@@ -130,14 +130,14 @@ impl Membership {
             holding: holding.clone(),
             leaving,
         };
-        let call =
-            home.call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(heartbeat))));
+        let call = entry_node
+            .call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(heartbeat))));
         (self.out, self.heartbeat_at) = (Some(Sent { call, at: now, holding, progress }), Instant::NEVER);
     }
 
     /// Takes the answer to its heartbeat, if that has come.
-    pub fn listen(&mut self, home: &mut Home) -> Result<Option<News>, Error> {
-        let answer = self.out.as_ref().and_then(|sent| home.take_answer(sent.call));
+    pub fn listen(&mut self, entry_node: &mut EntryNode) -> Result<Option<News>, Error> {
+        let answer = self.out.as_ref().and_then(|sent| entry_node.take_answer(sent.call));
         let (Some(sent), Some(answer)) = (self.out.take_if(|_| answer.is_some()), answer) else {
             return Ok(None);
         };

@@ -15,14 +15,14 @@ pub use options::{GroupEvent, GroupOptions};
 use session::Session;
 
 use super::read::{Opening, dispatch};
-use super::{Home, Waiting};
+use super::{EntryNode, Waiting};
 use crate::Error;
 
 /// The state machine of a [`GroupMember`](crate::GroupMember). Poll it after each turn, and give it a
 /// turn after any call that changes it.
 #[derive(Debug)]
 pub struct Member {
-    home: Home,
+    entry_node: EntryNode,
     group: String,
     options: GroupOptions,
     opening: Opening,
@@ -33,10 +33,10 @@ pub struct Member {
 
 impl Member {
     /// A member of `group`, which reads the stream named `stream`. It makes the group if need be.
-    pub fn new(home: Home, stream: &str, group: &str, options: GroupOptions) -> Self {
+    pub fn new(entry_node: EntryNode, stream: &str, group: &str, options: GroupOptions) -> Self {
         let opening = Opening::new(stream, HashRange::ALL, None, options.until_end);
         Self {
-            home,
+            entry_node,
             group: group.into(),
             options,
             opening,
@@ -59,7 +59,7 @@ impl Member {
     pub fn poll(&mut self, now: Instant) -> Poll<Result<Option<GroupEvent>, Error>> {
         self.check()?;
         match &mut self.session {
-            Some(session) => session.poll(now, &mut self.home).map(Ok),
+            Some(session) => session.poll(now, &mut self.entry_node).map(Ok),
             None if self.left_unopened => Poll::Ready(Ok(None)),
             None => Poll::Pending,
         }
@@ -84,7 +84,7 @@ impl Member {
     /// [`committed`](Self::committed) says when it has.
     pub fn leave(&mut self) {
         match &mut self.session {
-            Some(session) => session.leave(&mut self.home),
+            Some(session) => session.leave(&mut self.entry_node),
             None => self.left_unopened = true,
         }
     }
@@ -121,14 +121,14 @@ impl Member {
     /// What is holding it up, if anything but a lack of new records is.
     pub fn waiting_for(&self, now: Instant) -> Option<Waiting> {
         match &self.session {
-            Some(session) if session.membership.has_lease(now) => session.walk.waiting_for(&self.home),
+            Some(session) if session.membership.has_lease(now) => session.walk.waiting_for(&self.entry_node),
             _ => Some(Waiting::Cluster(self.trouble().into())),
         }
     }
 
     /// The last thing that went wrong with a call, in words for a person.
     pub fn trouble(&self) -> &str {
-        self.home.trouble()
+        self.entry_node.trouble()
     }
 
     fn check(&self) -> Result<(), Error> {
@@ -137,26 +137,27 @@ impl Member {
 
     fn advance(&mut self, now: Instant, net: &mut dyn Network) -> Result<Instant, Error> {
         if self.session.is_none()
-            && let Some(bounds) = self.opening.advance(now, &mut self.home)?
+            && let Some(bounds) = self.opening.advance(now, &mut self.entry_node)?
         {
-            self.session = Some(Session::new(now, bounds, &self.group, self.options.clone(), &mut self.home));
+            self.session =
+                Some(Session::new(now, bounds, &self.group, self.options.clone(), &mut self.entry_node));
         }
         let due = match &mut self.session {
-            Some(session) => session.turn(now, &mut self.home, net)?,
+            Some(session) => session.turn(now, &mut self.entry_node, net)?,
             None => self.opening.due(),
         };
-        Ok(due.min(self.home.tend(now, false, net)))
+        Ok(due.min(self.entry_node.tend(now, false, net)))
     }
 }
 
 impl Endpoint for Member {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let walk = self.session.as_mut().map(|session| &mut session.walk);
-        dispatch(now, conn, body, &mut self.home, walk, net);
+        dispatch(now, conn, body, &mut self.entry_node, walk, net);
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.home.on_closed(now, conn, net);
+        self.entry_node.on_closed(now, conn, net);
         if let Some(session) = &mut self.session {
             session.walk.on_closed(now.instant, conn);
         }

@@ -14,7 +14,7 @@ use super::finish::Finish;
 use super::membership::{Membership, News};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
-use crate::machine::Home;
+use crate::machine::EntryNode;
 use crate::machine::read::{Bounds, Walk};
 
 /// A change that the application has been told of, and has yet to consent to.
@@ -55,10 +55,16 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Instant, bounds: Bounds, group: &str, options: GroupOptions, home: &mut Home) -> Self {
+    pub fn new(
+        now: Instant,
+        bounds: Bounds,
+        group: &str,
+        options: GroupOptions,
+        entry_node: &mut EntryNode,
+    ) -> Self {
         Self {
             walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes),
-            membership: Membership::new(&options.label, home),
+            membership: Membership::new(&options.label, entry_node),
             reading: RangeMap::default(),
             confirmed: RangeMap::default(),
             key: GroupKey { stream: bounds.stream.id, name: group.into() },
@@ -75,16 +81,16 @@ impl Session {
         }
     }
 
-    pub fn poll(&mut self, now: Instant, home: &mut Home) -> Poll<Option<GroupEvent>> {
+    pub fn poll(&mut self, now: Instant, entry_node: &mut EntryNode) -> Poll<Option<GroupEvent>> {
         if self.stay != Stay::Staying {
             return Poll::Ready(None);
         }
         self.last_polled = now;
-        self.take_consent(home);
+        self.take_consent(entry_node);
         if self.finish.as_ref().is_some_and(|finish| finish.is_reached) {
             return Poll::Ready(None);
         }
-        self.next_event(now, home).map_or(Poll::Pending, |event| Poll::Ready(Some(event)))
+        self.next_event(now, entry_node).map_or(Poll::Pending, |event| Poll::Ready(Some(event)))
     }
 
     /// Changes where the hashes that have just been gained start, as far as `place` speaks for them.
@@ -123,11 +129,11 @@ impl Session {
         }
     }
 
-    pub fn leave(&mut self, home: &mut Home) {
+    pub fn leave(&mut self, entry_node: &mut EntryNode) {
         if self.stay == Stay::Staying {
             self.stay = Stay::Leaving;
             self.commit();
-            self.walk.abandon(HashRange::ALL, home);
+            self.walk.abandon(HashRange::ALL, entry_node);
         }
     }
 
@@ -135,20 +141,25 @@ impl Session {
         self.walk.wants_turn() || self.heartbeat_due(now) <= now
     }
 
-    pub fn turn(&mut self, now: Instant, home: &mut Home, net: &mut dyn Network) -> Result<Instant, Error> {
-        match self.membership.listen(home)? {
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        entry_node: &mut EntryNode,
+        net: &mut dyn Network,
+    ) -> Result<Instant, Error> {
+        match self.membership.listen(entry_node)? {
             Some(News::Accepted(progress)) => {
                 progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next))
             }
             Some(News::NoSuchGroup) => {
                 self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone()))
             }
-            Some(News::Dismissed { cleanly }) => self.on_dismissed(cleanly, home),
+            Some(News::Dismissed { cleanly }) => self.on_dismissed(cleanly, entry_node),
             None => {}
         }
-        let mut wake = self.walk.turn(now, home, net)?;
+        let mut wake = self.walk.turn(now, entry_node, net)?;
         if let Some(creation) = &mut self.creation {
-            match creation.advance(now, &self.key, home)? {
+            match creation.advance(now, &self.key, entry_node)? {
                 Some(due) => return Ok(wake.min(due)),
                 None => self.creation = None,
             }
@@ -157,13 +168,13 @@ impl Session {
         if self.heartbeat_due(now) <= now {
             let lost = if let Some(Told::Lost(range)) = self.told { Some(range) } else { None };
             let (in_use, is_leaving) = (self.reading.ranges().chain(lost), self.stay == Stay::Leaving);
-            self.membership.send_heartbeat(now, &self.key, in_use, &self.processed, is_leaving, home);
+            self.membership.send_heartbeat(now, &self.key, in_use, &self.processed, is_leaving, entry_node);
         }
         if let Some(finish) = &mut self.finish
             && self.membership.assignment().is_some()
             && self.walk.has_reached(&finish.end)
         {
-            wake = wake.min(finish.watch(now, &self.key, home)?);
+            wake = wake.min(finish.watch(now, &self.key, entry_node)?);
         }
         Ok(wake.min(self.heartbeat_due(now)))
     }
@@ -176,10 +187,10 @@ impl Session {
         if is_silent { Instant::NEVER } else { self.membership.due() }
     }
 
-    fn take_consent(&mut self, home: &mut Home) {
+    fn take_consent(&mut self, entry_node: &mut EntryNode) {
         let told = self.told.take();
         if let Some(Told::Gained(from)) = &told {
-            self.walk.adopt(from.range, &from.next, home);
+            self.walk.adopt(from.range, &from.next, entry_node);
             self.membership.on_reading(from.range);
         }
         let is_at_end = self.finish.as_ref().is_some_and(|finish| self.walk.has_reached(&finish.end));
@@ -193,14 +204,14 @@ impl Session {
         }
     }
 
-    fn next_event(&mut self, now: Instant, home: &mut Home) -> Option<GroupEvent> {
+    fn next_event(&mut self, now: Instant, entry_node: &mut EntryNode) -> Option<GroupEvent> {
         if std::mem::take(&mut self.expelled) {
             return Some(GroupEvent::Expelled);
         }
         let lost = self.reading.without(self.membership.assigned()).next();
         if let Some(range) = lost {
             self.reading.set(range, false);
-            self.walk.abandon(range, home);
+            self.walk.abandon(range, entry_node);
             self.told = Some(Told::Lost(range));
             return Some(GroupEvent::Lost(range));
         }
@@ -216,14 +227,14 @@ impl Session {
         self.walk.poll().map(GroupEvent::Records)
     }
 
-    fn on_dismissed(&mut self, cleanly: bool, home: &mut Home) {
+    fn on_dismissed(&mut self, cleanly: bool, entry_node: &mut EntryNode) {
         let had_joined = self.membership.assignment().is_some();
-        self.walk.abandon(HashRange::ALL, home);
+        self.walk.abandon(HashRange::ALL, entry_node);
         (self.reading, self.told) = (RangeMap::default(), None);
         if self.stay == Stay::Staying {
             marks::reached("member was expelled");
             tracing::info!(group = self.key.name, "taken for dead by the group, so joining it again");
-            (self.membership, self.commit_seq) = (Membership::new(&self.options.label, home), 0);
+            (self.membership, self.commit_seq) = (Membership::new(&self.options.label, entry_node), 0);
             self.expelled = true;
         } else {
             self.stay = Stay::Left { cleanly: cleanly || !had_joined };

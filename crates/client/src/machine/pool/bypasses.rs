@@ -1,7 +1,7 @@
-//! Connections to the other side of a cut, for the partitions that the home cannot reach.
+//! Connections to the other side of a cut, for the partitions that the entry node cannot reach.
 //!
-//! Moving home would only trade one side's partitions for the other's. So a partition whose node gives a
-//! referral goes on to the next *way*: from the home to each bypass in turn, and then to a new one. Any node
+//! Moving entry node would only trade one side's partitions for the other's. So a partition whose node gives a
+//! referral goes on to the next *way*: from the entry node to each bypass in turn, and then to a new one. Any node
 //! relays, so one bypass serves a whole side, however many partitions and leaders it has.
 
 use std::collections::BTreeMap;
@@ -37,7 +37,7 @@ struct Bypass {
 }
 
 impl Bypasses {
-    /// The connection for this partition, unless that is the home's. A node that may be dead is sent nothing.
+    /// The connection for this partition, unless that is the entry node's. A node that may be dead is sent nothing.
     pub fn conn(&self, partition: PartitionId) -> Option<ConnId> {
         let bypass = &self.open[self.place_of(partition)?];
         bypass.has_spoken.then(|| bypass.link.conn())
@@ -119,7 +119,7 @@ impl Bypasses {
         self.open.iter().position(|it| it.link.conn() == conn)
     }
 
-    /// After the last bypass comes the home again.
+    /// After the last bypass comes the entry node again.
     fn move_on(&mut self, now: Instant, partition: PartitionId) {
         self.put(now, partition, Some(self.place_of(partition).map_or(0, |place| place + 1)));
     }

@@ -1,7 +1,7 @@
 //! Connections straight to leaders, for [`Routing::Direct`].
 //!
 //! They are only ever a short cut. A node that has stopped leading relays like any other, and at the first
-//! sign of trouble the pool goes back through its home.
+//! sign of trouble the pool goes back through its entry node.
 
 use std::time::Duration;
 
@@ -10,10 +10,10 @@ use tidelog_protocol::wire::{CallId, Request, Response};
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 
 use super::Routing;
-use crate::machine::{Answer, Home, Link};
+use crate::machine::{Answer, EntryNode, Link};
 
-/// How long a node that has let us down is reached only through the home.
-const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// How long a node that has let us down is reached only through the entry node.
+const QUARANTINED_FOR: Duration = Duration::from_secs(5);
 /// Sealed partitions pile up among the known leaders, so at this many all are forgotten.
 const MAX_LEADERS: usize = 16 << 10;
 
@@ -28,7 +28,7 @@ pub(super) struct Direct {
 enum Path {
     Locating(CallId),
     Dialled(Link),
-    ShunnedUntil(Instant),
+    QuarantinedUntil(Instant),
 }
 
 impl Direct {
@@ -44,7 +44,13 @@ impl Direct {
         }
     }
 
-    pub fn hear_of(&mut self, now: Instant, partition: PartitionId, leader: NodeId, home: &mut Home) {
+    pub fn hear_of(
+        &mut self,
+        now: Instant,
+        partition: PartitionId,
+        leader: NodeId,
+        entry_node: &mut EntryNode,
+    ) {
         if self.routing == Routing::Relay {
             return;
         }
@@ -52,8 +58,9 @@ impl Direct {
             self.leaders.clear();
         }
         self.leaders.insert(partition, leader);
-        if self.nodes.get(&leader).is_none_or(|path| matches!(path, Path::ShunnedUntil(at) if *at <= now)) {
-            self.nodes.insert(leader, Path::Locating(home.call(Request::Locate(leader))));
+        if self.nodes.get(&leader).is_none_or(|path| matches!(path, Path::QuarantinedUntil(at) if *at <= now))
+        {
+            self.nodes.insert(leader, Path::Locating(entry_node.call(Request::Locate(leader))));
         }
     }
 
@@ -63,22 +70,22 @@ impl Direct {
         {
             *path = match answer {
                 Ok(Response::Locate(member)) => Path::Dialled(Link::dial(&member.address, net)),
-                _ => Path::ShunnedUntil(now + SHUNNED_FOR),
+                _ => Path::QuarantinedUntil(now + QUARANTINED_FOR),
             };
         }
     }
 
-    /// Goes back to the home for this partition. A former leader that is cut off would go on answering.
+    /// Goes back to the entry node for this partition. A former leader that is cut off would go on answering.
     pub fn forget_leader(&mut self, partition: PartitionId) {
         self.leaders.remove(&partition);
     }
 
     /// Closes `conn` if it is one of these, and says whether it was.
-    pub fn shun(&mut self, now: Instant, conn: ConnId, net: &mut dyn Network) -> bool {
+    pub fn quarantine(&mut self, now: Instant, conn: ConnId, net: &mut dyn Network) -> bool {
         let path =
             self.nodes.values_mut().find(|path| matches!(path, Path::Dialled(link) if link.conn() == conn));
         let Some(path) = path else { return false };
-        *path = Path::ShunnedUntil(now + SHUNNED_FOR);
+        *path = Path::QuarantinedUntil(now + QUARANTINED_FOR);
         net.close(conn);
         true
     }

@@ -1,4 +1,4 @@
-//! A session while it has records: numbering, the window, and what each receipt proves.
+//! A session while it has records: numbering, the window, and what each ack proves.
 //!
 //! ```text
 //!            next_seq
@@ -7,7 +7,7 @@
 //!                           ^ cursor           ^ numbered
 //! ```
 //!
-//! A record gets its number when it is first sent, and is in doubt from then until a receipt settles
+//! A record gets its number when it is first sent, and is in doubt from then until an ack settles
 //! it. It never changes its number or its session while in doubt, so the partition can tell a repeat.
 
 use std::collections::VecDeque;
@@ -22,17 +22,17 @@ use super::pending::{Buffer, Pending};
 use crate::machine::Backoff;
 use crate::{Outcome, Reason};
 
-/// A lane's slot in its pool. It travels as `Session::tag`, so a receipt finds its lane without a search.
+/// A lane's slot in its pool. It travels as `Session::tag`, so an ack finds its lane without a search.
 pub(super) type Tag = u32;
 
 const MIN_WINDOW_BYTES: usize = 8 << 10;
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// The time allowed for a receipt, on top of the backoff, before a probe is sent.
-const RECEIPT_WITHIN: Duration = Duration::from_millis(250);
-/// A busy partition is no reason to leave a home. But a home whose own queues are stuck says "busy" too.
+/// The time allowed for an ack, on top of the backoff, before a probe is sent.
+const ACK_WITHIN: Duration = Duration::from_millis(250);
+/// A busy partition is no reason to leave an entry node. But an entry node whose own queues are stuck says "busy" too.
 const BUSY_GRACE: Duration = Duration::from_millis(1500);
 
-/// One late receipt is more likely a long queue, which sending yet more would not shorten.
+/// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
 
 /// One producer's records for one partition.
@@ -52,21 +52,21 @@ pub(super) struct Lane<T> {
     resent_below: u64,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
-    /// Where its last two batches that were not full ended. A third waits for the older one's receipt, so
+    /// Where its last two batches that were not full ended. A third waits for the older one's ack, so
     /// batches grow with the load.
     small_batch_ends: [u64; 2],
     in_flight_bytes: usize,
     window_bytes: usize,
     /// The window of a lane that has not been told to slow down.
     full_window_bytes: usize,
-    /// Its home has found no leader since it last got a receipt, or was told to slow down.
+    /// Its entry node has found no leader since it last got an ack, or was told to slow down.
     is_leaderless: bool,
     pace: Pace,
     backoff: Backoff,
-    /// When a pause ends, or a receipt is overdue.
+    /// When a pause ends, or an ack is overdue.
     due: Instant,
     progress_at: Instant,
-    /// When it last got a receipt, or sent with nothing in flight.
+    /// When it last got an ack, or sent with nothing in flight.
     waiting_since: Instant,
 }
 
@@ -84,7 +84,7 @@ pub(super) struct Cargo {
     pub records: Bytes,
 }
 
-/// What a receipt says of the records that it stored: see `Verdict::Committed`.
+/// What an ack says of the records that it stored: see `AckStatus::Committed`.
 pub(super) struct Placement<'a> {
     pub first_seq: u64,
     pub first_offset: Offset,
@@ -167,7 +167,7 @@ impl<T> Lane<T> {
         self.due
     }
 
-    /// Since when it has had cause to blame the home node.
+    /// Since when it has had cause to blame the entry node.
     pub fn stalled_since(&self) -> Instant {
         if self.is_slowed_down() && !self.is_leaderless {
             self.progress_at + BUSY_GRACE
@@ -180,17 +180,17 @@ impl<T> Lane<T> {
         self.window_bytes < self.full_window_bytes
     }
 
-    /// How long it has waited for a receipt, if that is what it is doing.
+    /// How long it has waited for an ack, if that is what it is doing.
     pub fn waited(&self, now: Instant) -> Option<Duration> {
         (self.cursor > 0 && self.pace != Pace::Paused).then(|| now - self.waiting_since)
     }
 
-    /// Gives an overdue receipt more time.
+    /// Gives an overdue ack more time.
     pub fn wait_on(&mut self, now: Instant) {
-        self.due = now + RECEIPT_WITHIN;
+        self.due = now + ACK_WITHIN;
     }
 
-    /// Lets one more small batch go without waiting for a receipt.
+    /// Lets one more small batch go without waiting for an ack.
     pub fn stop_gathering(&mut self) {
         self.small_batch_ends[0] = 0;
     }
@@ -228,7 +228,7 @@ impl<T> Lane<T> {
         let is_probe = self.owes_probe();
         let fresh = self.numbered == 0;
         if fresh {
-            // The wait so far was for the pool's window, and no fault of the home node's.
+            // The wait so far was for the pool's window, and no fault of the entry node's.
             self.progress_at = now;
         }
         if self.cursor == 0 {
@@ -238,7 +238,7 @@ impl<T> Lane<T> {
             self.load(scratch);
         }
         if self.due == Instant::NEVER {
-            self.due = now + RECEIPT_WITHIN + self.backoff.clone().next(random);
+            self.due = now + ACK_WITHIN + self.backoff.clone().next(random);
         }
         self.pace = Pace::Flowing;
         Cargo { first_seq, fresh, records: scratch.split().freeze() }
@@ -282,7 +282,7 @@ impl<T> Lane<T> {
             (self.progress_at, self.waiting_since, self.is_leaderless) = (now, now, false);
             self.backoff.reset();
             if self.pace == Pace::Flowing {
-                self.due = if self.cursor > 0 { now + RECEIPT_WITHIN } else { Instant::NEVER };
+                self.due = if self.cursor > 0 { now + ACK_WITHIN } else { Instant::NEVER };
             }
         }
     }
@@ -310,16 +310,16 @@ impl<T> Lane<T> {
         buffer.answer(&mut record, outcome);
     }
 
-    /// The record's number is used up and its verdict lost. Under a new number, the key table answers.
+    /// The record's number is used up and its status lost. Under a new number, the key table answers.
     fn ask_again(&mut self, mut record: Pending<T>) {
-        marks::reached("producer asked again for a key_seq verdict");
-        record.lose_verdict();
+        marks::reached("producer asked again for a key_seq status");
+        record.lose_status();
         let earlier =
             self.queue.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
         self.queue.insert(self.numbered + earlier, record);
     }
 
-    /// The way to the leader works, so the wait is no fault of the home node's.
+    /// The way to the leader works, so the wait is no fault of the entry node's.
     pub fn on_pending(&mut self, now: Instant) {
         self.progress_at = now;
     }
@@ -349,7 +349,7 @@ impl<T> Lane<T> {
         }
     }
 
-    /// Pauses, since its home can find no leader.
+    /// Pauses, since its entry node can find no leader.
     pub fn on_unavailable(&mut self, now: Instant, random: &mut Random) {
         self.is_leaderless = true;
         self.pause(now, random);
@@ -364,7 +364,7 @@ impl<T> Lane<T> {
         self.pause(now, random);
     }
 
-    /// Ends a pause or a wait. Says whether it was a wait, for a receipt that has not come.
+    /// Ends a pause or a wait. Says whether it was a wait, for an ack that has not come.
     pub fn time_out(&mut self, random: &mut Random) -> bool {
         let unanswered = self.pace != Pace::Paused;
         if unanswered {
@@ -374,7 +374,7 @@ impl<T> Lane<T> {
         unanswered
     }
 
-    /// Probes by a new way. Long waits would leave a good home only one try before it is left.
+    /// Probes by a new way. Long waits would leave a good entry node only one try before it is left.
     pub fn probe_anew(&mut self) {
         if !self.is_slowed_down() {
             self.backoff.relent();
@@ -390,7 +390,7 @@ impl<T> Lane<T> {
     /// Nobody can say any more what became of the records in doubt, except the key table.
     pub fn give_up_all_in_doubt(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
         for record in self.queue.range_mut(..self.numbered) {
-            record.lose_verdict();
+            record.lose_status();
             if !record.has_key_seq {
                 buffer.give_up(record, true, reason.clone());
                 record.become_filler();

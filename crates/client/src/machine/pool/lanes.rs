@@ -98,7 +98,7 @@ impl<T> Lanes<T> {
         }
     }
 
-    /// The lane that a receipt is for, unless it has come too late.
+    /// The lane that an ack is for, unless it has come too late.
     pub fn find(&mut self, session: Session) -> Option<&mut Lane<T>> {
         let lane = self.slots.get_mut(session.tag as usize)?.lane.as_mut()?;
         (lane.id == session.producer && lane.partition == session.partition).then_some(lane)
@@ -192,7 +192,7 @@ impl<T> Lanes<T> {
         self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
     }
 
-    /// A connection has been lost, and with it who knows which batches and receipts.
+    /// A connection has been lost, and with it who knows which batches and acks.
     pub fn probe_all(&mut self) {
         for tag in 0..self.slots.len() {
             if let Some(lane) = &mut self.slots[tag].lane {

@@ -2,11 +2,12 @@
 //!
 //! A record goes to its [producer], which gives it to the [lane] for its partition, or holds it while its
 //! key is in doubt at another. Each turn [sends](sending) what all the lanes have waiting, and
-//! [receipts] settle the records or send them on to a sealed partition's children.
+//! [acks] settle the records or send them on to a sealed partition's children.
 //!
 //! Producers share nothing that they know. Each has its own sessions and its own routes, and after the
-//! first look-up of its stream it learns only from its own receipts.
+//! first look-up of its stream it learns only from its own acks.
 
+mod acks;
 mod bypasses;
 mod direct;
 mod holdups;
@@ -15,7 +16,6 @@ mod lanes;
 mod pending;
 mod producer;
 mod producers;
-mod receipts;
 mod routes;
 mod sending;
 mod sessions;
@@ -27,7 +27,7 @@ use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{Instant, Now, codec};
 
-use super::{Answer, Home};
+use super::{Answer, EntryNode};
 use crate::{Outcome, Reason, Write};
 use bypasses::Bypasses;
 use direct::Direct;
@@ -48,7 +48,7 @@ pub enum Routing {
     /// Through the one node that the pool is connected to.
     #[default]
     Relay,
-    /// Over a connection to each leader, once a receipt has named it. It saves a hop.
+    /// Over a connection to each leader, once an ack has named it. It saves a hop.
     Direct,
 }
 
@@ -77,7 +77,7 @@ pub struct PoolStats {
     pub redirects: u64,
     /// Those that met a full queue.
     pub busy: u64,
-    /// Those whose receipt was late enough to be asked for.
+    /// Those whose ack was late enough to be asked for.
     pub timeouts: u64,
 }
 
@@ -88,11 +88,11 @@ pub struct Full<T>(pub T);
 /// Producers and their connection. `T` is the caller's token, which comes back with each outcome.
 #[derive(Debug)]
 pub struct Pool<T = u64> {
-    home: Home,
-    /// The home connection that batches were last sent on.
+    entry_node: EntryNode,
+    /// The entry node connection that batches were last sent on.
     sent_on: Option<ConnId>,
     linger: Duration,
-    /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the home.
+    /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the entry node.
     send_at: Instant,
     direct: Direct,
     bypasses: Bypasses,
@@ -110,9 +110,9 @@ pub struct Pool<T = u64> {
 
 impl<T> Pool<T> {
     /// A pool with no producers yet.
-    pub fn new(home: Home, options: PoolOptions) -> Self {
+    pub fn new(entry_node: EntryNode, options: PoolOptions) -> Self {
         Self {
-            home,
+            entry_node,
             sent_on: None,
             linger: options.linger,
             send_at: Instant(0),
@@ -131,7 +131,7 @@ impl<T> Pool<T> {
 
     /// Starts a producer on the stream with this name. It can be given records at once.
     pub fn open(&mut self, stream: &str) -> ProducerHandle {
-        self.producers.open(stream, &mut self.home)
+        self.producers.open(stream, &mut self.entry_node)
     }
 
     /// Whether the producer has found its stream, or `None` while it is still asking.
@@ -159,13 +159,13 @@ impl<T> Pool<T> {
             return Ok(());
         }
         if let Standing::Unresolved(_) = self.producers[producer].standing {
-            self.producers.look_up(producer, &mut self.home);
+            self.producers.look_up(producer, &mut self.entry_node);
         }
         let producer = &mut self.producers[producer];
         let function = producer.target().map(|target| target.hash).unwrap_or_default();
         let record = self.buffer.admit(now, token, write, function);
         self.next_deadline = self.next_deadline.min(record.deadline);
-        producer.place(now, record, &mut self.lanes, self.home.random());
+        producer.place(now, record, &mut self.lanes, self.entry_node.random());
         Ok(())
     }
 
@@ -189,7 +189,7 @@ impl<T> Pool<T> {
     pub fn reset(&mut self, producer: ProducerHandle) {
         self.producers[producer].abandon(&Reason::Stopped, &mut self.lanes, &mut self.buffer);
         if self.resolution(producer).is_some() {
-            self.producers.look_up(producer, &mut self.home);
+            self.producers.look_up(producer, &mut self.entry_node);
         }
     }
 
@@ -206,7 +206,7 @@ impl<T> Pool<T> {
 
     /// The last thing that went wrong with the connection, in words for a person.
     pub fn trouble(&self) -> &str {
-        self.home.trouble()
+        self.entry_node.trouble()
     }
 
     fn on_resolved(&mut self, waiting: Vec<ProducerHandle>, answer: Answer) {
@@ -218,7 +218,7 @@ impl<T> Pool<T> {
             match target.clone() {
                 // Records sent there could be called saved, and could pass those that it has given up on.
                 Ok(target) if Some(target.stream) <= self.producers[producer].deleted => {
-                    self.producers.look_up_afresh(producer, &mut self.home)
+                    self.producers.look_up_afresh(producer, &mut self.entry_node)
                 }
                 Ok(target) => self.producers[producer].resolve(target),
                 Err(refusal) => self.refuse(producer, refusal),
@@ -260,20 +260,20 @@ impl<T> Endpoint for Pool<T> {
         if self.bypasses.heard(conn) {
             self.lanes.probe_all();
         }
-        if let Some(NodeFrame::Receipt(receipt)) = self.home.receive(now.instant, conn, frame, net) {
-            self.on_receipt(now.instant, conn, receipt, net);
+        if let Some(NodeFrame::Ack(ack)) = self.entry_node.receive(now.instant, conn, frame, net) {
+            self.on_ack(now.instant, conn, ack, net);
         }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.home.on_closed(now, conn, net);
-        if self.direct.shun(now.instant, conn, net) || self.bypasses.on_closed(conn) {
+        self.entry_node.on_closed(now, conn, net);
+        if self.direct.quarantine(now.instant, conn, net) || self.bypasses.on_closed(conn) {
             self.lanes.probe_all();
         }
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
-        while let Some((call, answer)) = self.home.next_answer() {
+        while let Some((call, answer)) = self.entry_node.next_answer() {
             match self.producers.end_lookup(call) {
                 Some(waiting) => self.on_resolved(waiting, answer),
                 None => self.direct.on_answer(now, call, answer, net),
@@ -283,19 +283,19 @@ impl<T> Endpoint for Pool<T> {
             self.expire(now);
         }
         while let Some(producer) = self.producers.next_to_reroute() {
-            self.producers[producer].reroute(now, &mut self.lanes, self.home.random());
+            self.producers[producer].reroute(now, &mut self.lanes, self.entry_node.random());
             self.producers.remove_if_finished(producer);
         }
         self.time_out_lanes(now, net);
-        // While records only linger, the home owes nothing, and pinging it would cost more than lingering saves.
+        // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && self.lanes.flowing_lanes() == 0;
         let is_waiting = !self.lanes.is_empty() && !only_lingers;
         let (bypasses_due, has_lost_one) = self.bypasses.tend(now, is_waiting, net);
         if has_lost_one {
             self.lanes.probe_all();
         }
-        let mut wake = self.home.tend(now, is_waiting, net).min(bypasses_due);
-        if let Some(conn) = self.home.proven_conn() {
+        let mut wake = self.entry_node.tend(now, is_waiting, net).min(bypasses_due);
+        if let Some(conn) = self.entry_node.proven_conn() {
             if self.sent_on.replace(conn) != Some(conn) {
                 self.lanes.probe_all();
                 self.send_at = now;

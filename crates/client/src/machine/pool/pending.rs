@@ -24,7 +24,7 @@ pub(super) struct Pending<T> {
     /// What it counts for against the buffer and the window.
     pub weight: usize,
     pub has_key_seq: bool,
-    /// It has a `key_seq`, and an earlier attempt got a verdict that we never heard.
+    /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
     may_be_stored: bool,
 }
 
@@ -53,8 +53,8 @@ impl<T> Pending<T> {
         }
     }
 
-    /// Its verdict is lost. If it is sent again, the partition must know that it may have been stored.
-    pub fn lose_verdict(&mut self) {
+    /// Its status is lost. If it is sent again, the partition must know that it may have been stored.
+    pub fn lose_status(&mut self) {
         let mut encoded = Vec::with_capacity(self.encoded.len());
         Record { may_be_stored: true, ..self.record() }.encode_into(&mut encoded);
         (self.may_be_stored, self.encoded) = (true, encoded);

@@ -19,7 +19,7 @@ const MAX_BACKLOG_BYTES: usize = 1 << 20;
 /// How soon to look again at a connection that was too far behind to be written to.
 const BACKLOG_POLL: Duration = Duration::from_millis(5);
 
-/// A pool that lingers this long has one frame in flight at a time, and can wait for all of its receipts.
+/// A pool that lingers this long has one frame in flight at a time, and can wait for all of its acks.
 const LONG_LINGER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -39,17 +39,22 @@ impl Frame {
 
 impl<T> Pool<T> {
     /// Sends what is ready, unless the pool is lingering, and says when to try again.
-    pub(super) fn send_when_due(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) -> Instant {
+    pub(super) fn send_when_due(
+        &mut self,
+        now: Instant,
+        entry_node: ConnId,
+        net: &mut dyn Network,
+    ) -> Instant {
         if !self.lanes.any_ready() {
             return Instant::NEVER;
         }
         if now < self.send_at {
             return self.send_at;
         }
-        if !self.send_ready(now, home, net) {
+        if !self.send_ready(now, entry_node, net) {
             return now + BACKLOG_POLL;
         }
-        // Any that are left wait for the window, which opens only with a receipt or a timeout.
+        // Any that are left wait for the window, which opens only with an ack or a timeout.
         if !self.lanes.any_ready() {
             self.send_at = now + self.linger;
         }
@@ -57,14 +62,15 @@ impl<T> Pool<T> {
     }
 
     /// Says whether the connections had room for all that could be sent.
-    fn send_ready(&mut self, now: Instant, home: ConnId, net: &mut dyn Network) -> bool {
+    fn send_ready(&mut self, now: Instant, entry_node: ConnId, net: &mut dyn Network) -> bool {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
-        let mut has_room = net.backlog(home) < MAX_BACKLOG_BYTES;
+        let mut has_room = net.backlog(entry_node) < MAX_BACKLOG_BYTES;
         while has_room && let Some(tag) = self.lanes.next_ready(self.window_bytes, self.throttle.lanes()) {
             let batch = self.next_batch(now, tag, &mut scratch);
             let partition = batch.session.partition;
-            let conn = self.direct.conn(partition).or_else(|| self.bypasses.conn(partition)).unwrap_or(home);
+            let conn =
+                self.direct.conn(partition).or_else(|| self.bypasses.conn(partition)).unwrap_or(entry_node);
             let frame = frames.entry(conn).or_default();
             frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
             frame.batches.push(batch);
@@ -88,13 +94,13 @@ impl<T> Pool<T> {
         let lane = &mut self.lanes[tag];
         let target = self.producers[lane.owner].target().expect("only a producer with a stream has lanes");
         let session = Session { tag, partition: lane.partition, producer: lane.id };
-        let Cargo { first_seq, fresh, records } = lane.next_batch(now, scratch, self.home.random());
+        let Cargo { first_seq, fresh, records } = lane.next_batch(now, scratch, self.entry_node.random());
         let batch = Batch { session, stream: target.stream, epoch: target.epoch, first_seq, fresh, records };
         self.lanes.schedule(tag);
         batch
     }
 
-    /// Has every lane whose receipt is overdue, or whose pause is over, send a probe.
+    /// Has every lane whose ack is overdue, or whose pause is over, send a probe.
     pub(super) fn time_out_lanes(&mut self, now: Instant, net: &mut dyn Network) {
         while let Some(tag) = self.lanes.next_due(now) {
             let lane = &mut self.lanes[tag];
@@ -106,15 +112,15 @@ impl<T> Pool<T> {
                 self.lanes.schedule(tag);
                 continue;
             }
-            if lane.time_out(self.home.random()) {
+            if lane.time_out(self.entry_node.random()) {
                 self.stats.timeouts += 1;
                 if let Some(conn) = self.direct.conn(lane.partition) {
-                    self.direct.shun(now, conn, net);
+                    self.direct.quarantine(now, conn, net);
                 }
             }
             self.send_at = now;
             self.bypasses.complain(now, lane.partition, lane.stalled_since());
-            self.home.complain(now, lane.stalled_since(), net);
+            self.entry_node.complain(now, lane.stalled_since(), net);
             self.lanes.hold_up(tag);
             self.lanes.schedule(tag);
         }

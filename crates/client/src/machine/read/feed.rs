@@ -214,9 +214,9 @@ impl Feed {
         let is_picky = self.rounds.failures() < ROUNDS_OF_TRUSTED_ONLY && known.holders.iter().any(trusted);
         let untried = known.holders.iter().filter(|holder| !self.tried.contains(&holder.id));
         untried.filter(|holder| !is_picky || trusted(holder)).min_by_key(|holder| {
-            let is_shunned = supplies.holders.shuns(supplies.now, holder.id);
+            let is_quarantined = supplies.holders.quarantines(supplies.now, holder.id);
             let spread = || (!supplies.holders.is_connected(holder.id), supplies.random.random::<u32>());
-            (is_shunned, !trusted(holder), known.is_sealed().then(spread))
+            (is_quarantined, !trusted(holder), known.is_sealed().then(spread))
         })
     }
 

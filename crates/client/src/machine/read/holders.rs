@@ -13,7 +13,7 @@ use crate::machine::Link;
 /// How long a node that failed or was slow is the last to be asked.
 const DISTRUST_FOR: Duration = Duration::from_secs(10);
 /// The same for one that says itself that the cluster has found it slow.
-const SHUN_FOR: Duration = Duration::from_secs(60);
+const QUARANTINE_FOR: Duration = Duration::from_secs(60);
 /// How long a connection without subscriptions is kept for the next partition.
 const KEEP_IDLE_FOR: Duration = Duration::from_secs(3);
 
@@ -52,7 +52,7 @@ impl Holders {
     }
 
     /// Whether `node` is known to be slow. One that is merely distrusted may only have been busy.
-    pub fn shuns(&self, now: Instant, node: NodeId) -> bool {
+    pub fn quarantines(&self, now: Instant, node: NodeId) -> bool {
         !self.trusts(now + DISTRUST_FOR, node)
     }
 
@@ -63,7 +63,7 @@ impl Holders {
     /// The node at the end of `conn` says that it is slow.
     pub fn on_slow(&mut self, now: Instant, conn: ConnId) {
         if let Some((node, _)) = self.connections.iter().find(|(_, it)| it.link.conn() == conn) {
-            self.distrust_until(now, *node, now + SHUN_FOR);
+            self.distrust_until(now, *node, now + QUARANTINE_FOR);
         }
     }
 

@@ -64,11 +64,11 @@ impl<'a> Choice<'a> {
         // While some partition is silent, its load may be waiting rather than gone.
         let is_heard = |part: &Part| {
             self.survey.loads.get(part.partition.id).is_some_and(|load| {
-                self.survey.now - load.heard_at < self.survey.census.patience(self.survey.map)
+                self.survey.now - load.heard_at < self.survey.liveness.patience(self.survey.map)
             })
         };
         let may_merge = trend.is_warm(self.survey.now)
-            && !self.survey.census.shunning.is_overloaded()
+            && !self.survey.liveness.quarantine.is_overloaded()
             && self.parts.iter().all(is_heard);
         let wanted = trend.steer(self.survey.now, self.count, load).clamp(self.min, self.max);
         let crowded_out = self.split(wanted, load);

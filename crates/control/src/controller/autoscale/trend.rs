@@ -49,7 +49,7 @@ struct Motion {
     /// Which way the count last moved, and when.
     moved: Option<(Way, Instant)>,
     /// Which way it has been outside the dead band, and since when.
-    strained: Option<(Way, Instant)>,
+    skewed: Option<(Way, Instant)>,
 }
 
 impl Trend {
@@ -96,14 +96,14 @@ impl Trend {
         let doubt = SURE * self.noise(load, self.window_s);
         let (least, most, have) = (load - doubt, load + doubt, count as f64);
         let gap = DEAD_BAND * have + SLACK;
-        let strain = if least > have + gap {
+        let skew = if least > have + gap {
             Some(Way::Up)
         } else {
             (most < have - gap && self.is_warm(now)).then_some(Way::Down)
         };
-        let Motion { moved, strained } = &mut self.motion;
-        *strained = strain.map(|way| strained.filter(|(old, _)| *old == way).unwrap_or((way, now)));
-        let way = match *strained {
+        let Motion { moved, skewed } = &mut self.motion;
+        *skewed = skew.map(|way| skewed.filter(|(old, _)| *old == way).unwrap_or((way, now)));
+        let way = match *skewed {
             Some((Way::Up, since)) if now - since >= PATIENCE_TO_GROW => Some(Way::Up),
             Some((Way::Down, since)) if now - since >= PATIENCE_TO_SHRINK => Some(Way::Down),
             _ => moved.filter(|(_, at)| now - *at < MOMENTUM).map(|(way, _)| way),

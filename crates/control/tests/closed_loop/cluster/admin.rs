@@ -9,7 +9,7 @@ use super::{Cluster, STREAM};
 
 impl Cluster {
     pub fn send(&mut self, request: AdminRequest) -> CallId {
-        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), broker: None };
+        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None };
         let call = Call { caller, id: CallId(self.random.random()) };
         self.controller.on_request(self.now, &self.map, call, request, &mut self.orders);
         call.id

@@ -37,7 +37,7 @@ pub struct Node {
     pub up: bool,
     pub disk_full: bool,
     pub slow: bool,
-    pub strained: bool,
+    pub overloaded: bool,
     pub clock_ahead_ms: u64,
     pub recovering: Vec<LogId>,
     pub files: BTreeSet<PartitionId>,
@@ -65,8 +65,8 @@ struct Group {
 }
 
 impl Cluster {
-    /// A cluster in three zones that has just been founded. No node has reported yet.
-    pub fn found(nodes: usize, seed: u64) -> Self {
+    /// A cluster in three zones that has just been bootstrapped. No node has reported yet.
+    pub fn bootstrap(nodes: usize, seed: u64) -> Self {
         let (now, random) =
             (Now { instant: Instant(0), wall: Timestamp(1 << 40) }, Random::seed_from_u64(seed));
         let controller = Controller::new(NodeId(1), Policy::default(), now, random.clone());
@@ -87,13 +87,13 @@ impl Cluster {
         };
         (0..nodes).for_each(|_| cluster.add_node());
         let voters = cluster.nodes.iter().take(3).map(|node| node.member.clone()).collect();
-        cluster.map.apply(1, &Change::Found(Founding { cluster: ClusterId(1), voters }));
+        cluster.map.apply(1, &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters }));
         cluster
     }
 
     /// A cluster with one stream, once all has settled.
     pub fn with_stream(nodes: usize, partitions: u32, settings: StreamSettings, seed: u64) -> Self {
-        let mut cluster = Self::found(nodes, seed);
+        let mut cluster = Self::bootstrap(nodes, seed);
         cluster.run(5);
         assert_eq!(cluster.create(partitions, settings), Ok(AdminResponse::Done));
         cluster
@@ -107,7 +107,7 @@ impl Cluster {
             up: true,
             disk_full: false,
             slow: false,
-            strained: false,
+            overloaded: false,
             clock_ahead_ms: 0,
             recovering: Vec::new(),
             files: BTreeSet::new(),

@@ -47,7 +47,7 @@ impl Cluster {
         match order {
             Order::Propose(change) => self.commit(&change),
             Order::Reply(call, reply) => _ = self.replies.insert(call.id, reply),
-            Order::DemandDecision(intent) if self.parent(intent.decider).is_some() => {
+            Order::DemandDecision(intent) if self.parent(intent.coordinator).is_some() => {
                 self.controller.on_outcome(
                     self.now,
                     &self.map,
@@ -67,7 +67,7 @@ impl Cluster {
     fn commit(&mut self, change: &Change) {
         let applied = self.map.apply(self.map.index() + 1, change);
         for intent in &applied.ended {
-            *match (self.map.standing(intent.decider), intent.partner, intent.children.len()) {
+            *match (self.map.standing(intent.coordinator), intent.participant, intent.children.len()) {
                 (Standing::Open(_), ..) => &mut self.tally.rollbacks,
                 (_, Some(_), _) => &mut self.tally.merges,
                 (_, None, 1) => &mut self.tally.rolls,
@@ -115,9 +115,10 @@ impl Cluster {
         let me = self.nodes[n].member.id;
         let placed: Vec<_> = self.map.placed_on(me).filter(|id| self.groups.contains_key(id)).collect();
         let led = placed.into_iter().filter_map(|id| self.lead(me, id)).collect();
-        let ledgers =
-            (0..).zip(self.map.ledgers()).map(|(shard, voters)| (LogId::Ledger(shard), voters.clone()));
-        let groups = ledgers.chain([(LogId::Metadata, self.map.voters().to_vec())]);
+        let coordinator_shards = (0..)
+            .zip(self.map.coordinator_shards())
+            .map(|(shard, voters)| (LogId::CoordinatorShard(shard), voters.clone()));
+        let groups = coordinator_shards.chain([(LogId::Metadata, self.map.voters().to_vec())]);
         let node = &self.nodes[n];
         // To a slow node, it may be the others that seem slow.
         let blames_all = self.nodes.iter().position(|node| node.slow) == Some(n);
@@ -130,7 +131,7 @@ impl Cluster {
             map_index: self.map.index(),
             disk_full: node.disk_full,
             stopping: false,
-            strained: node.strained,
+            overloaded: node.overloaded,
             lateness: Default::default(),
             sync_time: Default::default(),
             led,

@@ -20,7 +20,7 @@ impl World {
 
     /// Ends every fault, but starts no node.
     pub fn calm(&mut self) {
-        self.mend_all();
+        self.reconnect_all();
         self.net.lift_all();
         self.net.calm();
         self.consumers.iter_mut().for_each(|consumer| consumer.slowness = Duration::ZERO);

@@ -25,17 +25,17 @@ impl World {
     }
 
     /// Ends the cuts between two sides, both ways.
-    pub fn mend(&mut self, one: &[Host], other: &[Host]) {
-        tracing::info!("mend {one:?} <-> {other:?}");
-        self.net.mend(|a, b| {
+    pub fn reconnect(&mut self, one: &[Host], other: &[Host]) {
+        tracing::info!("reconnect {one:?} <-> {other:?}");
+        self.net.reconnect(|a, b| {
             (one.contains(&a) && other.contains(&b)) || (one.contains(&b) && other.contains(&a))
         });
     }
 
     /// Ends every cut.
-    pub fn mend_all(&mut self) {
-        tracing::info!("mend all");
-        self.net.mend(|_, _| true);
+    pub fn reconnect_all(&mut self) {
+        tracing::info!("reconnect all");
+        self.net.reconnect(|_, _| true);
     }
 
     /// Resets one of a host's connections.

@@ -21,13 +21,13 @@ impl Stage {
     }
 
     /// The node that relays most of that traffic.
-    pub fn home_of_traffic(&self) -> usize {
+    pub fn entry_node_of_traffic(&self) -> usize {
         self.cast_one(self.traffic.iter().flat_map(|traffic| self.connected_to(traffic.relayed_gateway())))
     }
 
     /// From now on, the script's writes go through a new producer that knows only this node.
-    pub fn write_through(&mut self, home: usize) -> Producer {
-        self.producer = self.add_gateway(&[STREAM], PoolOptions::default(), Some(home))[0];
+    pub fn write_through(&mut self, entry_node: usize) -> Producer {
+        self.producer = self.add_gateway(&[STREAM], PoolOptions::default(), Some(entry_node))[0];
         self.producer
     }
 
@@ -137,10 +137,10 @@ impl Stage {
         self.add_consumer(STREAM, options, Duration::ZERO, None)
     }
 
-    /// Starts a consumer that asks `home` where `range` ends, and reads up to there.
-    pub fn read_to_end_through(&mut self, home: usize, range: HashRange) -> usize {
+    /// Starts a consumer that asks `entry_node` where `range` ends, and reads up to there.
+    pub fn read_to_end_through(&mut self, entry_node: usize, range: HashRange) -> usize {
         let options = ReaderOptions { range, until_end: true, ..ReaderOptions::default() };
-        self.add_consumer(STREAM, options, Duration::ZERO, Some(home))
+        self.add_consumer(STREAM, options, Duration::ZERO, Some(entry_node))
     }
 
     /// Demands that a consumer is given `write` within five seconds.

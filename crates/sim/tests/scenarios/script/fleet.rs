@@ -1,4 +1,4 @@
-//! Many gateways, each with a home of its own, and the longest that any of them waits.
+//! Many gateways, each with an entry node of its own, and the longest that any of them waits.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Starts the clients, and lets them find their homes.
+    /// Starts the clients, and lets them find their entry nodes.
     #[track_caller]
     pub fn start(s: &mut Stage, gateways: usize, consumers: usize) -> Self {
         let producers =

@@ -56,7 +56,7 @@ pub fn raft_to(purpose: Purpose, group: impl Into<LogId>) -> Mail {
 
 /// Requests for votes, in any group.
 pub fn votes() -> Mail {
-    Mail::about(|gist| matches!(gist, Gist::Raft(_, Purpose::Stand)))
+    Mail::about(|gist| matches!(gist, Gist::Raft(_, Purpose::Campaign)))
 }
 
 /// A leader's entries and heartbeats.
@@ -70,8 +70,8 @@ pub fn acks(group: impl Into<LogId>) -> Mail {
 }
 
 /// Clients' writes and questions that are being relayed to a partition.
-pub fn errands(partition: PartitionId) -> Mail {
-    Mail::about(move |gist| matches!(gist, Gist::Errand(it) if *it == partition))
+pub fn requests(partition: PartitionId) -> Mail {
+    Mail::about(move |gist| matches!(gist, Gist::PartitionRequest(it) if *it == partition))
 }
 
 /// The answers that are being relayed back.
@@ -79,7 +79,7 @@ pub fn answers() -> Mail {
     Mail::about(|gist| matches!(gist, Gist::Answer))
 }
 
-/// Deciders' reports to the controller. Without them, nothing is published.
+/// Coordinators' reports to the controller. Without them, nothing is published.
 pub fn outcomes() -> Mail {
     Mail::about(|gist| matches!(gist, Gist::Outcome))
 }

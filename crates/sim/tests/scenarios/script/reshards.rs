@@ -21,11 +21,11 @@ pub enum Step {
     Reserved,
     /// That leader has proposed a piece of the key table. It takes a table too large to travel with `Open`.
     Inheriting,
-    /// The partner's leader has proposed `Freeze`.
+    /// The participant's leader has proposed `Freeze`.
     Freezing,
     /// It has applied it.
     Frozen,
-    /// The decider's leader has proposed its decision.
+    /// The coordinator's leader has proposed its decision.
     Sealing,
     /// It has applied `Seal`.
     Sealed,
@@ -35,8 +35,8 @@ pub enum Step {
     Opened,
     /// The controller has the outcome in its map.
     Published,
-    /// One of the decider's replicas has begun to turn into a file.
-    Dissolving,
+    /// One of the coordinator's replicas has begun to turn into a file.
+    Finalizing,
 }
 
 impl Step {
@@ -51,7 +51,7 @@ impl Step {
         Self::Opening,
         Self::Opened,
         Self::Published,
-        Self::Dissolving,
+        Self::Finalizing,
     ];
 }
 
@@ -62,26 +62,28 @@ impl Reshard {
     }
 
     fn has_reached(&self, step: Step, world: &World) -> bool {
-        let (Intent { id, decider, partner, children, .. }, child) = (&self.0, self.child());
+        let (Intent { id, coordinator, participant, children, .. }, child) = (&self.0, self.child());
         let is_in = |partition: PartitionId, test: fn(&Phase) -> bool| {
             world.replicas_of(partition.into()).any(|(_, replica)| replica.phase.as_ref().is_some_and(test))
         };
         let proposes =
             |partition| world.nodes().filter_map(|it| world.node(it)).any(|it| it.is_in_mid_step(partition));
-        let is_sealed = || is_in(*decider, |phase| matches!(phase, Phase::Sealed(..)));
+        let is_sealed = || is_in(*coordinator, |phase| matches!(phase, Phase::Sealed(..)));
         match step {
             Step::Planned => true,
             Step::Reserved => world.leader_of(child.into()).is_some(),
             Step::Inheriting => proposes(child) && !is_sealed(),
-            Step::Freezing => partner.is_some_and(proposes),
-            Step::Frozen => partner.is_some_and(|it| is_in(it, |phase| matches!(phase, Phase::Frozen(..)))),
-            Step::Sealing => proposes(*decider),
+            Step::Freezing => participant.is_some_and(proposes),
+            Step::Frozen => {
+                participant.is_some_and(|it| is_in(it, |phase| matches!(phase, Phase::Frozen(..))))
+            }
+            Step::Sealing => proposes(*coordinator),
             Step::Sealed => is_sealed(),
             Step::Opening => proposes(child) && is_sealed(),
             Step::Opened => children.iter().all(|child| is_in(child.id, |phase| *phase == Phase::Open)),
             Step::Published => world.map().has_ended(*id),
-            Step::Dissolving => match world.map().standing(*decider) {
-                Standing::Sealed(it) => world.replicas_of((*decider).into()).count() < it.replicas.len(),
+            Step::Finalizing => match world.map().standing(*coordinator) {
+                Standing::Sealed(it) => world.replicas_of((*coordinator).into()).count() < it.replicas.len(),
                 _ => false,
             },
         }
@@ -116,10 +118,12 @@ impl Stage {
     }
 
     #[track_caller]
-    fn begin(&mut self, decider: PartitionId, reshard: wire::Reshard) -> Reshard {
+    fn begin(&mut self, coordinator: PartitionId, reshard: wire::Reshard) -> Reshard {
         self.change(AdminChange::Reshard(STREAM.into(), reshard));
-        self.until(format_args!("{reshard:?} is planned"), |world| world.map().intent_of(decider).is_some());
-        Reshard(self.map().intent_of(decider).expect("it has just been planned").clone())
+        self.until(format_args!("{reshard:?} is planned"), |world| {
+            world.map().intent_of(coordinator).is_some()
+        });
+        Reshard(self.map().intent_of(coordinator).expect("it has just been planned").clone())
     }
 
     /// Runs to the very turn in which `reshard` reaches `step`.
@@ -152,8 +156,8 @@ impl Stage {
 
     /// Runs until no node has a replica of `partition` any more, but only its file.
     #[track_caller]
-    pub fn dissolved(&mut self, partition: PartitionId) {
-        self.until(format_args!("p{partition} dissolves"), |it| {
+    pub fn finalized(&mut self, partition: PartitionId) {
+        self.until(format_args!("p{partition} finalizes"), |it| {
             it.replicas_of(partition.into()).count() == 0
         });
         // The last one still answers from memory while its file is being written.

@@ -7,7 +7,7 @@ use tidelog_protocol::StreamSettings;
 use tidelog_sim::{Promise, Run, Setup, Violation, trace, watched};
 
 use super::Stage;
-use super::stage::FOUNDERS;
+use super::stage::BOOTSTRAP_NODES;
 
 /// How many seeds a script must pass on. The seed decides placement, and timing to the microsecond.
 const TAKES: usize = 3;
@@ -26,7 +26,7 @@ pub(super) enum Exit {
 /// A cluster with one stream, and what a script that is played on it must show.
 pub struct Scenario {
     pub(super) nodes: usize,
-    pub(super) founders: usize,
+    pub(super) bootstrap_nodes: usize,
     pub(super) partitions: u32,
     pub(super) setup: Setup,
     pub(super) settings: StreamSettings,
@@ -37,12 +37,12 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// So many nodes, of which the first three found the cluster, and so many partitions.
+    /// So many nodes, of which the first three bootstrap the cluster, and so many partitions.
     pub fn of(nodes: usize, partitions: u32) -> Self {
         let (setup, settings, loses_records, name, expected_marks) = Default::default();
         Self {
             nodes,
-            founders: FOUNDERS,
+            bootstrap_nodes: BOOTSTRAP_NODES,
             partitions,
             setup,
             settings,
@@ -59,9 +59,9 @@ impl Scenario {
         self
     }
 
-    /// Deals the nodes out over this many zones. Clients are given only the founders as seeds.
+    /// Deals the nodes out over this many zones. Clients are given only the bootstrap nodes as seeds.
     pub fn in_zones(mut self, zones: usize) -> Self {
-        (self.setup.zones, self.setup.client_seeds) = (zones, (0..FOUNDERS).collect());
+        (self.setup.zones, self.setup.client_seeds) = (zones, (0..BOOTSTRAP_NODES).collect());
         self
     }
 
@@ -72,8 +72,8 @@ impl Scenario {
     }
 
     /// Names this many nodes to `init`.
-    pub fn founded_by(self, founders: usize) -> Self {
-        Self { founders, ..self }
+    pub fn bootstrapped_by(self, bootstrap_nodes: usize) -> Self {
+        Self { bootstrap_nodes, ..self }
     }
 
     /// Has every node hold its clients' writes for a beat, as if they were a crowd.

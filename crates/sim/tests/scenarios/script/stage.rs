@@ -14,7 +14,7 @@ use super::{STREAM, Scenario};
 
 /// The time that P4 allows for getting over a fault.
 pub(super) const PATIENCE: Duration = secs(5);
-pub(super) const FOUNDERS: usize = 3;
+pub(super) const BOOTSTRAP_NODES: usize = 3;
 
 /// A [`World`] whose faults can be used as they are, and whose failures end the script.
 pub struct Stage {
@@ -110,7 +110,7 @@ impl Stage {
     /// Starts a new node, which no client has been given as a seed.
     #[track_caller]
     pub fn join(&mut self) {
-        check(self.world.add_node(FOUNDERS));
+        check(self.world.add_node(BOOTSTRAP_NODES));
     }
 
     /// The node that leads a group, as soon as one does.
@@ -155,7 +155,7 @@ impl Stage {
 }
 
 fn set_up(world: &mut World, scenario: &Scenario) -> Checked {
-    world.found(scenario.nodes, scenario.founders)?;
+    world.bootstrap(scenario.nodes, scenario.bootstrap_nodes)?;
     world.create_stream(STREAM, scenario.partitions, scenario.settings.clone())?;
     // Every group elects a leader, and every node saves what it knows of its peers.
     world.run_for(secs(1))

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, marks};
 
-use super::{Bequest, REPEAT_EVERY, Signal, Turn};
+use super::{REPEAT_EVERY, Signal, StateTransfer, Turn};
 use crate::state::{Command, Phase};
 
-/// How long it stays frozen before it presses the decider.
+/// How long it stays frozen before it presses the coordinator.
 const PATIENCE: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
-pub(super) struct AsPartner {
+pub(super) struct AsParticipant {
     asked_to_prepare: Option<IntentId>,
     asked_to_freeze: Option<Intent>,
     decision: Option<(IntentId, Decision)>,
@@ -19,7 +19,7 @@ pub(super) struct AsPartner {
     press: Option<(IntentId, Instant)>,
 }
 
-impl AsPartner {
+impl AsParticipant {
     pub fn on_prepare(&mut self, intent: IntentId) {
         self.asked_to_prepare = Some(intent);
     }
@@ -32,9 +32,13 @@ impl AsPartner {
         self.decision = Some((intent, decision));
     }
 
-    pub fn advance(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) -> Option<Command> {
+    pub fn advance(
+        &mut self,
+        state_transfer: Option<&StateTransfer>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Command> {
         let state = turn.state;
-        self.answer_prepare(bequest, turn);
+        self.answer_prepare(state_transfer, turn);
         // A freeze that can no longer be applied has been already, or never will be.
         let settled = self.asked_to_freeze.take_if(|intent| !state.may_stop_for(intent.id));
         let Phase::Frozen(intent, ending) = &state.phase else {
@@ -43,9 +47,10 @@ impl AsPartner {
         };
         if settled.is_some_and(|asked| asked.id == intent.id)
             && let Some(child) = intent.children.first()
-            && let Some(piece) = bequest.and_then(|bequest| bequest.last_piece(child.id, turn))
+            && let Some(piece) =
+                state_transfer.and_then(|state_transfer| state_transfer.last_piece(child.id, turn))
         {
-            turn.signal(intent, intent.decider, Signal::Frozen(intent.id, *ending, piece));
+            turn.signal(intent, intent.coordinator, Signal::Frozen(intent.id, *ending, piece));
         }
         self.press_for_decision(intent, turn);
         if is_void(intent.id, turn) {
@@ -54,16 +59,18 @@ impl AsPartner {
         self.obey(Some(intent.id), turn)
     }
 
-    /// There is a bequest once its own map shows the intent, and then it knows where to send its answers.
-    fn answer_prepare(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) {
-        if let Some(intent) = bequest.filter(|bequest| bequest.is_nearly_done(turn)).map(Bequest::intent)
+    /// There is a state transfer once its own map shows the intent, and then it knows where to send its answers.
+    fn answer_prepare(&mut self, state_transfer: Option<&StateTransfer>, turn: &mut Turn<'_>) {
+        if let Some(intent) = state_transfer
+            .filter(|state_transfer| state_transfer.is_nearly_done(turn))
+            .map(StateTransfer::intent)
             && self.asked_to_prepare.take_if(|id| *id == intent.id).is_some()
         {
-            turn.signal(intent, intent.decider, Signal::Prepared(intent.id, turn.spec.id));
+            turn.signal(intent, intent.coordinator, Signal::Prepared(intent.id, turn.spec.id));
         }
     }
 
-    /// What the decider has said that this log does not show yet.
+    /// What the coordinator has said that this log does not show yet.
     fn obey(&self, frozen_by: Option<IntentId>, turn: &Turn<'_>) -> Option<Command> {
         match &self.decision {
             Some((id, Decision::Sealed(endings))) if frozen_by == Some(*id) => {
@@ -81,7 +88,7 @@ impl AsPartner {
         if turn.now >= *at {
             marks::reached("frozen parent pressed for a decision");
             *at = turn.now + REPEAT_EVERY;
-            turn.signal(intent, intent.decider, Signal::Decide(intent.clone()));
+            turn.signal(intent, intent.coordinator, Signal::Decide(intent.clone()));
         }
     }
 

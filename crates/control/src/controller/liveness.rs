@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 
 use super::clock::Clock;
-use super::shunning::Shunning;
+use super::quarantine::Quarantine;
 use crate::map::Entry;
 use crate::{Change, Map, Policy, Registration, Report};
 
@@ -28,16 +28,16 @@ pub(super) enum Fitness {
 }
 
 #[derive(Debug)]
-pub(super) struct Census {
+pub(super) struct Liveness {
     /// The node that the controller runs on.
     pub me: NodeId,
     policy: Policy,
     listening_since: Instant,
     heard: FastMap<NodeId, Heard>,
-    /// The actual voters of the metadata group and the ledgers, and when they were reported.
+    /// The actual voters of the metadata group and the coordinator shards, and when they were reported.
     voters: BTreeMap<LogId, (Instant, Vec<NodeId>)>,
     pub clock: Clock,
-    pub shunning: Shunning,
+    pub quarantine: Quarantine,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
 }
@@ -49,10 +49,10 @@ pub(super) struct Heard {
     up_since: Instant,
 }
 
-impl Census {
+impl Liveness {
     pub fn new(me: NodeId, now: Instant, policy: Policy) -> Self {
-        let (heard, voters, clock, shunning) = Default::default();
-        Self { me, policy, listening_since: now, heard, voters, clock, shunning, holder_added_at: None }
+        let (heard, voters, clock, quarantine) = Default::default();
+        Self { me, policy, listening_since: now, heard, voters, clock, quarantine, holder_added_at: None }
     }
 
     pub fn record(&mut self, now: Instant, mut report: Report) {
@@ -89,7 +89,7 @@ impl Census {
         let fewest = self.fewest_clocks(now, map);
         self.clock.set(now, up.iter().map(|it| (it.report.clock, it.at)), fewest);
         let reports: Vec<_> = up.iter().map(|it| &it.report).collect();
-        self.shunning.tick(now, since_last, &reports, map, &self.policy);
+        self.quarantine.tick(now, since_last, &reports, map, &self.policy);
     }
 
     /// Three clocks outvote a wrong one. Fewer must do once no more are coming, but a metadata group of several
@@ -181,7 +181,7 @@ impl Census {
         self.holder_added_at.is_some_and(|index| report.map_index >= index)
     }
 
-    /// Who votes in the metadata group or a ledger, if its leader has said so lately.
+    /// Who votes in the metadata group or a coordinator shard, if its leader has said so lately.
     pub fn voters(&self, now: Instant, map: &Map, group: LogId) -> Option<&[NodeId]> {
         self.voters
             .get(&group)

@@ -10,20 +10,20 @@ use crate::{codec, frame};
 
 /// A shorter byte string is cheaper to copy than to keep track of.
 pub const SHARED_FROM_BYTES: usize = 16 << 10;
-/// From this size on, the network is given the parcel's own buffer instead of a copy.
+/// From this size on, the network is given the frame buffer's own buffer instead of a copy.
 const HANDED_OVER_FROM_BYTES: usize = 64 << 10;
 
 /// Encoded messages.
 #[derive(Debug, Default)]
-pub struct Parcel {
+pub struct FrameBuffer {
     own: Vec<u8>,
     /// The large byte strings, each with its place in `own`.
     shared: Vec<(usize, Bytes)>,
     shared_bytes: usize,
 }
 
-impl Parcel {
-    /// An empty parcel, with room for messages like this one's.
+impl FrameBuffer {
+    /// An empty frame buffer, with room for messages like this one's.
     #[must_use]
     pub fn sequel(&self) -> Self {
         Self {
@@ -39,11 +39,11 @@ impl Parcel {
 
     /// Adds `message`. `records` are byte strings inside it, in order, that need not be copied.
     pub fn add<'a>(&mut self, message: &impl Serialize, records: impl Iterator<Item = &'a Bytes>) {
-        postcard::serialize_with_flavor(message, Packing { parcel: self, records })
+        postcard::serialize_with_flavor(message, Packing { frame_buffer: self, records })
             .expect("every type that we encode has a known length");
     }
 
-    /// Sends `label` and then the messages, as one frame. The parcel is left empty.
+    /// Sends `label` and then the messages, as one frame. The frame buffer is left empty.
     pub fn send(&mut self, label: &impl Serialize, conn: ConnId, net: &mut dyn Network) {
         if self.shared.is_empty() && self.own.len() < HANDED_OVER_FROM_BYTES {
             if let Some(out) = net.outbox(conn) {
@@ -75,7 +75,7 @@ impl Parcel {
 
 /// The encoder shows only slices, so records are recognised by where they lie in memory.
 struct Packing<'a, I> {
-    parcel: &'a mut Parcel,
+    frame_buffer: &'a mut FrameBuffer,
     records: I,
 }
 
@@ -84,8 +84,8 @@ impl<'a, I: Iterator<Item = &'a Bytes>> Packing<'_, I> {
     fn share(&mut self, bytes: &[u8]) {
         let known = self.records.find(|records| std::ptr::eq(&records[..], bytes));
         let shared = known.map_or_else(|| Bytes::copy_from_slice(bytes), Bytes::clone);
-        self.parcel.shared_bytes += shared.len();
-        self.parcel.shared.push((self.parcel.own.len(), shared));
+        self.frame_buffer.shared_bytes += shared.len();
+        self.frame_buffer.shared.push((self.frame_buffer.own.len(), shared));
     }
 }
 
@@ -94,14 +94,14 @@ impl<'a, I: Iterator<Item = &'a Bytes>> postcard::ser_flavors::Flavor for Packin
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.parcel.own.push(byte);
+        self.frame_buffer.own.push(byte);
         Ok(())
     }
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         if bytes.len() < SHARED_FROM_BYTES {
-            codec::append(bytes, &mut self.parcel.own);
+            codec::append(bytes, &mut self.frame_buffer.own);
         } else {
             self.share(bytes);
         }
@@ -151,19 +151,19 @@ mod tests {
         fn it_sends_the_usual_frame_and_copies_no_large_records(
             sizes in vec((0..2 * SHARED_FROM_BYTES, any::<bool>()), 0..9),
         ) {
-            let (mut parcel, mut wire, mut large) = (Parcel::default(), Wire::default(), Vec::new());
+            let (mut frame_buffer, mut wire, mut large) = (FrameBuffer::default(), Wire::default(), Vec::new());
             let mut body = codec::encode(&"label");
             for (number, (size, is_declared)) in (1u8..).zip(sizes) {
                 let message = (number, Bytes::from(vec![number; size]), number);
-                parcel.add(&message, is_declared.then_some(&message.1).into_iter());
+                frame_buffer.add(&message, is_declared.then_some(&message.1).into_iter());
                 codec::encode_into(&message, &mut body);
                 large.extend((is_declared && size >= SHARED_FROM_BYTES).then_some(message.1));
             }
-            parcel.send(&"label", ConnId(0), &mut wire);
+            frame_buffer.send(&"label", ConnId(0), &mut wire);
 
             let mut expected = Vec::new();
             frame::write_with(&mut expected, |out| out.extend(body));
-            prop_assert!(wire.0 == expected && parcel.bytes() == 0);
+            prop_assert!(wire.0 == expected && frame_buffer.bytes() == 0);
             prop_assert!(large.iter().all(|it| wire.1.iter().any(|sent| sent.as_ptr() == it.as_ptr())));
         }
     }

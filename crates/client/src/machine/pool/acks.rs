@@ -1,7 +1,7 @@
-//! What a producer does about each verdict.
+//! What a producer does about each status.
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Receipt, Refusal, Routes, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, Refusal, Routes};
 use tidelog_protocol::{Instant, marks};
 
 use super::lane::{Placement, Tag};
@@ -10,35 +10,35 @@ use super::{Pool, ProducerHandle};
 use crate::Reason;
 
 impl<T> Pool<T> {
-    pub(super) fn on_receipt(
+    pub(super) fn on_ack(
         &mut self,
         now: Instant,
         conn: ConnId,
-        Receipt { session, verdict }: Receipt,
+        Ack { session, status }: Ack,
         net: &mut dyn Network,
     ) {
         // A gap shows only that there is a leader. One with no room gives that answer too.
         if !matches!(
-            verdict,
-            Verdict::Pending
-                | Verdict::Referral(_)
-                | Verdict::Gap { .. }
-                | Verdict::Busy
-                | Verdict::Unavailable
+            status,
+            AckStatus::Pending
+                | AckStatus::Referral(_)
+                | AckStatus::Gap { .. }
+                | AckStatus::Busy
+                | AckStatus::Unavailable
         ) {
             self.lanes.release(session.partition);
         }
         let in_flight = self.lanes.flowing_lanes();
         let Some(lane) = self.lanes.find(session) else { return };
         let (tag, owner, superseded) = (session.tag, lane.owner, lane.superseded);
-        match verdict {
-            Verdict::Committed { first_seq, next_seq, first_offset, skipped, leader, is_strained } => {
+        match status {
+            AckStatus::Committed { first_seq, next_seq, first_offset, skipped, leader, is_overloaded } => {
                 if let Some(waited) = lane.waited(now) {
-                    self.throttle.on_receipt(now, waited, is_strained, in_flight);
+                    self.throttle.on_ack(now, waited, is_overloaded, in_flight);
                 }
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 lane.decide(now, next_seq, &placement, &mut self.buffer);
-                self.direct.hear_of(now, session.partition, leader, &mut self.home);
+                self.direct.hear_of(now, session.partition, leader, &mut self.entry_node);
                 if lane.is_empty() {
                     self.producers[owner].rest(tag, &mut self.lanes);
                 }
@@ -46,66 +46,66 @@ impl<T> Pool<T> {
                     self.producers.mark_for_reroute(owner);
                 }
             }
-            Verdict::Pending => {
+            AckStatus::Pending => {
                 lane.on_pending(now);
                 if self.throttle.has_time_to_spare(now) {
                     lane.stop_gathering();
                 }
             }
-            Verdict::Referral(address) if self.home.may_roam() => {
+            AckStatus::Referral(address) if self.entry_node.may_roam() => {
                 let before = self.bypasses.conn(session.partition);
                 self.bypasses.on_referral(now, (session.partition, conn), &address, net);
-                // Back at the home it waits as usual, or a partition that nobody reaches would go round for ever.
+                // Back at the entry node it waits as usual, or a partition that nobody reaches would go round for ever.
                 if self.bypasses.conn(session.partition).is_some_and(|way| Some(way) != before) {
                     lane.probe();
                     self.send_at = now;
                 }
             }
-            Verdict::Referral(_) => {}
-            Verdict::Gap { expected_seq } => {
+            AckStatus::Referral(_) => {}
+            AckStatus::Gap { expected_seq } => {
                 lane.rewind(expected_seq);
                 self.bypasses.on_leader_found(now, session.partition, conn);
                 self.send_at = now;
             }
-            Verdict::Sealed { next_seq, routes } => {
+            AckStatus::Sealed { next_seq, routes } => {
                 if next_seq > lane.next_seq() {
                     marks::reached("sealed parent had records that were in doubt");
                 }
                 lane.decide(now, next_seq, &Placement::UNTOLD, &mut self.buffer);
                 self.redirect(now, tag, &routes);
             }
-            Verdict::Bounced { first_seq, routes } if lane.is_cleared_by_bounce(first_seq) => {
+            AckStatus::Bounced { first_seq, routes } if lane.is_cleared_by_bounce(first_seq) => {
                 self.redirect(now, tag, &routes);
             }
-            Verdict::Bounced { routes, .. } => {
+            AckStatus::Bounced { routes, .. } => {
                 marks::reached("producer could not trust a bounce");
                 lane.probe();
                 self.learn(owner, &routes);
             }
-            Verdict::Forgotten { routes } => {
+            AckStatus::Forgotten { routes } => {
                 marks::reached("producer's partition had expired");
                 lane.give_up_all_in_doubt(Reason::Expired, &mut self.buffer);
                 self.redirect(now, tag, &routes);
             }
-            Verdict::Busy => {
+            AckStatus::Busy => {
                 self.stats.busy += 1;
-                lane.slow_down(now, self.home.random());
+                lane.slow_down(now, self.entry_node.random());
                 self.lanes.hold_up(tag);
             }
-            Verdict::Unavailable => {
+            AckStatus::Unavailable => {
                 self.direct.forget_leader(session.partition);
-                lane.on_unavailable(now, self.home.random());
-                self.home.complain(now, lane.stalled_since(), net);
+                lane.on_unavailable(now, self.entry_node.random());
+                self.entry_node.complain(now, lane.stalled_since(), net);
                 self.lanes.hold_up(tag);
             }
-            Verdict::StreamDeleted => {
+            AckStatus::StreamDeleted => {
                 let producer = &mut self.producers[owner];
                 producer.deleted = producer.target().map(|target| target.stream);
                 let gone = Refusal::UnknownStream(producer.name.to_string());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
-            Verdict::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
-            Verdict::Denied(why) => self.refuse(owner, Refusal::Denied(why)),
+            AckStatus::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
+            AckStatus::Denied(why) => self.refuse(owner, Refusal::Denied(why)),
         }
         self.lanes.schedule(tag);
         self.producers.remove_if_finished(owner);
@@ -122,7 +122,7 @@ impl<T> Pool<T> {
         let leads_back = |hash| producer.target().is_some_and(|target| target.route(hash) == lane.partition);
         if lane.records().any(|record| !record.is_answered() && leads_back(record.hash)) {
             marks::reached("redirect led nowhere new");
-            lane.pause(now, self.home.random());
+            lane.pause(now, self.entry_node.random());
         } else {
             producer.withdraw(tag, &mut self.lanes);
         }

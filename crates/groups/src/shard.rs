@@ -35,14 +35,14 @@ pub struct Effect(pub(crate) BTreeMap<usize, Refusal>);
 
 /// Consumer groups, their members and their commits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct CoordinatorShard {
     index: u64,
     groups: BTreeMap<GroupKey, Group>,
     left_cleanly: VecDeque<MemberId>,
     done: VecDeque<Nonce>,
 }
 
-impl Ledger {
+impl CoordinatorShard {
     /// Applies the command of the entry at `index`. It is total and deterministic.
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
         self.index = index;

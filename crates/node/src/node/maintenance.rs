@@ -1,4 +1,4 @@
-//! What a node does because time has passed: a tick several times a second, and chores once.
+//! What a node does because time has passed: a tick several times a second, and maintenance once.
 
 use std::time::Duration;
 
@@ -6,14 +6,14 @@ use tidelog_consensus::Group;
 use tidelog_protocol::net::Network;
 
 use super::Node;
-use crate::routing::Brokers;
+use crate::routing::Relays;
 use crate::suspicion;
 
-/// How often links are looked over, unless all are calm. Then only the chores wake the node.
+/// How often links are looked over, unless all are calm. Then only maintenance wakes the node.
 pub(super) const TICK: Duration = Duration::from_millis(80);
 /// A tick this late means that the node itself was paused or starved.
 const OVERSLEPT: Duration = Duration::from_millis(250);
-const CHORES_EVERY: Duration = Duration::from_secs(1);
+const MAINTENANCE_EVERY: Duration = Duration::from_secs(1);
 
 impl Node {
     pub(super) fn tick(&mut self, net: &mut dyn Network) {
@@ -22,34 +22,33 @@ impl Node {
         if now - self.tick_at >= OVERSLEPT {
             self.base.links.forgive_all();
         }
-        if now >= self.chores_at {
-            self.chores_at = now + CHORES_EVERY;
-            self.do_chores(net);
+        if now >= self.maintenance_at {
+            self.maintenance_at = now + MAINTENANCE_EVERY;
+            self.do_maintenance(net);
         }
         // Or an idle node would go on calling itself late for seconds after the busy ones had stopped.
-        self.tick_at = if self.lateness.usual() > TICK { now + TICK } else { self.chores_at };
+        self.tick_at = if self.lateness.usual() > TICK { now + TICK } else { self.maintenance_at };
         self.base.links.tick(net);
         self.announce_if_cut_off();
         self.unpark();
     }
 
-    fn do_chores(&mut self, net: &mut dyn Network) {
+    fn do_maintenance(&mut self, net: &mut dyn Network) {
         let mut peers: Vec<_> = self.groups().flat_map(Group::peers).collect();
         peers.sort_unstable();
         peers.dedup();
         peers.into_iter().for_each(|peer| self.base.links.watch(peer));
         self.base.links.check_calm();
         self.base.links.stay_under_observation();
-        self.base.links.show_old_marks(self.map.map());
+        self.base.links.show_old_watermarks(self.map.map());
         self.clients.should_be_warned = true;
         if !self.clients.greeted.is_empty() {
-            self.router.brokers =
-                Brokers::new(self.base.me, self.map.map(), self.config.brokers_beyond_nodes);
+            self.router.relays = Relays::new(self.base.me, self.map.map(), self.config.relays_beyond_nodes);
         }
         if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
-            self.base.links.witnessed.retain(|node, _| self.map.map().node(*node).is_some());
+            self.base.links.peer_watermarks.retain(|node, _| self.map.map().node(*node).is_some());
         }
-        suspicion::save_marks(&self.base.links.witnessed, &mut self.base.store);
+        suspicion::save_watermarks(&self.base.links.peer_watermarks, &mut self.base.store);
         self.base.store.tick();
         self.weigh_tables();
         self.drop_mute_newcomers(net);

@@ -16,8 +16,8 @@ fn voters_on(world: &World, node: usize) -> usize {
     replica.map_or(0, |replica| replica.voters.len())
 }
 
-fn has_seat(world: &World, node: usize) -> bool {
-    world.replicas_of(METADATA).any(|(seated, _)| seated == node)
+fn is_member(world: &World, node: usize) -> bool {
+    world.replicas_of(METADATA).any(|(member, _)| member == node)
 }
 
 /// Drains `leaver`, and stops when `leader` has made the newcomer a fourth voter. Its next entry is the removal.
@@ -32,7 +32,7 @@ fn a_newcomer_joins_a_quiet_group_by_snapshot() {
         let [_, leaver, _] = s.members(METADATA);
         drain(s, leaver);
         let has_left = s.comes_true(secs(5), |world| world.replicas_on(leaver).is_empty());
-        s.expect(Promise::Recovery, has_left, "the drained node still has a seat");
+        s.expect(Promise::Recovery, has_left, "the drained node still is a member");
     });
 }
 
@@ -84,7 +84,7 @@ fn the_voters_forget_that_a_removal_was_committed() {
         let news = s.hold(appends(METADATA));
         s.release(acknowledgements);
         s.until("the leader applies the removal", |world| voters_on(world, leader) == 3);
-        s.comes_true(secs(1), |world| !has_seat(world, leaver));
+        s.comes_true(secs(1), |world| !is_member(world, leaver));
         // Of the new three, two are left. Of the old four, which is all that they know of, that is too few.
         s.cut_power(leader);
         s.lift(news);
@@ -93,12 +93,12 @@ fn the_voters_forget_that_a_removal_was_committed() {
 }
 
 #[test]
-fn a_laggard_follows_a_leader_that_has_given_up_its_seat() {
+fn a_laggard_follows_a_leader_that_has_given_up_its_membership() {
     Scenario::of(4, 1).play(|s| {
         let [leaver, _, laggard] = s.members(METADATA);
         let lag = s.hold(raft(METADATA).to(laggard).or(raft(METADATA).from(laggard)));
         drain(s, leaver);
-        s.until("it has left", |world| !has_seat(world, leaver));
+        s.until("it has left", |world| !is_member(world, leaver));
         let successor = s.leader(METADATA);
         s.kill(successor);
         s.lift(lag);
@@ -106,7 +106,7 @@ fn a_laggard_follows_a_leader_that_has_given_up_its_seat() {
     });
 }
 
-/// Has the map give the seat of `leaver` to `heir`.
+/// Has the map give the membership of `leaver` to `heir`.
 fn swap(s: &mut Stage, leaver: usize, heir: usize) {
     s.administer(AdminChange::Undrain(Host::Node(heir).address()));
     drain(s, leaver);
@@ -128,29 +128,29 @@ fn a_voter_is_dismissed_just_as_it_is_wanted_again() {
         s.release(dismissal);
         s.wait(ms(100));
         s.lift(entries);
-        s.until("it has its seat back", |world| !has_seat(world, 3) && voters_on(world, leader) == 3);
+        s.until("it has its membership back", |world| !is_member(world, 3) && voters_on(world, leader) == 3);
 
         s.hold(acks(METADATA).from(3));
         swap(s, voter, 3);
         s.wait(secs(1));
-        s.expect(Promise::Agreement, has_seat(s, voter), "a voter has given up its seat");
+        s.expect(Promise::Agreement, is_member(s, voter), "a voter has given up its membership");
     });
 }
 
-/// Node 3 votes for a while, leaves, and is given a seat again. It then hears only from a member that never
+/// Node 3 votes for a while, leaves, and is made a member again. It then hears only from a member that never
 /// learnt that it had left.
 fn return_to_a_laggard(s: &mut Stage, while_away: impl Fn(&mut Stage)) {
-    let ([leader, founder, laggard], returner) = (s.members(METADATA), 3);
+    let ([leader, bootstrap_node, laggard], returner) = (s.members(METADATA), 3);
     let to_and_from = |node| raft(METADATA).to(node).or(raft(METADATA).from(node));
-    swap(s, founder, returner);
-    s.until("the founder has left", |world| !has_seat(world, founder));
+    swap(s, bootstrap_node, returner);
+    s.until("the bootstrap node has left", |world| !is_member(world, bootstrap_node));
     s.wait(ms(200));
     let lag = s.hold(to_and_from(laggard));
-    swap(s, returner, founder);
-    s.until("it has left", |world| !has_seat(world, returner));
+    swap(s, returner, bootstrap_node);
+    s.until("it has left", |world| !is_member(world, returner));
     while_away(s);
     s.hold(to_and_from(returner).except(to_and_from(laggard)));
-    swap(s, founder, returner);
+    swap(s, bootstrap_node, returner);
 
     s.hold(to_and_from(laggard).except(to_and_from(returner)));
     s.lift(lag);
@@ -205,14 +205,14 @@ fn a_former_voter_comes_back_with_its_logs_lost() {
     Scenario::of(4, 1).play(|s| {
         let [_, leaver, _] = s.members(METADATA);
         s.kill(leaver);
-        s.until("another takes its seat", |world| voters_on(world, 3) == 3);
+        s.until("another takes its membership", |world| voters_on(world, 3) == 3);
         s.wait(secs(2));
         s.damage(leaver, Some(FileName::Wal(0)), Damage::Garble);
         s.start(leaver);
         let has_left = s.comes_true(secs(5), |world| {
-            world.map_on(leaver).is_some_and(|map| map.index() > 0) && !has_seat(world, leaver)
+            world.map_on(leaver).is_some_and(|map| map.index() > 0) && !is_member(world, leaver)
         });
-        s.expect(Promise::Recovery, has_left, "it keeps a seat that nobody will ever call");
+        s.expect(Promise::Recovery, has_left, "it keeps a membership that nobody will ever call");
     });
 }
 
@@ -279,7 +279,7 @@ fn a_voter_is_wiped_while_another_waits_for_a_newcomer_that_then_dies() {
     Scenario::of(4, 1).play(wipe_a_voter_and_kill_anothers_heir);
 }
 
-/// Until then it keeps its seat for another reason: one machine would have the majority.
+/// Until then it keeps its membership for another reason: one machine would have the majority.
 #[test]
 fn the_same_until_the_dead_newcomer_is_no_longer_waited_for() {
     Scenario::of(4, 1)
@@ -314,10 +314,10 @@ fn one_voter_is_wiped_while_another_drains() {
 
 #[test]
 fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
-    let scenario = Scenario::of(5, 1).founded_by(5);
+    let scenario = Scenario::of(5, 1).bootstrapped_by(5);
     scenario.play(|s| {
         let [leader, leaver, _, one, other] = s.members(METADATA);
-        s.seat_operator(Some(leader));
+        s.connect_operator(Some(leader));
         [one, other].into_iter().for_each(|lost| s.isolate(lost));
         drain(s, leaver);
         s.wait(secs(1));
@@ -329,11 +329,11 @@ fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
 fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
     Scenario::of(4, 1).play(|s| {
         let [leader, slow, laggard] = s.members(METADATA);
-        s.seat_operator(Some(leader));
+        s.connect_operator(Some(leader));
         s.slow_disk(slow, ms(200));
         let id = s.id_of(slow).unwrap();
         s.start_traffic();
-        s.until("it is shunned", |world| world.map().slow().contains(&id));
+        s.until("it is quarantined", |world| world.map().slow().contains(&id));
         s.slow_disk(slow, ms(0));
         let news = s.hold(appends(METADATA).to(laggard));
         (0..70).for_each(|n| s.create(&format!("other-{n}")));
@@ -365,31 +365,31 @@ fn a_drained_node_is_wiped_and_then_gets_its_old_disk_back() {
 fn every_node_that_a_producer_has_heard_of_is_replaced() {
     Scenario::of(3, 1).play(|s| {
         s.save_everywhere();
-        let founders = s.nodes();
+        let bootstrap_nodes = s.nodes();
         (0..3).for_each(|_| s.join());
         s.wait(secs(1));
-        founders.clone().for_each(|founder| drain(s, founder));
-        s.until("the founders hold nothing", |world| {
-            let mut ids = founders.clone().filter_map(|founder| world.id_of(founder));
+        bootstrap_nodes.clone().for_each(|bootstrap_node| drain(s, bootstrap_node));
+        s.until("the bootstrap nodes hold nothing", |world| {
+            let mut ids = bootstrap_nodes.clone().filter_map(|bootstrap_node| world.id_of(bootstrap_node));
             ids.all(|id| world.map().placed_on(id).next().is_none())
-                && founders.clone().all(|founder| world.replicas_on(founder).is_empty())
+                && bootstrap_nodes.clone().all(|bootstrap_node| world.replicas_on(bootstrap_node).is_empty())
         });
-        founders.for_each(|founder| s.kill(founder));
+        bootstrap_nodes.for_each(|bootstrap_node| s.kill(bootstrap_node));
         s.save_everywhere();
     });
 }
 
 #[test]
-fn a_newcomer_is_unseated_before_it_has_joined() {
+fn a_newcomer_is_removed_before_it_has_joined() {
     Scenario::of(5, 1).play(|s| {
         let [_, leaver, _] = s.members(METADATA);
         let joining = s.hold(raft(METADATA).to(3).or(raft(METADATA).to(4)));
         drain(s, leaver);
-        s.until("a newcomer has a seat", |world| has_seat(world, 3) || has_seat(world, 4));
-        let newcomer = if has_seat(s, 3) { 3 } else { 4 };
+        s.until("a newcomer is a member", |world| is_member(world, 3) || is_member(world, 4));
+        let newcomer = if is_member(s, 3) { 3 } else { 4 };
         let id = s.id_of(newcomer).unwrap();
         drain(s, newcomer);
-        s.until("it is unseated", |world| !world.map().voters().contains(&id));
+        s.until("it is removed", |world| !world.map().voters().contains(&id));
         s.lift(joining);
         let has_left = s.comes_true(secs(5), |world| world.replicas_on(newcomer).is_empty());
         s.expect(Promise::Recovery, has_left, "the drained node still has an empty replica");
@@ -400,18 +400,18 @@ fn a_newcomer_is_unseated_before_it_has_joined() {
 fn a_deposed_leader_knows_of_no_voter_that_is_left() {
     Scenario::of(4, 1).play(|s| {
         let [old, leaver, other] = s.members(METADATA);
-        s.seat_operator(Some(other));
+        s.connect_operator(Some(other));
         let news = s.hold(raft(METADATA).to(old));
         s.pause(Host::Node(old));
         s.create("meanwhile");
         s.resume(Host::Node(old));
         drain(s, leaver);
-        s.until("it has left", |world| !has_seat(world, leaver));
+        s.until("it has left", |world| !is_member(world, leaver));
         s.assume(s.replicas_of(METADATA).any(|(node, it)| node == old && it.leading_term.is_some()));
         s.kill(other);
         s.wait(ms(10));
         s.lift(news);
-        s.seat_operator(Some(3));
+        s.connect_operator(Some(3));
         s.create("afterwards");
     });
 }
@@ -424,7 +424,7 @@ fn a_voter_is_wiped_and_replaced_before_its_silence_is_noticed() {
         s.isolate(wiped);
         s.wipe(wiped);
         s.wait(ms(280));
-        s.mend_all();
+        s.reconnect_all();
         s.start(wiped);
         let has_four = s.comes_true(secs(2), |world| world.nodes().any(|node| voters_on(world, node) == 4));
         s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");

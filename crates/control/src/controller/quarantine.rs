@@ -14,19 +14,19 @@ const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
 const STARVED_FACTOR: u32 = 4;
 
 #[derive(Debug, Default)]
-pub(super) struct Shunning {
+pub(super) struct Quarantine {
     /// The nodes that were accused at the last tick, and since when they have been without a break.
     accused_since: BTreeMap<NodeId, Instant>,
     /// The slow nodes. It is `None` before the first tick.
-    shunned_until: Option<BTreeMap<NodeId, Instant>>,
+    quarantined_until: Option<BTreeMap<NodeId, Instant>>,
     /// For how much longer the cluster counts as overloaded.
     overload: Duration,
 }
 
-impl Shunning {
+impl Quarantine {
     /// Takes the latest reports of the nodes that are `up`.
     pub fn tick(&mut self, now: Instant, since_last: Duration, up: &[&Report], map: &Map, policy: &Policy) {
-        let short = up.iter().filter(|it| it.strained || it.lateness > STARVED_LATENESS);
+        let short = up.iter().filter(|it| it.overloaded || it.lateness > STARVED_LATENESS);
         self.overload = if 3 * short.count() > up.len() {
             LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
         } else {
@@ -35,26 +35,26 @@ impl Shunning {
         let accused = if self.is_overloaded() { Vec::new() } else { accused(up) };
         let since = |id| (id, self.accused_since.get(&id).copied().unwrap_or(now));
         self.accused_since = accused.into_iter().map(since).collect();
-        self.shun(now, map, policy);
+        self.quarantine(now, map, policy);
     }
 
-    fn shun(&mut self, now: Instant, map: &Map, policy: &Policy) {
+    fn quarantine(&mut self, now: Instant, map: &Map, policy: &Policy) {
         // The last controller's verdicts stand. It may have been the slow node itself.
         let inherited = || map.slow().iter().map(|id| (*id, now + policy.quarantine)).collect();
-        let shunned = self.shunned_until.get_or_insert_with(inherited);
-        shunned.retain(|_, until| now < *until);
+        let quarantined = self.quarantined_until.get_or_insert_with(inherited);
+        quarantined.retain(|_, until| now < *until);
         let patience = policy.slow_after.max(map.report_interval() * 2);
         for (&id, &since) in &self.accused_since {
-            // One that is shunned already is timed too seldom to be accused without a break.
-            if let Some(until) = shunned.get_mut(&id) {
+            // One that is quarantined already is timed too seldom to be accused without a break.
+            if let Some(until) = quarantined.get_mut(&id) {
                 *until = now + policy.quarantine;
                 continue;
             }
-            // Each node that is shunned makes the others busier, and so likelier to be accused in turn.
-            let has_room = 3 * (shunned.len() + 1) <= map.nodes().len();
+            // Each node that is quarantined makes the others busier, and so likelier to be accused in turn.
+            let has_room = 3 * (quarantined.len() + 1) <= map.nodes().len();
             if let Some(node) = map.member(id).filter(|_| has_room && now - since >= patience) {
                 tracing::warn!(node = %node.address, "a node is slow, and will be given no work");
-                shunned.insert(id, now + policy.quarantine);
+                quarantined.insert(id, now + policy.quarantine);
             }
         }
     }
@@ -67,7 +67,7 @@ impl Shunning {
 
     /// The nodes that their peers have lately found much too slow.
     pub fn slow(&self) -> BTreeSet<NodeId> {
-        self.shunned_until.iter().flat_map(BTreeMap::keys).copied().collect()
+        self.quarantined_until.iter().flat_map(BTreeMap::keys).copied().collect()
     }
 }
 

@@ -1,8 +1,8 @@
-//! A ledger and its coordinator, one request at a time. Whole groups are tested with the client.
+//! A shard and its coordinator, one request at a time. Whole groups are tested with the client.
 
 use std::time::Duration;
 
-use tidelog_groups::{Coordinator, Ledger, Order};
+use tidelog_groups::{Coordinator, CoordinatorShard, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce,
@@ -10,13 +10,11 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{BootId, HashRange, Instant, MemberId, NodeId, Offset, RangeMap, StreamId, codec};
 
-const CALL: Call = Call {
-    caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), broker: None },
-    id: CallId(1),
-};
+const CALL: Call =
+    Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None }, id: CallId(1) };
 
 struct Shard {
-    ledger: Ledger,
+    shard: CoordinatorShard,
     coordinator: Coordinator,
     index: u64,
     now: Instant,
@@ -24,22 +22,21 @@ struct Shard {
 
 impl Shard {
     fn with_group() -> Self {
-        let (ledger, now) = (Ledger::default(), Instant(0));
-        let mut shard =
-            Self { coordinator: Coordinator::new(now, &ledger, Shards(1)), ledger, index: 0, now };
+        let (shard, now) = (CoordinatorShard::default(), Instant(0));
+        let mut shard = Self { coordinator: Coordinator::new(now, &shard, Shards(1)), shard, index: 0, now };
         shard.change(GroupChange::Create(RangeMap::filled(10))).unwrap();
         shard
     }
 
-    /// Lets a tenth of a second pass. Each entry is applied to a ledger that has been through a snapshot.
+    /// Lets a tenth of a second pass. Each entry is applied to a shard that has been through a snapshot.
     fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<GroupResponse, Refusal>> {
         self.now = self.now + Duration::from_millis(100);
-        self.coordinator.turn(self.now, &self.ledger, |_| false, &mut orders);
+        self.coordinator.turn(self.now, &self.shard, |_| false, &mut orders);
         if let Some(Order::Propose(command)) = orders.last().cloned() {
-            self.ledger = codec::decode(&codec::encode(&self.ledger)).unwrap();
+            self.shard = codec::decode(&codec::encode(&self.shard)).unwrap();
             self.index += 1;
-            let effect = self.ledger.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
-            self.coordinator.on_applied(&self.ledger, &command, effect, &mut orders);
+            let effect = self.shard.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
+            self.coordinator.on_applied(&self.shard, &command, effect, &mut orders);
         }
         orders
             .into_iter()

@@ -1,4 +1,4 @@
-//! Large entries are written once, so the write-ahead log has them *hollow*. None may ever pass for the real one.
+//! Large entries are written once, so the write-ahead log has them *out of line*. None may ever pass for the real one.
 
 mod common;
 

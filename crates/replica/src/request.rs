@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Batch, CallId, Caller, NodeFrame, Receipt, Refusal, Verdict};
+use tidelog_protocol::wire::{Ack, AckStatus, Batch, CallId, Caller, NodeFrame, Refusal};
 use tidelog_protocol::{Decision, IntentId, NodeId, PartitionId};
 
 use crate::Signal;
 
 /// A client's business with a partition's leader, which nodes pass along until it gets there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Errand {
+pub struct PartitionRequest {
     /// Where the answer goes.
     pub caller: Caller,
     /// How many nodes have passed it on.
@@ -38,10 +38,10 @@ pub enum Question {
     LastKeySeq(Bytes),
 }
 
-impl Errand {
+impl PartitionRequest {
     /// Whether it has yet to leave the node that its client gave it to.
-    pub fn is_at_home(&self) -> bool {
-        self.hops == 0 && self.caller.broker.is_none()
+    pub fn is_at_entry_node(&self) -> bool {
+        self.hops == 0 && self.caller.relay.is_none()
     }
 
     /// The partition that it is for.
@@ -57,7 +57,7 @@ impl Errand {
         matches!(&self.task, Task::Write(batch) if batch.records.is_empty())
     }
 
-    /// Whether it is a probe, or any other errand without records.
+    /// Whether it is a probe, or any other request without records.
     pub fn is_question(&self) -> bool {
         self.is_probe() || matches!(self.task, Task::Ask(..))
     }
@@ -69,17 +69,17 @@ impl Errand {
 
     /// The answer that says that no leader was found.
     pub fn unavailable(&self) -> NodeFrame {
-        self.turned_away(Verdict::Unavailable, "has no leader just now")
+        self.turned_away(AckStatus::Unavailable, "has no leader just now")
     }
 
     /// The answer that says that a queue is full.
     pub fn busy(&self) -> NodeFrame {
-        self.turned_away(Verdict::Busy, "is overloaded")
+        self.turned_away(AckStatus::Busy, "is overloaded")
     }
 
-    fn turned_away(&self, verdict: Verdict, why: &str) -> NodeFrame {
+    fn turned_away(&self, status: AckStatus, why: &str) -> NodeFrame {
         match &self.task {
-            Task::Write(batch) => NodeFrame::Receipt(Receipt { session: batch.session, verdict }),
+            Task::Write(batch) => NodeFrame::Ack(Ack { session: batch.session, status }),
             Task::Ask(id, partition, _) => {
                 NodeFrame::Reply(*id, Err(Refusal::Unavailable(format!("partition {partition} {why}"))))
             }
@@ -93,9 +93,9 @@ pub enum Effect {
     /// Send this to a client.
     Answer(Caller, NodeFrame),
     /// Pass this on to the leader.
-    Forward(NodeId, Errand),
+    Forward(NodeId, PartitionRequest),
     /// The partition is sealed. Tell the client so, and where to go instead.
-    Redirect(Errand),
+    Redirect(PartitionRequest),
     /// This block has been committed, and readers may have it.
     Committed(Bytes),
     /// An entry has been acknowledged, this long after the first of its batches reached this replica.

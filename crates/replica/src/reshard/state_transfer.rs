@@ -24,7 +24,7 @@ const LAST_PIECE_SHARE: usize = 8;
 /// What a changed row is reckoned to weigh.
 const ROW_BYTES: usize = 32;
 
-pub(super) struct Bequest {
+pub(super) struct StateTransfer {
     intent: Intent,
     source: Source,
     /// The table's size, and the number of changes noted, when the stream began.
@@ -61,7 +61,7 @@ impl Heir {
     }
 }
 
-impl Bequest {
+impl StateTransfer {
     pub fn begin(intent: &Intent, turn: &mut Turn<'_>) -> Self {
         let heir = |child: &tidelog_protocol::Child| Heir {
             id: child.id,
@@ -111,7 +111,8 @@ impl Bequest {
             } else if heir.resend_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
                 let piece = self.piece(heir, turn.tuning.piece_bytes, turn);
-                let (heir, signal) = (&mut self.heirs[place], Signal::Bequeath(self.intent.clone(), piece));
+                let (heir, signal) =
+                    (&mut self.heirs[place], Signal::TransferState(self.intent.clone(), piece));
                 match heir.leader.take() {
                     Some(leader) => turn.effects.push(Effect::Signal(heir.id, Some(vec![leader]), signal)),
                     None => turn.signal(&self.intent, heir.id, signal),

@@ -40,7 +40,7 @@ impl Counters {
 
 /// How a node is at one moment.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Vitals {
+pub struct Metrics {
     /// What it has done.
     pub counters: Counters,
     /// What its disk has done.
@@ -54,12 +54,12 @@ pub struct Vitals {
     /// If it does lead that group: how many things keep the cluster from being healthy.
     pub cluster_problems: Option<usize>,
     /// Whether it is short of processor time: its turns take too long, or it is kept waiting between them.
-    pub is_strained: bool,
+    pub is_overloaded: bool,
     /// How far its map has got.
     pub map_index: u64,
     /// The open partitions in its map.
     pub open_partitions: usize,
-    /// The reshards that its map shows to have begun, since the cluster was founded.
+    /// The reshards that its map shows to have begun, since the cluster was bootstrapped.
     pub reshards_begun: u64,
     /// Those of them that have no outcome yet.
     pub pending_reshards: usize,
@@ -73,7 +73,7 @@ pub struct Vitals {
     pub recovering: usize,
     /// The sealed files that it holds.
     pub sealed_files: usize,
-    /// The files that it has yet to fetch or mend.
+    /// The files that it has yet to fetch or repair.
     pub lacking_files: usize,
     /// The files that it has yet to check since its start.
     pub unchecked_files: usize,
@@ -121,16 +121,16 @@ impl Node {
     }
 
     /// How it is. This looks at every group that it hosts, so do not ask at every turn.
-    pub fn vitals(&self) -> Vitals {
+    pub fn metrics(&self) -> Metrics {
         let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
-        Vitals {
+        Metrics {
             counters: self.counters,
             disk: self.base.store.counters(),
             is_ready: self.is_ready(),
             is_disk_full: self.base.store.is_full(),
             is_controller: self.metadata.is_in_office(),
             cluster_problems: self.metadata.count_problems(self.base.now),
-            is_strained: self.is_strained() || self.lateness.usual() > STARVED_LATENESS,
+            is_overloaded: self.is_overloaded() || self.lateness.usual() > STARVED_LATENESS,
             map_index: self.map().index(),
             open_partitions: self.map().count_open(),
             reshards_begun: self.map().intents_begun(),
@@ -169,7 +169,8 @@ impl Node {
             group: &it.group,
             partition: Some((it.phase(), it.offsets().end, it.digest())),
         });
-        let seats = self.metadata.seat.group().into_iter().chain(self.ledgers.groups());
-        partitions.chain(seats.map(|group| ReplicaView { group, partition: None }))
+        let memberships =
+            self.metadata.membership.group().into_iter().chain(self.coordinator_shards.groups());
+        partitions.chain(memberships.map(|group| ReplicaView { group, partition: None }))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, NodeId, PartitionId, marks};
 
 use super::roll_call::RollCall;
-use super::{Bequest, REPEAT_EVERY, Signal, Turn};
+use super::{REPEAT_EVERY, Signal, StateTransfer, Turn};
 use crate::Effect;
 use crate::piece::Piece;
 use crate::state::Command;
@@ -16,15 +16,15 @@ const PREPARING_TIME: Duration = Duration::from_millis(2500);
 /// The roll is called only in this part of an attempt. A healthy one is over before, and a hopeless one must end.
 const ROLL_CALLS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(10);
 /// The time to prepare is longer by a second for each so much of the key table.
-const BEQUEST_BYTES_PER_S: usize = 8 << 20;
-/// The children's replicas hear of the intent at about the same time as the decider, so the first
+const STATE_TRANSFER_BYTES_PER_S: usize = 8 << 20;
+/// The children's replicas hear of the intent at about the same time as the coordinator, so the first
 /// `Prepare` usually finds no leader yet. It is repeated sooner at first.
 const FIRST_REPEAT: Duration = Duration::from_millis(5);
 /// The controller may be gone for long, and nothing waits for it but the next reshard.
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(super) struct AsDecider {
+pub(super) struct AsCoordinator {
     attempt: Option<Attempt>,
     /// An intent that somebody wants decided now.
     demanded: Option<Intent>,
@@ -37,7 +37,7 @@ struct Attempt {
     repeat_at: Instant,
     prepared: Vec<PartitionId>,
     roll_call: RollCall,
-    frozen_partner: Option<(Ending, Piece)>,
+    frozen_participant: Option<(Ending, Piece)>,
     opened: Vec<PartitionId>,
 }
 
@@ -50,7 +50,7 @@ enum Step {
     Reporting,
 }
 
-impl AsDecider {
+impl AsCoordinator {
     fn attempt_at(&mut self, intent: IntentId) -> Option<&mut Attempt> {
         self.attempt.as_mut().filter(|attempt| attempt.intent.id == intent)
     }
@@ -61,7 +61,7 @@ impl AsDecider {
         }
     }
 
-    /// Answers count only while preparing, so they can never add to the time for which a partner is frozen.
+    /// Answers count only while preparing, so they can never add to the time for which a participant is frozen.
     pub fn on_present(&mut self, now: Instant, intent: IntentId, partition: PartitionId, node: NodeId) {
         if let Some(attempt) = self.attempt_at(intent).filter(|attempt| attempt.step == Step::Preparing) {
             attempt.roll_call.on_present(now, partition, node);
@@ -70,7 +70,7 @@ impl AsDecider {
 
     pub fn on_frozen(&mut self, intent: IntentId, frozen: (Ending, Piece)) {
         if let Some(attempt) = self.attempt_at(intent) {
-            attempt.frozen_partner = Some(frozen);
+            attempt.frozen_participant = Some(frozen);
         }
     }
 
@@ -81,7 +81,7 @@ impl AsDecider {
     }
 
     pub fn on_demand(&mut self, intent: Intent, turn: &mut Turn<'_>) {
-        if intent.decider == turn.spec.id {
+        if intent.coordinator == turn.spec.id {
             self.demanded = Some(intent);
         }
     }
@@ -89,20 +89,26 @@ impl AsDecider {
     pub fn on_overdue(&mut self, intent: Intent, turn: &mut Turn<'_>) {
         let present_at = self.attempt_at(intent.id).and_then(|it| it.roll_call.all_present_at(&intent));
         if present_at.is_some_and(|at| turn.now - at < PREPARING_TIME) {
-            marks::reached("decider waited for slow participants");
+            marks::reached("coordinator waited for slow participants");
         } else {
             self.on_demand(intent, turn);
         }
     }
 
-    pub fn advance(&mut self, bequest: Option<&Bequest>, turn: &mut Turn<'_>) -> Option<Command> {
+    pub fn advance(
+        &mut self,
+        state_transfer: Option<&StateTransfer>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Command> {
         let abort = self.answer_demand(turn);
-        let bequest = bequest.filter(|bequest| bequest.intent().decider == turn.spec.id);
-        self.attempt
-            .take_if(|attempt| bequest.is_none_or(|bequest| bequest.intent().id != attempt.intent.id));
-        let Some(bequest) = bequest else { return abort };
-        let attempt = self.attempt.get_or_insert_with(|| Attempt::begin(bequest.intent(), turn));
-        abort.or(attempt.advance(bequest, turn))
+        let state_transfer =
+            state_transfer.filter(|state_transfer| state_transfer.intent().coordinator == turn.spec.id);
+        self.attempt.take_if(|attempt| {
+            state_transfer.is_none_or(|state_transfer| state_transfer.intent().id != attempt.intent.id)
+        });
+        let Some(state_transfer) = state_transfer else { return abort };
+        let attempt = self.attempt.get_or_insert_with(|| Attempt::begin(state_transfer.intent(), turn));
+        abort.or(attempt.advance(state_transfer, turn))
     }
 
     /// The answer needs nothing but the log, so it can be given for an intent that the map never showed.
@@ -110,8 +116,8 @@ impl AsDecider {
         let id = self.demanded.as_ref()?.id;
         let Some(decision) = turn.state.decision(id) else { return Some(Command::Abort(id)) };
         let intent = self.demanded.take()?;
-        if let Some(partner) = intent.partner {
-            turn.signal(&intent, partner, Signal::Decided(id, decision.clone()));
+        if let Some(participant) = intent.participant {
+            turn.signal(&intent, participant, Signal::Decided(id, decision.clone()));
         }
         if decision == Decision::Aborted {
             turn.effects.push(Effect::Outcome(id, decision));
@@ -133,7 +139,7 @@ impl Attempt {
             repeat_at: turn.now,
             prepared: Vec::new(),
             roll_call: RollCall::default(),
-            frozen_partner: None,
+            frozen_participant: None,
             opened: Vec::new(),
         };
         if turn.state.decision(intent.id).is_some() {
@@ -143,42 +149,47 @@ impl Attempt {
         attempt
     }
 
-    fn advance(&mut self, bequest: &Bequest, turn: &mut Turn<'_>) -> Option<Command> {
+    fn advance(&mut self, state_transfer: &StateTransfer, turn: &mut Turn<'_>) -> Option<Command> {
         let decision = turn.state.decision(self.intent.id);
-        let step =
-            self.step_for(decision.as_ref(), self.step != Step::Preparing || bequest.is_nearly_done(turn));
+        let step = self
+            .step_for(decision.as_ref(), self.step != Step::Preparing || state_transfer.is_nearly_done(turn));
         if step != self.step {
             (self.step, self.repeat_at) = (step, turn.now);
             self.log_step(decision.as_ref());
         }
         if turn.now >= self.repeat_at {
-            self.repeat_at = turn.now + self.send_signals(decision, bequest, turn);
+            self.repeat_at = turn.now + self.send_signals(decision, state_transfer, turn);
         }
         let waiting_since = self.roll_call.all_present_at(&self.intent).unwrap_or(self.began);
         match step {
-            Step::Sealing => Some(Command::Seal(self.intent.clone(), self.frozen_partner.clone())),
+            Step::Sealing => Some(Command::Seal(self.intent.clone(), self.frozen_participant.clone())),
             Step::Preparing | Step::Freezing if turn.now - waiting_since >= time_to_prepare(turn) => {
-                marks::reached("decider gave up on an intent");
+                marks::reached("coordinator gave up on an intent");
                 Some(Command::Abort(self.intent.id))
             }
             _ => None,
         }
     }
 
-    fn step_for(&self, decision: Option<&Decision>, has_bequeathed: bool) -> Step {
+    fn step_for(&self, decision: Option<&Decision>, has_transferred_state: bool) -> Step {
         let unopened = self.children().any(|child| !self.opened.contains(&child));
         match decision {
             Some(Decision::Sealed(_)) if unopened => Step::Opening,
             Some(_) => Step::Reporting,
-            None if !has_bequeathed => Step::Preparing,
+            None if !has_transferred_state => Step::Preparing,
             None if self.others().any(|other| !self.prepared.contains(&other)) => Step::Preparing,
-            None if self.intent.partner.is_some() && self.frozen_partner.is_none() => Step::Freezing,
+            None if self.intent.participant.is_some() && self.frozen_participant.is_none() => Step::Freezing,
             None => Step::Sealing,
         }
     }
 
     /// Asks for what this step is waiting for, and says how long to wait before asking again.
-    fn send_signals(&self, decision: Option<Decision>, bequest: &Bequest, turn: &mut Turn<'_>) -> Duration {
+    fn send_signals(
+        &self,
+        decision: Option<Decision>,
+        state_transfer: &StateTransfer,
+        turn: &mut Turn<'_>,
+    ) -> Duration {
         let intent = &self.intent;
         match (self.step, decision) {
             (Step::Preparing, _) => {
@@ -190,16 +201,16 @@ impl Attempt {
             }
             (Step::Freezing, _) => {
                 intent
-                    .partner
+                    .participant
                     .into_iter()
                     .for_each(|to| turn.signal(intent, to, Signal::Freeze(intent.clone())));
             }
             (_, Some(decision)) => {
-                if let Some(partner) = intent.partner {
-                    turn.signal(intent, partner, Signal::Decided(intent.id, decision.clone()));
+                if let Some(participant) = intent.participant {
+                    turn.signal(intent, participant, Signal::Decided(intent.id, decision.clone()));
                 }
                 if let Decision::Sealed(endings) = &decision {
-                    self.open_children(endings, bequest, turn);
+                    self.open_children(endings, state_transfer, turn);
                 }
                 if self.step == Step::Reporting {
                     turn.effects.push(Effect::Outcome(intent.id, decision));
@@ -211,11 +222,12 @@ impl Attempt {
         REPEAT_EVERY
     }
 
-    fn open_children(&self, endings: &[Ending], bequest: &Bequest, turn: &mut Turn<'_>) {
+    fn open_children(&self, endings: &[Ending], state_transfer: &StateTransfer, turn: &mut Turn<'_>) {
         let start = Ending::start_after(endings);
         for child in self.children().filter(|child| !self.opened.contains(child)) {
-            if let Some(piece) = bequest.last_piece(child, turn) {
-                let pieces = std::iter::once(piece).chain(turn.state.partners_last_piece.clone()).collect();
+            if let Some(piece) = state_transfer.last_piece(child, turn) {
+                let pieces =
+                    std::iter::once(piece).chain(turn.state.participants_last_piece.clone()).collect();
                 turn.signal(&self.intent, child, Signal::Open(self.intent.clone(), start, pieces));
             }
         }
@@ -226,7 +238,7 @@ impl Attempt {
     }
 
     fn others(&self) -> impl Iterator<Item = PartitionId> {
-        self.children().chain(self.intent.partner)
+        self.children().chain(self.intent.participant)
     }
 
     fn log_step(&self, decision: Option<&Decision>) {
@@ -241,10 +253,11 @@ impl Attempt {
     }
 
     fn log(&self, step: &str) {
-        tracing::info!(intent = %self.intent.id, partition = %self.intent.decider, step = %step, "reshard");
+        tracing::info!(intent = %self.intent.id, partition = %self.intent.coordinator, step = %step, "reshard");
     }
 }
 
 fn time_to_prepare(turn: &Turn<'_>) -> Duration {
-    PREPARING_TIME + Duration::from_secs((turn.state.keys.encoded().len() / BEQUEST_BYTES_PER_S) as u64)
+    PREPARING_TIME
+        + Duration::from_secs((turn.state.keys.encoded().len() / STATE_TRANSFER_BYTES_PER_S) as u64)
 }

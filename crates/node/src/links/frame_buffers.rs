@@ -1,24 +1,24 @@
 //! Messages that wait for a peer, already divided into the frames that will carry them.
 //!
-//! Parcels are kept small so that the receiver finds most of them whole in one read, and need not copy them
+//! Frame buffers are kept small so that the receiver finds most of them whole in one read, and need not copy them
 //! together.
 
+use tidelog_protocol::frame_buffer::FrameBuffer;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::parcel::Parcel;
 
 use crate::message::{Envelope, PeerMessage};
 
-/// A parcel of this size takes no more messages.
+/// A frame buffer of this size takes no more messages.
 const FULL_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
-pub(super) struct Parcels {
-    full: Vec<Parcel>,
+pub(super) struct FrameBuffers {
+    full: Vec<FrameBuffer>,
     full_bytes: usize,
-    open: Parcel,
+    open: FrameBuffer,
 }
 
-impl Parcels {
+impl FrameBuffers {
     /// The size of the messages.
     pub fn len(&self) -> usize {
         self.full_bytes + self.open.bytes()
@@ -43,8 +43,8 @@ impl Parcels {
 
     /// Sends them all, each under `envelope`. If there are none, the envelope goes by itself.
     pub fn send(&mut self, mut envelope: Envelope, conn: ConnId, net: &mut dyn Network) {
-        for mut parcel in self.full.drain(..) {
-            parcel.send(&envelope, conn, net);
+        for mut frame_buffer in self.full.drain(..) {
+            frame_buffer.send(&envelope, conn, net);
             envelope.timing = None;
         }
         self.open.send(&envelope, conn, net);

@@ -9,23 +9,23 @@ use super::Group;
 use crate::{Peers, Surroundings};
 
 /// How long writes wait for a successor to take over, apart from its syncs.
-const HANDOVER_TIME: Duration = Duration::from_millis(500);
+const LEADER_TRANSFER_TIME: Duration = Duration::from_millis(500);
 /// A successor syncs the last entry and then its own vote. Each may queue behind another.
-const SYNCS_A_HANDOVER: u32 = 4;
+const SYNCS_A_LEADER_TRANSFER: u32 = 4;
 /// The longest that writes wait for those.
-const HANDOVER_SYNCS_TIME: Duration = Duration::from_secs(2);
+const LEADER_TRANSFER_SYNCS_TIME: Duration = Duration::from_secs(2);
 /// How far behind a follower may be and still count as keeping up, in entries.
 const KEEPING_UP: u64 = 64;
 
 #[derive(Default)]
-pub(super) struct Handover {
+pub(super) struct LeaderTransfer {
     /// When to give up on the one that is under way.
     until: Option<Instant>,
-    /// Writes get a turn between a handover that failed and the next.
+    /// Writes get a turn between a leadership transfer that failed and the next.
     not_before: Instant,
 }
 
-impl Handover {
+impl LeaderTransfer {
     pub fn wake_at(&self) -> Instant {
         self.until.unwrap_or(Instant::NEVER)
     }
@@ -34,8 +34,8 @@ impl Handover {
 impl Group {
     /// Hands leadership to `successor`, or else to the voter that is furthest along. Returns whether
     /// there was one fit to take it.
-    pub fn hand_over(&mut self, successor: Option<NodeId>, around: &Surroundings<'_>) -> bool {
-        if !self.can_propose() || around.now.instant < self.tenure().handover.not_before {
+    pub fn transfer_leadership(&mut self, successor: Option<NodeId>, around: &Surroundings<'_>) -> bool {
+        if !self.can_propose() || around.now.instant < self.tenure().leader_transfer.not_before {
             return self.raw.raft.lead_transferee.is_some();
         }
         let candidates =
@@ -43,47 +43,53 @@ impl Group {
         let fit = candidates.filter(|voter| *voter != self.me && self.keeps_up(*voter, around.peers));
         let Some(successor) = fit.min_by_key(|voter| self.lag(*voter)) else { return false };
         self.raw.transfer_leader(successor.0);
-        let until = around.now.instant + self.handover_time(successor, around.peers);
-        self.tenure().handover.until = Some(until);
+        let until = around.now.instant + self.leader_transfer_time(successor, around.peers);
+        self.tenure().leader_transfer.until = Some(until);
         true
     }
 
     /// The same, to the first of `heirs` that is fit. A slow one would be deposed at once, so it is passed over
     /// while a quick voter among them may yet catch up.
-    pub(super) fn hand_over_to_one_of(&mut self, heirs: &[NodeId], around: &Surroundings<'_>) -> bool {
+    pub(super) fn transfer_leadership_to_one_of(
+        &mut self,
+        heirs: &[NodeId],
+        around: &Surroundings<'_>,
+    ) -> bool {
         let is_quick = |heir: &NodeId| around.peers.is_reachable(*heir) && !around.peers.is_slow(*heir);
         let is_choosy = heirs.iter().any(|heir| self.members.voters.contains(heir) && is_quick(heir));
         heirs
             .iter()
             .filter(|heir| !is_choosy || is_quick(heir))
-            .any(|heir| self.hand_over(Some(*heir), around))
+            .any(|heir| self.transfer_leadership(Some(*heir), around))
     }
 
     /// A leader that gives up too soon lengthens its log, and so spoils the election that it has asked for.
     /// But a successor is not waited for if only its own disk is slow.
-    fn handover_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
+    fn leader_transfer_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
         let sync_time = peers.sync_time(self.me).min(peers.sync_time(successor));
-        HANDOVER_TIME + HANDOVER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_HANDOVER))
+        LEADER_TRANSFER_TIME
+            + LEADER_TRANSFER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_LEADER_TRANSFER))
     }
 
     /// Whether it leads, and some other voter could.
-    pub fn could_hand_over(&self, peers: &dyn Peers) -> bool {
+    pub fn could_transfer_leadership(&self, peers: &dyn Peers) -> bool {
         self.is_leader()
             && self.members.voters.iter().any(|voter| *voter != self.me && peers.is_reachable(*voter))
     }
 
     /// Gives up on a successor that has had its time, and looks for one if this node would rather not lead.
-    pub(super) fn mind_handover(&mut self, around: &Surroundings<'_>) {
+    pub(super) fn mind_leader_transfer(&mut self, around: &Surroundings<'_>) {
         let now = around.now.instant;
-        if now >= self.tenure().handover.wake_at() {
-            marks::reached("handover timed out");
+        if now >= self.tenure().leader_transfer.wake_at() {
+            marks::reached("leadership transfer timed out");
             self.raw.raft.abort_leader_transfer();
             // If the group has gone on without this replica, only the answer to a heartbeat will say so.
             self.raw.ping();
-            self.tenure().handover = Handover { until: None, not_before: now + HANDOVER_TIME * 2 };
+            self.tenure().leader_transfer =
+                LeaderTransfer { until: None, not_before: now + LEADER_TRANSFER_TIME * 2 };
         }
         if around.reluctant {
-            self.hand_over(None, around);
+            self.transfer_leadership(None, around);
         }
     }
 

@@ -13,20 +13,20 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Holds a replica from when the map first wants one here until the group has let it go, and for each term
 /// that the replica leads, a new `Office`: whatever makes the group's decisions.
-pub(crate) struct Seat<M: StateMachine, Office> {
+pub(crate) struct GroupMembership<M: StateMachine, Office> {
     id: LogId,
     replica: Option<Replicated<M>>,
     office: Option<(u64, Office)>,
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
     /// The group has let it go during this boot. Its log stays on disk: a lagging member may still count this
-    /// node as a voter, and if the seat came back without the log, the two would make a majority.
+    /// node as a voter, and if the membership came back without the log, the two would make a majority.
     is_given_up: bool,
     snapshot_after_bytes: u64,
     ask_at: Instant,
 }
 
-impl<M: StateMachine, Office> Seat<M, Office> {
+impl<M: StateMachine, Office> GroupMembership<M, Office> {
     pub fn new(id: LogId, snapshot_after_bytes: u64) -> Self {
         Self {
             id,
@@ -94,7 +94,7 @@ impl<M: StateMachine, Office> Seat<M, Office> {
             return replica.group.wake_at();
         }
         if replica.group.is_dismissed() {
-            marks::reached("gave up a seat");
+            marks::reached("gave up a membership");
             (self.replica, self.is_given_up) = (None, true);
             return Instant::NEVER;
         }

@@ -1,6 +1,6 @@
 //! A connection to "any node".
 //!
-//! Every node relays every write and call, so a client needs only one, its *home*. It moves to
+//! Every node relays every write and call, so a client needs only one, its *entry node*. It moves to
 //! another when the connection closes, when the node falls silent or says that it is slow, and when
 //! the node answers but gets nothing done, as one does that is cut off from the rest. Moving is always
 //! safe: calls are asked again, and the owner sees the connection change.
@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::wire::{CallId, ClientFrame, Members, NodeFrame, Refusal, Request, Response, Verdict};
+use tidelog_protocol::wire::{
+    AckStatus, CallId, ClientFrame, Members, NodeFrame, Refusal, Request, Response,
+};
 use tidelog_protocol::{Address, Instant, Now, Random, codec, marks};
 
 use super::calls::Calls;
@@ -31,14 +33,14 @@ const MAX_QUICK_MOVES: u8 = 3;
 /// One that gets other things done is given this many times as long. The fault is likelier a partition's.
 const PATIENCE_WITH_THE_USEFUL: u32 = 2;
 /// The same for any node while nodes are short of processor time. The next would be no quicker.
-const PATIENCE_WITH_THE_STRAINED: u32 = 3;
-/// How long a receipt's word for that is taken. In a stall there are no more receipts.
-const STRAIN_REMEMBERED: Duration = Duration::from_secs(5);
+const PATIENCE_WITH_THE_OVERLOADED: u32 = 3;
+/// How long an ack's word for that is taken. In a stall there are no more acks.
+const OVERLOAD_REMEMBERED: Duration = Duration::from_secs(5);
 /// A node has only to say who its peers are, so one that takes this long over its first word is ailing.
 const FIRST_WORD_WITHIN: Duration = Duration::from_millis(200);
 /// A slow node may be the only one in reach, so it is not left oftener than this.
 const BETWEEN_ESCAPES: Duration = Duration::from_secs(5);
-/// A home that has lasted this long has worked, so the failures before it say nothing any more.
+/// An entry node that has lasted this long has worked, so the failures before it say nothing any more.
 const SETTLED_AFTER: Duration = Duration::from_secs(10);
 /// This many failures in a row count as every node having failed, however many there are.
 const MAX_LAP: usize = 6;
@@ -48,7 +50,7 @@ const MAX_LAP: usize = 6;
 /// A machine built on it hands it every frame and closing, and calls [`tend`](Self::tend) in every
 /// turn. By itself it is an [`Endpoint`] that only makes calls.
 #[derive(Debug)]
-pub struct Home {
+pub struct EntryNode {
     directory: Directory,
     link: Option<Link>,
     latecomers: Latecomers,
@@ -59,14 +61,14 @@ pub struct Home {
     /// The wait until then was for its first word, or for it to read a large frame.
     excused_at: Instant,
     patience: Duration,
-    /// How many homes in a row were left early, for being cut off.
+    /// How many entry nodes in a row were left early, for being cut off.
     quick_moves: u8,
     is_hasty: bool,
     /// It is left as soon as it has named the other nodes once more.
     is_leaving: bool,
     /// When it last passed on word that records were saved.
     useful_at: Option<Instant>,
-    strained_until: Instant,
+    overloaded_until: Instant,
     redial_at: Instant,
     may_escape_at: Instant,
     /// Counts the links lost since a node last spoke.
@@ -90,7 +92,7 @@ enum Discovery {
     Remember,
 }
 
-impl Home {
+impl EntryNode {
     /// Finds the cluster through `seeds`. It connects only once there is something to wait for.
     ///
     /// # Panics
@@ -109,7 +111,7 @@ impl Home {
             is_hasty: false,
             is_leaving: false,
             useful_at: None,
-            strained_until: Instant(0),
+            overloaded_until: Instant(0),
             redial_at: Instant(0),
             may_escape_at: Instant(0),
             backoff: Backoff::default(),
@@ -182,7 +184,7 @@ impl Home {
         &mut self.random
     }
 
-    /// Takes in a frame from any connection. It gives back those that are not its own business: receipts
+    /// Takes in a frame from any connection. It gives back those that are not its own business: acks
     /// and pushes, and all that comes on other connections.
     pub fn receive(
         &mut self,
@@ -223,9 +225,9 @@ impl Home {
             NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),
             NodeFrame::Referral(_) => {}
             NodeFrame::Slow => self.escape(now, net),
-            NodeFrame::Receipt(_) | NodeFrame::Push(..) => {
-                if let NodeFrame::Receipt(receipt) = &frame {
-                    self.on_verdict(now, &receipt.verdict);
+            NodeFrame::Ack(_) | NodeFrame::Push(..) => {
+                if let NodeFrame::Ack(ack) = &frame {
+                    self.on_status(now, &ack.status);
                 }
                 self.backoff.reset();
                 return Some(frame);
@@ -234,18 +236,18 @@ impl Home {
         None
     }
 
-    /// Says that something sent through this home has got nowhere `since` then. Enough of that, and it moves.
+    /// Says that something sent through this entry node has got nowhere `since` then. Enough of that, and it moves.
     pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
-        let is_cut_off = self.directory.is_home_cut_off() && self.quick_moves < MAX_QUICK_MOVES;
+        let is_cut_off = self.directory.is_entry_node_cut_off() && self.quick_moves < MAX_QUICK_MOVES;
         let patience = match self.useful_at {
-            _ if now < self.strained_until && !is_cut_off => self.patience * PATIENCE_WITH_THE_STRAINED,
+            _ if now < self.overloaded_until && !is_cut_off => self.patience * PATIENCE_WITH_THE_OVERLOADED,
             Some(at) if now - at < self.patience / 2 => self.patience * PATIENCE_WITH_THE_USEFUL,
             _ if is_cut_off => PATIENCE_WITH_THE_CUT_OFF,
             _ => self.patience,
         };
         let has_had_its_time = self.has_spoken && now - since.max(self.excused_at) >= patience;
         if has_had_its_time && !self.is_leaving && self.directory.len() > 1 {
-            marks::reached("client left a home that got nothing done");
+            marks::reached("client left an entry node that got nothing done");
             // By now it knows which nodes it cannot reach, and those may be the way out.
             self.is_leaving = true;
             self.quick_moves = if is_cut_off { self.quick_moves + 1 } else { 0 };
@@ -261,7 +263,7 @@ impl Home {
             self.complain(now, since, net);
         }
         if self.first_word_due() <= now {
-            marks::reached("client left a home that was late with its first word");
+            marks::reached("client left an entry node that was late with its first word");
             self.is_hasty = false;
             self.pass_over(net);
         }
@@ -273,7 +275,7 @@ impl Home {
         match link.watch(now, waiting, net) {
             Ok(wake) => wake.min(first_word_due).min(self.calls.ask(now, link.conn(), &mut self.random, net)),
             Err(_) => {
-                marks::reached("client left a silent home");
+                marks::reached("client left a silent entry node");
                 self.note_failure(now, "does not answer");
                 self.pass_over(net);
                 self.tend(now, waiting, net)
@@ -286,11 +288,11 @@ impl Home {
         if is_owed { self.dialled_at + FIRST_WORD_WITHIN } else { Instant::NEVER }
     }
 
-    fn on_verdict(&mut self, now: Instant, verdict: &Verdict) {
-        let Verdict::Committed { is_strained, .. } = verdict else { return };
+    fn on_status(&mut self, now: Instant, status: &AckStatus) {
+        let AckStatus::Committed { is_overloaded, .. } = status else { return };
         self.useful_at = Some(now);
-        if *is_strained {
-            self.strained_until = now + STRAIN_REMEMBERED;
+        if *is_overloaded {
+            self.overloaded_until = now + OVERLOAD_REMEMBERED;
         }
     }
 
@@ -371,7 +373,7 @@ impl Home {
 
     fn escape(&mut self, now: Instant, net: &mut dyn Network) {
         if now >= self.may_escape_at && self.directory.len() > 1 {
-            marks::reached("client left a slow home");
+            marks::reached("client left a slow entry node");
             self.may_escape_at = now + BETWEEN_ESCAPES;
             self.hang_up(net);
             self.directory.begin_lap();
@@ -393,7 +395,7 @@ impl Home {
     }
 }
 
-impl Endpoint for Home {
+impl Endpoint for EntryNode {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         match codec::decode(body) {
             Ok(frame) => drop(self.receive(now.instant, conn, frame, net)),

@@ -9,31 +9,31 @@ use super::Group;
 use crate::Peers;
 
 /// How long a follower that lacks something may stand still before it is sent a heartbeat.
-const NUDGE_EVERY: Duration = Duration::from_millis(50);
-/// The heartbeats then thin out, to one in this many nudges. Each draws entries, which a follower that has no
+const HEARTBEAT_TICK: Duration = Duration::from_millis(50);
+/// The heartbeats then thin out, to one in this many ticks. Each draws entries, which a follower that has no
 /// room only drops.
-const SPARSEST_NUDGES: u32 = 8;
+const SPARSEST_TICKS: u32 = 8;
 /// How long one may wait that lacks only news of a commit. In a quiet group the next entry usually brings
 /// that.
 const NEWS_WITHIN: Duration = Duration::from_millis(500);
-/// How many nudges a snapshot may go unanswered.
-const SNAPSHOT_NUDGES: u32 = 40;
+/// How many ticks a snapshot may go unanswered.
+const SNAPSHOT_TICKS: u32 = 40;
 
 #[derive(Default)]
-pub(super) struct Nudges {
+pub(super) struct Heartbeats {
     next_at: Option<Instant>,
-    /// For each follower, how far it had got at the last nudge, and for how many it has stood still.
+    /// For each follower, how far it had got at the last tick, and for how many it has stood still.
     followers: Vec<(NodeId, u64, u32)>,
-    /// The followers whose probe has been repeated since the last nudge.
+    /// The followers whose probe has been repeated since the last tick.
     probed_again: Vec<NodeId>,
 }
 
-impl Nudges {
+impl Heartbeats {
     pub fn wake_at(&self) -> Instant {
         self.next_at.unwrap_or(Instant::NEVER)
     }
 
-    /// Counts the nudges for which `follower` has made no headway.
+    /// Counts the ticks for which `follower` has made no headway.
     fn count_idle(&mut self, follower: NodeId, progress: &Progress) -> u32 {
         let headway = progress.matched + progress.committed_index;
         match self.followers.iter_mut().find(|(node, ..)| *node == follower) {
@@ -51,22 +51,22 @@ impl Nudges {
 }
 
 impl Group {
-    pub(super) fn mind_nudges(&mut self, now: Instant, peers: &dyn Peers) {
-        if self.tenure().nudges.next_at.take_if(|at| now >= *at).is_some() {
-            self.nudge(peers);
+    pub(super) fn mind_heartbeats(&mut self, now: Instant, peers: &dyn Peers) {
+        if self.tenure().heartbeats.next_at.take_if(|at| now >= *at).is_some() {
+            self.send_heartbeats(peers);
         }
         if let Some(patience) = self.patience_with_followers(peers) {
-            let nudges = &mut self.tenure().nudges;
-            nudges.next_at = Some(nudges.wake_at().min(now + patience));
+            let heartbeats = &mut self.tenure().heartbeats;
+            heartbeats.next_at = Some(heartbeats.wake_at().min(now + patience));
         }
     }
 
-    /// How soon to nudge, if any follower owes an answer.
+    /// How soon to tick, if any follower owes an answer.
     fn patience_with_followers(&self, peers: &dyn Peers) -> Option<Duration> {
         let last = self.raw.raft.raft_log.last_index();
         let lags =
-            self.wanting(peers).map(|(_, it)| if it.matched < last { NUDGE_EVERY } else { NEWS_WITHIN });
-        lags.chain((self.raw.raft.pending_read_count() > 0).then_some(NUDGE_EVERY)).min()
+            self.wanting(peers).map(|(_, it)| if it.matched < last { HEARTBEAT_TICK } else { NEWS_WITHIN });
+        lags.chain((self.raw.raft.pending_read_count() > 0).then_some(HEARTBEAT_TICK)).min()
     }
 
     /// The reachable followers that lack an entry, or the news that one is committed.
@@ -87,27 +87,27 @@ impl Group {
         if !self.is_leader() || !self.raw.raft.prs().get(follower.0).is_some_and(awaits_probe) {
             return true;
         }
-        let probed_again = &mut self.tenure().nudges.probed_again;
+        let probed_again = &mut self.tenure().heartbeats.probed_again;
         let is_first = !probed_again.contains(&follower);
         probed_again.extend(is_first.then_some(follower));
         is_first
     }
 
     /// Messages get lost, and a heartbeat's answer makes Raft send what is missing.
-    fn nudge(&mut self, peers: &dyn Peers) {
-        let mut nudges = std::mem::take(&mut self.tenure().nudges);
-        nudges.probed_again.clear();
+    fn send_heartbeats(&mut self, peers: &dyn Peers) {
+        let mut heartbeats = std::mem::take(&mut self.tenure().heartbeats);
+        heartbeats.probed_again.clear();
         let mut stalled = self.raw.raft.pending_read_count() > 0;
         let mut lost_snapshots = Vec::new();
         for (follower, progress) in self.wanting(peers) {
-            let idle = nudges.count_idle(follower, progress);
-            let is_due = idle.is_power_of_two() || idle.is_multiple_of(SPARSEST_NUDGES);
+            let idle = heartbeats.count_idle(follower, progress);
+            let is_due = idle.is_power_of_two() || idle.is_multiple_of(SPARSEST_TICKS);
             stalled |= idle > 0 && is_due;
-            if progress.state == ProgressState::Snapshot && idle > 0 && idle.is_multiple_of(SNAPSHOT_NUDGES) {
+            if progress.state == ProgressState::Snapshot && idle > 0 && idle.is_multiple_of(SNAPSHOT_TICKS) {
                 lost_snapshots.push(follower);
             }
         }
-        self.tenure().nudges = nudges;
+        self.tenure().heartbeats = heartbeats;
         for follower in lost_snapshots {
             marks::reached("snapshot sent again");
             self.raw.report_snapshot(follower.0, SnapshotStatus::Failure);

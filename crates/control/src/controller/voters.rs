@@ -1,6 +1,6 @@
-//! Who votes in the metadata group and in each ledger.
+//! Who votes in the metadata group and in each coordinator shard.
 //!
-//! One seat changes at a time, and the next waits until Raft's membership has caught up. Where there are three
+//! One membership changes at a time, and the next waits until Raft's membership has caught up. Where there are three
 //! zones or machines, a majority should need no one of them: `journal/bugs/one-zone-had-the-votes.md`.
 
 use std::cmp::Reverse;
@@ -8,36 +8,36 @@ use std::time::Duration;
 
 use tidelog_protocol::{LogId, NodeId};
 
-use super::census::Fitness;
 use super::exposure::Exposure;
+use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::Change;
 
 /// A group grows to this many voters once there are that many nodes.
 const FEWEST_VOTERS: usize = 3;
-/// A group that was founded with more shrinks to this many. One that has lost voters since grows back.
+/// A group that was bootstrapped with more shrinks to this many. One that has lost voters since grows back.
 const MOST_VOTERS: usize = 5;
-/// How long a silent zone keeps seats that could only go to a zone that would then be needed. A group has little
+/// How long a silent zone keeps memberships that could only go to a zone that would then be needed. A group has little
 /// or nothing to spare meanwhile.
 const ZONE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A group's next voters, and why.
-type Reseating = (Vec<NodeId>, &'static str);
+type VoterChange = (Vec<NodeId>, &'static str);
 
 pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     let (exposure, mut changes) = (Exposure::new(survey), Vec::new());
     for (group, wanted) in survey.map.groups() {
-        let seating = Seating { survey, exposure: &exposure, wanted, decided: &changes };
-        if let Some((voters, reason)) = seating.next(group) {
+        let plan = VoterPlan { survey, exposure: &exposure, wanted, decided: &changes };
+        if let Some((voters, reason)) = plan.next(group) {
             tracing::info!(?group, ?voters, reason, "changing a group's voters");
-            changes.push(Change::Seat(group, voters));
+            changes.push(Change::SetVoters(group, voters));
         }
     }
     changes
 }
 
 /// One group, as the map wants it.
-struct Seating<'s, 'a> {
+struct VoterPlan<'s, 'a> {
     survey: &'s Survey<'a>,
     exposure: &'s Exposure<'s, 'a>,
     wanted: &'s [NodeId],
@@ -45,10 +45,10 @@ struct Seating<'s, 'a> {
     decided: &'s [Change],
 }
 
-impl Seating<'_, '_> {
-    fn next(&self, group: LogId) -> Option<Reseating> {
+impl VoterPlan<'_, '_> {
+    fn next(&self, group: LogId) -> Option<VoterChange> {
         let Self { survey, wanted, .. } = *self;
-        let actual = survey.census.voters(survey.now, survey.map, group)?;
+        let actual = survey.liveness.voters(survey.now, survey.map, group)?;
         let is_settled = actual.len() == wanted.len() && wanted.iter().all(|node| actual.contains(node));
 
         // A newcomer that dies before it has joined would otherwise keep the group unsettled for ever.
@@ -70,49 +70,50 @@ impl Seating<'_, '_> {
         if wanted.len() < FEWEST_VOTERS { self.grow() } else { self.grow_back().or_else(|| self.spread()) }
     }
 
-    /// The voters once `leaver` has gone, unless it had better keep its seat.
+    /// The voters once `leaver` has gone, unless it had better keep its membership.
     fn replace(&self, leaver: NodeId, actual: &[NodeId]) -> Option<Vec<NodeId>> {
         let stayers = self.without(leaver);
         let voters = self.with_newcomer(&stayers).or((stayers.len() >= FEWEST_VOTERS).then_some(stayers))?;
-        let keeps_seat = self.exposure.of(&voters) > self.exposure.of(actual) && self.is_awaited(leaver);
-        (!keeps_seat).then_some(voters)
+        let keeps_membership =
+            self.exposure.of(&voters) > self.exposure.of(actual) && self.is_awaited(leaver);
+        (!keeps_membership).then_some(voters)
     }
 
     /// Whether a voter may only be cut off, and the group can afford to wait and see.
     fn is_awaited(&self, voter: NodeId) -> bool {
-        let Survey { map, census, now, policy, .. } = *self.survey;
+        let Survey { map, liveness, now, policy, .. } = *self.survey;
         // A zone of one is as likely to die as any node, and two voters of three have nothing to spare.
         let has_company = map.staying().filter(|node| node.zone == self.survey.zone(voter)).count() > 1;
         map.staying().any(|node| node.member.id == voter)
-            && census.downtime(now, map, voter) < policy.forget_after.min(ZONE_PATIENCE)
+            && liveness.downtime(now, map, voter) < policy.forget_after.min(ZONE_PATIENCE)
             && (has_company || self.wanted.len() > FEWEST_VOTERS)
     }
 
-    fn grow(&self) -> Option<Reseating> {
+    fn grow(&self) -> Option<VoterChange> {
         // Two voters are less available than one, so growing begins only if it can finish.
         let mut steady = self.survey.map.nodes().filter(|node| self.survey.is_steady(node.member.id));
         steady.nth(FEWEST_VOTERS - 1)?;
         Some((self.with_newcomer(self.wanted)?, "it has too few"))
     }
 
-    /// Adds a voter, if there are steady nodes for all that the group was founded with, and no majority of those
+    /// Adds a voter, if there are steady nodes for all that the group was bootstrapped with, and no majority of those
     /// would need one place. The steps on the way may be worse than either end.
-    fn grow_back(&self) -> Option<Reseating> {
+    fn grow_back(&self) -> Option<VoterChange> {
         let Self { survey, exposure, wanted, .. } = *self;
-        let founded_with = survey.map.founding()?.voters.len().min(MOST_VOTERS);
+        let bootstrapped_with = survey.map.bootstrap()?.voters.len().min(MOST_VOTERS);
         let mut voters = wanted.to_vec();
-        while voters.len() < founded_with {
+        while voters.len() < bootstrapped_with {
             voters = self.with_newcomer(&voters)?;
         }
         let can_finish = voters.iter().all(|voter| survey.is_steady(*voter)) && exposure.of(&voters) == 0;
         let next = voters.get(..=wanted.len()).filter(|_| can_finish)?;
-        Some((next.to_vec(), "it has fewer than it was founded with"))
+        Some((next.to_vec(), "it has fewer than it was bootstrapped with"))
     }
 
-    /// Moves the most crowded seat somewhere better, or does without it.
-    fn spread(&self) -> Option<Reseating> {
+    /// Moves the most crowded membership somewhere better, or does without it.
+    fn spread(&self) -> Option<VoterChange> {
         let Self { survey, exposure, wanted, .. } = *self;
-        let others = wanted.iter().copied().filter(|node| *node != survey.census.me);
+        let others = wanted.iter().copied().filter(|node| *node != survey.liveness.me);
         let stayers = self.without(others.max_by_key(|node| {
             (Reverse(exposure.of(&self.without(*node))), survey.crowding(survey.zone(*node), wanted))
         })?);
@@ -138,15 +139,15 @@ impl Seating<'_, '_> {
         self.wanted.iter().copied().filter(|node| *node != leaver).collect()
     }
 
-    /// `stayers`, and then the fit node that is furthest from them and has the fewest seats.
+    /// `stayers`, and then the fit node that is furthest from them and has the fewest memberships.
     fn with_newcomer(&self, stayers: &[NodeId]) -> Option<Vec<NodeId>> {
         let Self { survey, exposure, wanted, decided } = *self;
-        let seats = |id: &NodeId| {
+        let memberships = |id: &NodeId| {
             let promised =
-                decided.iter().filter(|it| matches!(it, Change::Seat(_, voters) if voters.contains(id)));
+                decided.iter().filter(|it| matches!(it, Change::SetVoters(_, voters) if voters.contains(id)));
             survey.map.groups().filter(|(_, voters)| voters.contains(id)).count() + promised.count()
         };
-        // A wiped voter's successor takes that voter's seat, and no other. Or the next wipe would cost two votes.
+        // A wiped voter's successor takes that voter's membership, and no other. Or the next wipe would cost two votes.
         let address = |id: &NodeId| survey.map.member(*id).map(|member| &member.address);
         let succeeds_a_stayer = |id: &NodeId| stayers.iter().any(|stayer| address(stayer) == address(id));
         let nodes = survey.map.nodes().map(|node| node.member.id);
@@ -158,7 +159,7 @@ impl Seating<'_, '_> {
             .filter(|id| survey.may_join(*id, stayers, FEWEST_VOTERS.max(stayers.len() + 1)))
             .min_by_key(|id| {
                 let crowding = survey.crowding(survey.zone(*id), stayers);
-                (exposure.of_newcomer(*id, stayers), survey.fitness(*id), crowding, seats(id))
+                (exposure.of_newcomer(*id, stayers), survey.fitness(*id), crowding, memberships(id))
             })?;
         Some([stayers, &[newcomer]].concat())
     }

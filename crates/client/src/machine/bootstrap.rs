@@ -1,8 +1,8 @@
-//! Deciding how a cluster is founded, so that doing it twice, or twice at once, does no harm.
+//! Deciding how a cluster is bootstrapped, so that doing it twice, or twice at once, does no harm.
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::{Founding, Identity, Refusal};
+use tidelog_protocol::wire::{Bootstrap, Identity, Refusal};
 use tidelog_protocol::{ClusterId, Digest, codec};
 
 /// The most voters that a metadata group starts with.
@@ -10,27 +10,28 @@ const MAX_VOTERS: usize = 5;
 /// With fewer zones than this, no choice of voters outlives the loss of each. The same goes for machines.
 const FEWEST_PLACES: usize = 3;
 
-/// The founding that these nodes already have, or else a new one.
+/// The bootstrap that these nodes already have, or else a new one.
 ///
-/// A new one depends on nothing but who the nodes are, so two people who found the same nodes at once
+/// A new one depends on nothing but who the nodes are, so two people who bootstrap the same nodes at once
 /// agree. Incarnations are random, and so the cluster's name is too.
-pub fn founding_for(nodes: &[Identity]) -> Result<Founding, Refusal> {
-    let mut founded = nodes.iter().filter_map(|node| Some((&node.member.address, node.founding.as_ref()?)));
-    if let Some((first, founding)) = founded.next() {
-        return match founded.find(|(_, other)| other.cluster != founding.cluster) {
+pub fn bootstrap_for(nodes: &[Identity]) -> Result<Bootstrap, Refusal> {
+    let mut bootstrapped =
+        nodes.iter().filter_map(|node| Some((&node.member.address, node.bootstrap.as_ref()?)));
+    if let Some((first, bootstrap)) = bootstrapped.next() {
+        return match bootstrapped.find(|(_, other)| other.cluster != bootstrap.cluster) {
             Some((second, _)) => Err(Refusal::Invalid(format!(
                 "{first} and {second} are in different clusters: name the nodes of one, or empty a node's folder"
             ))),
-            None => Ok(founding.clone()),
+            None => Ok(bootstrap.clone()),
         };
     }
-    let voters: Vec<_> = founders(nodes).into_iter().map(|node| node.member.clone()).collect();
+    let voters: Vec<_> = bootstrap_nodes(nodes).into_iter().map(|node| node.member.clone()).collect();
     let cluster = ClusterId(Digest::default().then(&codec::encode(&voters)).0.max(1));
-    Ok(Founding { cluster, voters })
+    Ok(Bootstrap { cluster, voters })
 }
 
 /// As many of `nodes` as can vote without one zone or machine being needed for a majority.
-fn founders(nodes: &[Identity]) -> Vec<&Identity> {
+fn bootstrap_nodes(nodes: &[Identity]) -> Vec<&Identity> {
     let mut left: Vec<_> = nodes.iter().collect();
     left.sort_by_key(|node| (&node.member.address, node.member.id));
     left.dedup();
@@ -67,30 +68,30 @@ mod tests {
     use super::*;
 
     /// Each word is a node: a letter for its zone, and then its machine. The answer is in the same form.
-    fn founders_of(layout: &str) -> String {
+    fn bootstrap_nodes_of(layout: &str) -> String {
         let identity = |(id, word): (u64, &str)| Identity {
             member: Member { id: NodeId(id), address: format!("{word}:{id}").as_str().into() },
             zone: word[..1].into(),
-            founding: None,
+            bootstrap: None,
         };
         let mut nodes: Vec<_> = (1..).zip(layout.split(' ')).map(identity).collect();
-        let founding = founding_for(&nodes).unwrap();
+        let bootstrap = bootstrap_for(&nodes).unwrap();
         nodes.reverse();
-        assert_eq!(founding_for(&nodes).unwrap(), founding);
-        founding.voters.iter().map(|voter| voter.address.host()).collect::<Vec<_>>().join(" ")
+        assert_eq!(bootstrap_for(&nodes).unwrap(), bootstrap);
+        bootstrap.voters.iter().map(|voter| voter.address.host()).collect::<Vec<_>>().join(" ")
     }
 
     #[test]
-    fn founders_are_spread_over_zones_and_machines() {
-        assert_eq!(founders_of("a1 a2 a3 b1 b2 b3 c1 c2 c3"), "a1 a2 b1 b2 c1");
-        assert_eq!(founders_of("a1 a1 a1 a2 a2 a2 a3 a3 a3"), "a1 a1 a2 a2 a3");
-        assert_eq!(founders_of("a1 a2 a3 a4 b1 b2"), "a1 a2 a3 b1 b2");
+    fn bootstrap_nodes_are_spread_over_zones_and_machines() {
+        assert_eq!(bootstrap_nodes_of("a1 a2 a3 b1 b2 b3 c1 c2 c3"), "a1 a2 b1 b2 c1");
+        assert_eq!(bootstrap_nodes_of("a1 a1 a1 a2 a2 a2 a3 a3 a3"), "a1 a1 a2 a2 a3");
+        assert_eq!(bootstrap_nodes_of("a1 a2 a3 a4 b1 b2"), "a1 a2 a3 b1 b2");
     }
 
     #[test]
     fn three_found_a_cluster_if_more_would_depend_on_one_zone_or_machine() {
-        assert_eq!(founders_of("a1 a2 a3 a4 b1 c1"), "a1 b1 c1");
-        assert_eq!(founders_of("a1 a2 b1 c1"), "a1 b1 c1");
-        assert_eq!(founders_of("a1 a1 a1 a2 a3"), "a1 a2 a3");
+        assert_eq!(bootstrap_nodes_of("a1 a2 a3 a4 b1 c1"), "a1 b1 c1");
+        assert_eq!(bootstrap_nodes_of("a1 a2 b1 c1"), "a1 b1 c1");
+        assert_eq!(bootstrap_nodes_of("a1 a1 a1 a2 a3"), "a1 a2 a3");
     }
 }
