@@ -39,7 +39,7 @@ impl Producer {
         let (key, value, deadline) =
             (key.to_vec(), value.to_vec(), deadline.map(errors::duration).transpose()?);
         Ok(Call::new(async move {
-            let write = Write { key: &key, value: &value, key_seq, hash: hash.map(KeyHash), deadline };
+            let write = Write { key_seq, hash: hash.map(KeyHash), deadline, ..Write::new(&*key, &*value) };
             let coming = Mutex::new(producer.send(write).await);
             Ok(Delivery(Arc::new(Awaited { coming, outcome: OnceCell::new() })))
         }))

@@ -31,12 +31,22 @@ def expected(numbers):
 
 def test_a_record_comes_back_as_it_was_sent(client, stream):
     with client.producer(stream) as producer:
-        saved = producer.send(b"\xff\x00", "é", hash=7).result()
+        saved = producer.send(b"\xff\x00", "é").result()
     with client.reader(stream, until_end=True) as reader:
         [[record]] = reader
-    assert (record.key, record.value, record.hash, record.key_seq) == (b"\xff\x00", "é".encode(), 7, None)
+    assert (record.key, record.value, record.key_seq) == (b"\xff\x00", "é".encode(), None)
     assert record.partition == saved.partition and saved.offset in (record.offset, None)
     assert abs(record.saved_at_ms / 1000 - time.time()) < 600
+
+
+def test_only_a_record_without_a_key_may_choose_its_hash(client, stream):
+    with client.producer(stream) as producer:
+        producer.send("", "placed", hash=7).result()
+        with pytest.raises(tidelog.RecordRefused, match="would split this key"):
+            producer.send("van", "refused", hash=7).result()
+    with client.reader(stream, until_end=True) as reader:
+        [[record]] = reader
+    assert (record.value, record.hash) == (b"placed", 7)
 
 
 def test_keys_stay_in_order_through_reshards_and_a_dead_node(cluster, client, stream):

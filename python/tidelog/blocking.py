@@ -85,7 +85,7 @@ class Producer(ProducerBase):
         """Hand over a record, waiting only while the buffer is full. Text is encoded as UTF-8.
 
         With `key_seq`, the key's own sequence number, the record is stored once whoever sends it again.
-        `hash` places it instead of its key. After `deadline` seconds the producer gives up on it.
+        `hash` places one whose key is empty. After `deadline` seconds the producer gives up on it.
         """
         return Delivery(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline).wait())
 

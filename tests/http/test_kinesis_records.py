@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import cbor2
+import pytest
+from botocore.exceptions import ClientError
 from nodes import Nodes
 from shards import Consumer, bounds, ids, iterator, merge, open_shards, refused, split
 
@@ -37,6 +39,20 @@ def test_keys_fall_where_md5_says_unless_a_hash_is_given(kinesis, stream):
                 StreamName=stream, PartitionKey="k", Data=b"", ExplicitHashKey=str(edge)
             )
             assert placed["ShardId"] == shard
+
+
+def test_a_stream_that_does_not_hash_with_md5_takes_no_explicit_hash(nodes, kinesis, name):
+    """The KPL sends some of a key's records with the key's MD5, and some with no hash."""
+    plain = {"PartitionKey": "van-7", "Data": b""}
+    records = [plain, {**plain, "ExplicitHashKey": str(int(hashlib.md5(b"van-7").hexdigest(), 16))}]
+    nodes.tidelog("stream", "create", name, "--partitions", 4)
+    with pytest.raises(ClientError, match="InvalidArgumentException.*--hash md5"):
+        kinesis.put_records(StreamName=name, Records=records)
+    assert Consumer(kinesis, name).drain() == []
+
+    kinesis.delete_stream(StreamName=name)
+    nodes.tidelog("stream", "create", name, "--partitions", 4, "--hash", "md5")
+    assert len(set(ids(kinesis.put_records(StreamName=name, Records=records)["Records"]))) == 1
 
 
 def test_each_kind_of_iterator_starts_where_it_says(kinesis, name):

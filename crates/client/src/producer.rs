@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Instant, Now};
+use tidelog_protocol::{HashFunction, Instant, Now};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, oneshot};
 
 use crate::machine::{Full, Pool, ProducerHandle};
@@ -79,6 +79,11 @@ impl Producer {
     /// Another producer, of any stream, that shares this one's connection and buffer.
     pub async fn sibling(&self, stream: &str) -> Result<Self, Error> {
         Self::open(self.shared.clone(), stream).await
+    }
+
+    /// How the stream places keys. `None` from when the stream is found to be deleted until its name is found again.
+    pub fn hash_function(&self) -> Option<HashFunction> {
+        self.shared.driver.peek(|Dispatcher(pool)| pool.hash_function(self.handle))
     }
 
     /// Takes a record, waiting only while the buffer is full. Await the [`Delivery`] for its outcome.

@@ -21,8 +21,11 @@ pub struct Write<'a> {
     pub value: &'a [u8],
     /// The key's own sequence number. With it, the record is stored once whoever sends it again.
     pub key_seq: Option<u64>,
-    /// Places the record by this hash instead of its key's, which gives up order and `key_seq`.
+    /// Places a record that has an empty key. One with a key is refused, since that key would be in two partitions.
     pub hash: Option<KeyHash>,
+    /// Lets a record have both a key and a `hash`, which gives up that key's order. It is for a gateway from a
+    /// protocol whose clients choose partitions themselves.
+    pub may_split_key: bool,
     /// How long to keep trying. Without one, for ever.
     pub deadline: Option<Duration>,
 }
@@ -30,7 +33,8 @@ pub struct Write<'a> {
 impl<'a> Write<'a> {
     /// A record with no more than a key and a value.
     pub fn new(key: &'a (impl AsRef<[u8]> + ?Sized), value: &'a (impl AsRef<[u8]> + ?Sized)) -> Self {
-        Self { key: key.as_ref(), value: value.as_ref(), key_seq: None, hash: None, deadline: None }
+        let (key, value) = (key.as_ref(), value.as_ref());
+        Self { key, value, key_seq: None, hash: None, may_split_key: false, deadline: None }
     }
 
     /// Sets [`key_seq`](#structfield.key_seq).
@@ -58,6 +62,8 @@ impl<'a> Write<'a> {
             Err(Reason::ValueTooLong)
         } else if self.key_seq.is_some() && self.hash.is_some() {
             Err(Reason::KeySeqWithHash)
+        } else if self.hash.is_some() && !self.key.is_empty() && !self.may_split_key {
+            Err(Reason::KeyWithHash)
         } else {
             Ok(())
         }
@@ -115,6 +121,11 @@ pub enum Reason {
     /// A key's sequence is kept where the key's own hash falls.
     #[error("a record with an explicit hash cannot have a key_seq")]
     KeySeqWithHash,
+    /// The key's other records would be in another partition, and in no order with this one.
+    #[error(
+        "an explicit hash would split this key between partitions: leave out the hash, or use an empty key"
+    )]
+    KeyWithHash,
     /// The stream was deleted. Later records go to whichever stream has its name by then.
     #[error("the stream was deleted")]
     StreamDeleted,

@@ -86,7 +86,7 @@ fn each_stale_producer_needs_one_redirect_of_its_own() {
 #[test]
 fn only_a_key_in_doubt_waits_for_an_unreachable_parent() {
     let (mut world, producer) = start(2);
-    let at = |hash| Write::new("van", "x").hash(KeyHash(hash));
+    let at = |hash| Write::new("", "x").hash(KeyHash(hash));
     world.unreachable.insert(PartitionId(1));
     let in_doubt = world.submit(producer, at(1));
     world.run_ms(10);
@@ -99,6 +99,17 @@ fn only_a_key_in_doubt_waits_for_an_unreachable_parent() {
     world.unreachable.clear();
     world.run_ms(1000);
     assert!(is_saved(&world, in_doubt) && is_saved(&world, same_key));
+}
+
+#[test]
+fn a_hash_that_would_split_a_key_is_refused() {
+    let (mut world, producer) = start(2);
+    let write = Write::new("van", "x").hash(KeyHash(7));
+    let by_mistake = world.submit(producer, write);
+    let on_purpose = world.submit(producer, Write { may_split_key: true, ..write });
+    world.run_ms(10);
+    assert_eq!(world.outcomes[&by_mistake.unwrap()], Outcome::Refused(Reason::KeyWithHash));
+    assert!(is_saved(&world, on_purpose) && world.model.log.len() == 1);
 }
 
 #[test]
@@ -227,7 +238,7 @@ fn having_been_busy_excuses_no_entry_node_that_finds_no_leader() {
 #[test]
 fn the_waits_of_a_long_outage_excuse_no_later_silence() {
     let (mut world, producer) = start(2);
-    let at = |hash| Write::new("van", "x").hash(KeyHash(hash));
+    let at = |hash| Write::new("", "x").hash(KeyHash(hash));
     let crowd: Vec<_> = (0..100).map(|_| world.pool.open(STREAM)).collect();
     world.run_ms(10);
     crowd.into_iter().for_each(|producer| _ = world.submit(producer, at(1)));
@@ -299,7 +310,7 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
     let (mut world, scout) =
         start_with(4, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
     let producer = world.pool.open(STREAM);
-    let at = |hash, value| Write::new("van", value).hash(KeyHash(hash));
+    let at = |hash, value| Write::new("", value).hash(KeyHash(hash));
     world.submit(scout, at(0, "dials the leader of the first and last partitions"));
     world.run_ms(10);
     world.submit(scout, at(u64::MAX, "learns that it leads the last"));

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_client::{Outcome, Producer, Reason, Write};
 use tidelog_protocol::wire::End;
-use tidelog_protocol::{MAX_VALUE_BYTES, PartitionId};
+use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId};
 
 use super::Context;
 use crate::PATIENCE;
@@ -44,7 +44,11 @@ impl PutRecord {
 
     fn write(&self) -> Write<'_> {
         let hash = self.explicit_hash_key.map(HashKey::hash);
-        Write { hash, ..Write::new(&self.partition_key, &self.data.0).deadline(PATIENCE) }
+        Write {
+            hash,
+            may_split_key: true,
+            ..Write::new(&self.partition_key, &self.data.0).deadline(PATIENCE)
+        }
     }
 }
 
@@ -93,13 +97,13 @@ impl PutRecords {
 async fn put(records: &[PutRecord], context: &Context<'_>) -> Result<Vec<Result<Placed>>> {
     records.iter().try_for_each(PutRecord::check)?;
     let producer = context.session.producer(context.stream()?).await?;
-    let mut outcomes = send(records, &producer).await;
+    let mut outcomes = send(records, &producer, context).await?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
     let was_deleted = |it: &Outcome| {
         matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
     };
     if outcomes.iter().all(was_deleted) {
-        outcomes = send(records, &producer).await;
+        outcomes = send(records, &producer, context).await?;
     }
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
@@ -109,12 +113,29 @@ async fn put(records: &[PutRecord], context: &Context<'_>) -> Result<Vec<Result<
     Ok(results)
 }
 
-async fn send(records: &[PutRecord], producer: &Producer) -> Vec<Outcome> {
+async fn send(records: &[PutRecord], producer: &Producer, context: &Context<'_>) -> Result<Vec<Outcome>> {
+    if records.iter().any(|record| record.explicit_hash_key.is_some()) {
+        check_hashes_with_md5(producer, context).await?;
+    }
     let mut deliveries = Vec::new();
     for record in records {
         deliveries.push(producer.send(record.write()).await);
     }
-    futures_util::future::join_all(deliveries).await
+    Ok(futures_util::future::join_all(deliveries).await)
+}
+
+/// The KPL gives some of a key's records an explicit hash, which it works out with MD5, and leaves the rest to us.
+/// Only on a stream that hashes the same way do they all meet in one shard.
+async fn check_hashes_with_md5(producer: &Producer, context: &Context<'_>) -> Result<()> {
+    let stream = context.stream()?;
+    // A refusal stores nothing, so it would never show the producer that the stream has been made again.
+    let is_md5 = producer.hash_function() == Some(HashFunction::Md5)
+        || context.session.admin.describe(stream, false).await?.stream.hash == HashFunction::Md5;
+    let complaint = format!(
+        "stream `{stream}` does not hash keys with MD5, so ExplicitHashKey would split a key between shards. \
+         Leave it out, or make the stream with CreateStream or `tidelog stream create --hash md5`, as the KPL needs"
+    );
+    Kind::InvalidArgument.unless(is_md5, &complaint)
 }
 
 async fn sequence_number(

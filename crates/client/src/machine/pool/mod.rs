@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{Instant, Now, codec};
+use tidelog_protocol::{HashFunction, Instant, Now, codec};
 
 use super::{Answer, EntryNode};
 use crate::{Outcome, Reason, Write};
@@ -141,6 +141,11 @@ impl<T> Pool<T> {
             Standing::Resolved(_) => Some(Ok(())),
             Standing::Unresolved(refusal) => Some(Err(refusal.clone())),
         }
+    }
+
+    /// How the producer's stream places keys, while it knows its stream.
+    pub fn hash_function(&self, producer: ProducerHandle) -> Option<HashFunction> {
+        self.producers[producer].target().map(|target| target.hash)
     }
 
     /// Takes a record. Exactly one outcome will come back with its token.

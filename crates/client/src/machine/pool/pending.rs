@@ -90,7 +90,7 @@ impl<T> Buffer<T> {
     }
 
     pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>, function: HashFunction) -> Pending<T> {
-        let Write { key, value, key_seq, hash, deadline } = write;
+        let Write { key, value, key_seq, hash, deadline, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or_else(|| function.hash(key)));
         let mut encoded = Vec::with_capacity(ENCODING_BYTES + key.len() + value.len());
         Record { key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
