@@ -91,6 +91,11 @@ impl Archive {
         self.puller.lacking()
     }
 
+    /// Those of them that this disk has no room for, so that another node should be found.
+    pub fn no_room_for(&self) -> impl Iterator<Item = PartitionId> {
+        self.puller.no_room_for()
+    }
+
     /// Whether the partition's file is known to be damaged.
     pub fn is_damaged(&self, partition: PartitionId) -> bool {
         self.puller.is_damaged(partition)

@@ -1,7 +1,7 @@
 //! Answering other nodes' requests for bytes.
 
 use tidelog_protocol::{FastMap, NodeId, PartitionId, marks};
-use tidelog_storage::{Part, Store, Unreadable};
+use tidelog_storage::{Part, Store, Unavailable};
 
 use crate::message::{Message, Outbox};
 
@@ -36,7 +36,7 @@ impl Lender {
         store.lend(self.last_ticket, partition, part);
     }
 
-    pub fn on_read(&mut self, ticket: u64, result: Result<bytes::Bytes, Unreadable>, out: &mut Outbox) {
+    pub fn on_read(&mut self, ticket: u64, result: Result<bytes::Bytes, Unavailable>, out: &mut Outbox) {
         let Some((to, partition, part)) = self.reading.remove(&ticket) else { return };
         let answer =
             result.map_or(Message::Decline(partition, part), |bytes| Message::Give(partition, part, bytes));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidelog_protocol::{Ending, Instant, NodeId, Pace, Partition, PartitionId, Random, marks};
-use tidelog_storage::{Progress, Repair, Store};
+use tidelog_storage::{Part, Progress, Repair, Store};
 
 use crate::message::Outbox;
 use crate::transfer::Transfer;
@@ -38,6 +38,8 @@ pub struct Puller {
     unsourced: BTreeSet<PartitionId>,
     /// Files that may have been copied in part.
     begun: BTreeSet<PartitionId>,
+    /// Files that did not fit when they were last tried.
+    too_large: BTreeSet<PartitionId>,
     unwanted: Vec<PartitionId>,
     quarantined: BTreeMap<NodeId, Instant>,
     pace: Pace,
@@ -46,9 +48,22 @@ pub struct Puller {
 
 impl Puller {
     pub fn new(bytes_per_s: u64, random: Random) -> Self {
-        let (wishes, queue, transfers, damaged, unsourced, begun, unwanted, quarantined) = Default::default();
+        let (wishes, queue, transfers, damaged, unsourced, begun, too_large, unwanted, quarantined) =
+            Default::default();
         let pace = Pace::new(bytes_per_s, bytes_per_s / 20);
-        Self { wishes, queue, transfers, damaged, unsourced, begun, unwanted, quarantined, pace, random }
+        Self {
+            wishes,
+            queue,
+            transfers,
+            damaged,
+            unsourced,
+            begun,
+            too_large,
+            unwanted,
+            quarantined,
+            pace,
+            random,
+        }
     }
 
     pub fn want(&mut self, partition: &Partition, sources: Vec<NodeId>, last_resorts: Vec<NodeId>) {
@@ -62,6 +77,7 @@ impl Puller {
 
     pub fn forget(&mut self, id: PartitionId) {
         self.wishes.remove(&id);
+        self.too_large.remove(&id);
         self.damaged.remove(&id);
         self.unsourced.remove(&id);
         // A repair that is away keeps its place until it is back, so that a file never has two.
@@ -75,6 +91,10 @@ impl Puller {
         let absent =
             self.wishes.iter().filter(|(id, wish)| wish.ending.is_some() && !self.damaged.contains(id));
         self.damaged.iter().copied().chain(absent.map(|(id, _)| *id))
+    }
+
+    pub fn no_room_for(&self) -> impl Iterator<Item = PartitionId> {
+        self.too_large.iter().copied()
     }
 
     pub fn is_damaged(&self, id: PartitionId) -> bool {
@@ -108,6 +128,12 @@ impl Puller {
     pub fn on_step(&mut self, now: Instant, repair: Box<Repair>, progress: Progress) {
         let id = repair.partition();
         let need = if let Progress::Needs(part) = progress { Some(part) } else { None };
+        match progress {
+            Progress::NoRoom if self.wishes.contains_key(&id) => _ = self.too_large.insert(id),
+            // The footer gives the file's size.
+            Progress::Needs(Part::Footer) => {}
+            _ => _ = self.too_large.remove(&id),
+        }
         match (progress, self.transfer(id)) {
             (Progress::Needs(_) | Progress::Paused, Some(transfer)) => {
                 let checked_bytes = transfer.on_step(repair, need);
@@ -172,6 +198,7 @@ impl Puller {
             let ending = wish.ending.filter(|_| !repairs_first);
             let is_copy = ending.is_some() && !store.has_sealed(id);
             if is_copy && store.is_full() {
+                self.too_large.insert(id);
                 self.retry_later(now, id);
                 continue;
             }

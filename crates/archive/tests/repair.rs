@@ -318,3 +318,26 @@ fn a_full_disk_copies_once_there_is_room() {
     assert!(!cluster.nodes[2].store.is_full());
     cluster.assert_whole(SEALED, &cluster.nodes[0].file(SEALED));
 }
+
+#[test]
+fn a_copy_that_would_fill_the_disk_takes_no_room_and_is_reported() {
+    let mut cluster = Cluster::sealed_on(0, 2);
+    let whole = cluster.nodes[0].file(SEALED);
+    let disk = cluster.nodes[2].disk.clone();
+    let options = Options { reserve_bytes: 1000, ..Options::TINY };
+    cluster.nodes[2].store = open(&disk, options, &mut cluster.random);
+    cluster.nodes[2].archive = Archive::new(&mut cluster.nodes[2].store, Default::default(), seeded(0));
+    settle(&mut cluster.nodes[2].store);
+    let used = disk.used_bytes();
+    disk.set_capacity(Some(used + whole.len() as u64 + 500));
+    cluster.want(2);
+    cluster.run(Duration::from_secs(10));
+    assert!(cluster.nodes[2].archive.no_room_for().eq([ID]));
+    assert!(disk.used_bytes() == used && !cluster.nodes[2].store.is_full());
+
+    disk.set_capacity(None);
+    cluster.run(Duration::from_secs(20));
+    assert!(
+        cluster.nodes[2].file(SEALED) == whole && cluster.nodes[2].archive.no_room_for().next().is_none()
+    );
+}

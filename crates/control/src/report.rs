@@ -42,6 +42,8 @@ pub struct Report {
     pub lacking: Vec<PartitionId>,
     /// How many such files there are, listed or not.
     pub lacking_count: usize,
+    /// Those of them that its disk has no room for.
+    pub no_room_for: Vec<PartitionId>,
     /// Above zero while it has files that it has yet to check since it started.
     pub unchecked: usize,
     /// Its replicas that are demoted or catching up.

@@ -126,6 +126,7 @@ impl Node {
             led,
             lacking: self.lacking().take(MAX_LACKING).collect(),
             lacking_count: self.lacking().count(),
+            no_room_for: self.archive.no_room_for().take(MAX_LACKING).collect(),
             unchecked: self.unchecked_files(),
             recovering: self.groups().filter(|group| group.is_recovering()).map(|group| group.id()).collect(),
             slow_peers,

@@ -98,7 +98,7 @@ impl NodeLoop {
         let due = self.gate.turn(now, self.sockets.network());
 
         // The disk goes first, so that it works while the sockets are written.
-        self.gate.node.take_jobs(jobs);
+        self.gate.node.take_jobs(jobs)?;
         self.lanes.submit(jobs, self.sockets.is_lull(now.instant));
         self.sockets.flush().context(SENDING)?;
 

@@ -90,7 +90,7 @@ fn throughput(folder: &Path, logs: u64, records_an_entry: usize) {
         }
         most_memory = most_memory.max(store.memory_bytes());
         let mut dispatch = |store: &mut Store, running: &mut usize| {
-            store.take_jobs(&mut jobs);
+            store.take_jobs(&mut jobs).unwrap();
             *running += jobs.len();
             jobs.drain(..).for_each(|job| lanes[usize::from(job.lane() == Lane::Wal)].send(job).unwrap());
         };

@@ -116,7 +116,7 @@ proptest! {
         footer(chunks.collect()).encode_into(&file, &mut end);
         let mut repair = Repair::new(file, None, 0, 100);
         for answer in [end].iter().chain(&answers) {
-            prop_assert!(repair.step(Some(answer)).is_ok());
+            prop_assert!(repair.step(Some(answer), &crate::Options::TINY).is_ok());
         }
     }
 
@@ -150,7 +150,7 @@ proptest! {
             log.change(|state, shared| state.record(op, shared));
         }
         let mut jobs = Vec::new();
-        store.take_jobs(&mut jobs);
+        store.take_jobs(&mut jobs).unwrap();
         jobs.into_iter().for_each(|job| drop(job.run()));
         let log = Store::open(disk, Options::TINY, random).unwrap().log(LogId::Metadata);
         let entries = log.entries(1, u64::MAX, u64::MAX).unwrap();

@@ -1,20 +1,35 @@
 //! The ways in which storage fails, by what the caller should do next.
+//!
+//! Damage is a fact about bytes: they were read, and are wrong or absent. A call that the system refuses says
+//! nothing about the bytes, so it is [`Fatal`], and nothing here turns the one into the other.
 
 use std::io;
 use std::path::PathBuf;
 
-/// The disk failed a write or a sync, so nothing is known about what it holds. Stop the process.
+use tidelog_protocol::codec::Malformed;
+
+/// A call on the disk failed, so nothing is known about what it holds. Stop the process.
 #[derive(Debug, thiserror::Error)]
-#[error("the disk failed: {0}. Check or replace it, then start the node again")]
-pub struct Fatal(pub io::Error);
+#[error("cannot {action} {}: {reason}. No data has been removed. Correct that, then start the node again", path.display())]
+pub struct Fatal {
+    action: &'static str,
+    path: PathBuf,
+    reason: io::Error,
+}
+
+impl Fatal {
+    pub(crate) fn new(action: &'static str, path: impl Into<PathBuf>, reason: io::Error) -> Self {
+        Self { action, path: path.into(), reason }
+    }
+}
 
 /// The bytes are damaged or not here. Another replica may have them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node cannot read that now")]
-pub struct Unreadable;
+#[error("this node has no intact copy of that")]
+pub struct Unavailable;
 
-impl From<tidelog_protocol::codec::Malformed> for Unreadable {
-    fn from(_: tidelog_protocol::codec::Malformed) -> Self {
+impl From<Malformed> for Unavailable {
+    fn from(_: Malformed) -> Self {
         Self
     }
 }
@@ -28,24 +43,57 @@ pub enum OpenError {
     /// The folder was written in a format that this build does not know.
     #[error("the data folder has format version {0}. Run the version of tidelog that wrote it")]
     Version(u32),
+    /// There is no room even to record the start.
+    #[error("the disk is full. Make some room, then start the node again")]
+    Full,
     /// The disk refused.
-    #[error("cannot use the data folder: {0}")]
-    Io(#[from] io::Error),
+    #[error(transparent)]
+    Fatal(#[from] Fatal),
+}
+
+/// Why a read gave no bytes that can be used.
+#[derive(Debug)]
+pub(crate) enum ReadError {
+    /// They are missing, or fail their checksum.
+    Damaged,
+    Fatal(Fatal),
+}
+
+impl From<Malformed> for ReadError {
+    fn from(_: Malformed) -> Self {
+        Self::Damaged
+    }
+}
+
+impl From<Fatal> for ReadError {
+    fn from(fatal: Fatal) -> Self {
+        Self::Fatal(fatal)
+    }
+}
+
+/// `None` if the bytes are damaged. This is how a caller gets at damage without also swallowing a failure.
+pub(crate) fn if_intact<T>(result: Result<T, ReadError>) -> Result<Option<T>, Fatal> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(ReadError::Damaged) => Ok(None),
+        Err(ReadError::Fatal(fatal)) => Err(fatal),
+    }
 }
 
 /// Why a change did not reach the disk.
 #[derive(Debug)]
-pub(crate) enum WriteError {
+pub enum WriteError {
     /// There is no room. Nothing is lost, and the change can be tried again.
     Full,
+    /// Any other failure.
     Fatal(Fatal),
 }
 
-impl From<io::Error> for WriteError {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
+impl WriteError {
+    pub(crate) fn new(action: &'static str, path: impl Into<PathBuf>, reason: io::Error) -> Self {
+        match reason.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
-            _ => Self::Fatal(Fatal(error)),
+            _ => Self::Fatal(Fatal::new(action, path, reason)),
         }
     }
 }
@@ -58,9 +106,9 @@ impl From<Fatal> for WriteError {
 
 impl From<WriteError> for OpenError {
     fn from(error: WriteError) -> Self {
-        Self::Io(match error {
-            WriteError::Full => io::ErrorKind::StorageFull.into(),
-            WriteError::Fatal(Fatal(error)) => error,
-        })
+        match error {
+            WriteError::Full => Self::Full,
+            WriteError::Fatal(fatal) => Self::Fatal(fatal),
+        }
     }
 }

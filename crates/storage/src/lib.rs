@@ -10,6 +10,7 @@
 //!
 //! - What [`Store::durable`] has covered survives any crash.
 //! - No byte is used before its checksum has matched.
+//! - A file that cannot be read is not damaged: that is [`Fatal`], and nothing is concluded from it.
 //! - A log that may have lost something that was durable comes back [demoted](Log::is_demoted).
 
 mod basics;
@@ -32,7 +33,7 @@ pub use basics::Watermark;
 pub use content::Lost;
 pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Space};
 pub use entry::{Entry, HardState, Snapshot};
-pub use error::{Fatal, OpenError, Unreadable};
+pub use error::{Fatal, OpenError, Unavailable, WriteError};
 pub use lane::Lane;
 pub use log::Log;
 pub use options::Options;

@@ -1,6 +1,6 @@
 //! The sizes that shape a store.
 
-use crate::Entry;
+use crate::{Entry, Space};
 
 /// The defaults suit a real node. Tests shrink them so that every path runs with little data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +61,11 @@ impl Options {
         reserve_bytes: 128 << 10,
         least_scrub_bytes: 0,
     };
+
+    /// How much of the disk is kept for votes, seals and the map.
+    pub(crate) fn reserve_of(&self, space: Space) -> u64 {
+        self.reserve_bytes.min(space.total_bytes / 4)
+    }
 
     pub(crate) fn is_large(&self, entry: &Entry) -> bool {
         entry.bytes() >= self.large_entry_bytes

@@ -139,7 +139,7 @@ impl World {
         if self.random.random_bool(0.2) {
             self.store.grow_wal_ahead();
         }
-        self.store.take_jobs(&mut jobs);
+        self.store.take_jobs(&mut jobs).unwrap();
         jobs.into_iter().for_each(|job| self.waiting.entry(job.lane()).or_default().push_back(job));
         let lane = *[Lane::Wal, Lane::Chunks, Lane::Write, Lane::Read].choose(&mut self.random).unwrap();
         let Some(waiting) = self.waiting.get_mut(&lane).filter(|waiting| !waiting.is_empty()) else { return };

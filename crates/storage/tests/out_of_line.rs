@@ -23,12 +23,12 @@ fn wal_end(disk: &MemoryDisk) -> usize {
 /// Runs jobs until there are none, and notes where each write to the write-ahead log went.
 fn settle(store: &mut Store, disk: &MemoryDisk, writes: &mut Vec<Range<usize>>) {
     let mut jobs = Vec::new();
-    store.take_jobs(&mut jobs);
+    store.take_jobs(&mut jobs).unwrap();
     while let Some(job) = jobs.pop() {
         let start = wal_end(disk);
         store.finish(job.run()).unwrap();
         writes.extend(Some(start..wal_end(disk)).filter(|write| !write.is_empty()));
-        store.take_jobs(&mut jobs);
+        store.take_jobs(&mut jobs).unwrap();
     }
 }
 

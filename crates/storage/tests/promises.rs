@@ -9,7 +9,7 @@ use common::{ended, entries, events, open, read_all, records_of, seeded, settle}
 use rand::Rng;
 use tidelog_protocol::{HashRange, LogId, PartitionId, ProducerId};
 use tidelog_storage::{
-    Disk, Entry, Event, FileName, HardState, Lane, MemoryDisk, Options, Store, Unreadable,
+    Disk, Entry, Event, FileName, HardState, Lane, MemoryDisk, Options, Store, Unavailable,
 };
 
 const ID: PartitionId = PartitionId(1);
@@ -158,7 +158,7 @@ fn a_failed_sync_is_fatal_and_nothing_counts_as_durable() {
     store.log(LOG);
     disk.fail_syncs();
     let mut jobs = Vec::new();
-    store.take_jobs(&mut jobs);
+    store.take_jobs(&mut jobs).unwrap();
     assert!(store.finish(jobs.remove(0).run()).is_err() && store.durable() < store.written());
 }
 
@@ -223,7 +223,7 @@ fn no_write_waits_for_a_new_file_if_the_log_is_grown_ahead() {
             if grows_ahead {
                 store.grow_wal_ahead();
             }
-            store.take_jobs(&mut jobs);
+            store.take_jobs(&mut jobs).unwrap();
             for job in jobs.drain(..) {
                 let (before, lane) = (files(), job.lane());
                 store.finish(job.run()).unwrap();
@@ -242,7 +242,7 @@ fn a_slow_segment_shows_as_memory_and_holds_up_no_write() {
     for entry in entries(100, 1, 1000, &mut seeded(1)) {
         log.append(vec![entry]);
         log.commit_to(log.last_index());
-        store.take_jobs(&mut jobs);
+        store.take_jobs(&mut jobs).unwrap();
         jobs.extract_if(.., |job| job.lane() == Lane::Wal).for_each(|job| store.finish(job.run()).unwrap());
     }
     assert!(store.durable() == store.written() && store.backlog_bytes() > 100_000);
@@ -330,7 +330,7 @@ fn a_count_is_exact_or_unknown() {
         });
         let counts: Vec<_> = counts.collect();
         assert_eq!(counts.len(), 2100);
-        (counts.contains(&Ok(false)), counts.contains(&Err(Unreadable)))
+        (counts.contains(&Ok(false)), counts.contains(&Err(Unavailable)))
     };
     assert_eq!([wrong_and_unknown(&mut store), wrong_and_unknown(&mut store)], [(false, false); 2]);
     disk.tamper(FileName::Sealed(ID), |file| file[5000] ^= 1);

@@ -121,7 +121,9 @@ fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) 
     let taken: Vec<_> = stayers.iter().map(|node| survey.zone(*node)).collect();
     let rank = |node: &&&NodeInfo| {
         let (id, crowding) = (node.member.id, taken.iter().filter(|zone| **zone == node.zone).count());
-        (crowding, survey.fitness(id), inbound.is_full(survey, id), node.placed.len() + inbound.files(id))
+        let (is_cramped, files) =
+            (!no_room_for(survey, id).is_empty(), node.placed.len() + inbound.files(id));
+        (is_cramped, crowding, survey.fitness(id), inbound.is_full(survey, id), files)
     };
     // A machine's nodes come back one by one, so the first must not be given the files of the next.
     let may_hold = |id| {
@@ -143,10 +145,15 @@ fn apart(survey: &Survey, holders: Vec<NodeId>, entry: &Entry) -> Vec<NodeId> {
     kept
 }
 
-/// The holders that are to keep a file, the earliest first.
+/// The holders that are to keep a file, the earliest first. One that has no room for it is passed over.
 fn stayers(survey: &Survey, entry: &Entry) -> Vec<NodeId> {
     let stays = |id: &NodeId| survey.map.node(*id).is_some_and(|node| !is_leaving(survey, node));
-    entry.partition.replicas.iter().copied().filter(stays).collect()
+    let has_room = |id: &NodeId| !no_room_for(survey, *id).contains(&entry.partition.id);
+    entry.partition.replicas.iter().copied().filter(stays).filter(has_room).collect()
+}
+
+fn no_room_for<'a>(survey: &'a Survey, node: NodeId) -> &'a [PartitionId] {
+    survey.liveness.latest(survey.now, survey.map, node).map_or(&[], |heard| &heard.report.no_room_for)
 }
 
 fn is_leaving(survey: &Survey, node: &NodeInfo) -> bool {

@@ -130,6 +130,9 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
         Some(report) if !report.recovering.is_empty() => {
             format!("{address} has {} replicas catching up", report.recovering.len())
         }
+        Some(report) if !report.no_room_for.is_empty() => {
+            format!("{address} has no room for {} sealed files that it should hold", report.no_room_for.len())
+        }
         Some(report) if report.lacking_count > 0 => {
             format!("{address} has {} sealed files to fetch or repair", report.lacking_count)
         }

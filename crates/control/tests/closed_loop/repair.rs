@@ -157,6 +157,18 @@ fn a_dead_node_loses_its_open_partitions_and_memberships_and_later_its_files() {
 }
 
 #[test]
+fn files_that_do_not_fit_on_their_new_holder_go_to_another() {
+    let mut cluster = busy(3, 2);
+    cluster.add_node();
+    (cluster.nodes[1].up, cluster.nodes[3].is_cramped) = (false, true);
+    cluster.run(60);
+    assert!(cluster.status().problems.iter().any(|problem| problem.contains("has no room for")));
+    cluster.add_node();
+    cluster.run_until(60, Cluster::is_healthy);
+    assert_eq!(cluster.fewest_copies(), Some(3));
+}
+
+#[test]
 fn no_roll_is_tried_without_a_better_node_or_without_a_majority() {
     let mut cluster = busy(3, 2);
     cluster.nodes[1].up = false;

@@ -129,13 +129,14 @@ impl Node {
         Ok(node)
     }
 
-    /// The disk work that the last turn asked for.
-    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
+    /// The disk work that the last turn asked for. On an error, the process must stop without sending more.
+    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) -> Result<(), Fatal> {
         if self.base.links.syncs.times(self.base.now.instant, false).write >= SLOW_SYNC {
             self.base.store.grow_wal_ahead();
         }
-        self.base.store.take_jobs(jobs);
+        self.base.store.take_jobs(jobs)?;
         self.base.links.syncs.observe(self.base.now.instant, self.base.store.step());
+        Ok(())
     }
 
     /// A disk job has been run. Follow this with a turn. On an error, the process must stop.

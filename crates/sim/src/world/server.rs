@@ -96,7 +96,7 @@ impl Process {
 
     fn begin_jobs(&mut self, now: Instant, speed: DiskSpeed, random: &mut Random) {
         let mut jobs = Vec::new();
-        self.node.take_jobs(&mut jobs);
+        self.node.take_jobs(&mut jobs).expect("no scenario makes reads fail");
         for job in jobs {
             let busy_until = self.busy_until.entry(job.lane()).or_default();
             let start =

@@ -6,7 +6,7 @@ use tidelog_protocol::LogPosition;
 
 use crate::error::WriteError;
 use crate::segment::Region;
-use crate::{Disk, FileName, Snapshot};
+use crate::{Disk, Fatal, FileName, Snapshot};
 
 /// A snapshot, as the write-ahead log has it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl StoredSnapshot {
         for copy in &copies {
             if let Err(error) = disk.write(name, copy.at, &snapshot.state) {
                 disk.remove(name)?;
-                return Err(error.into());
+                return Err(error);
             }
         }
         disk.sync(name)?;
@@ -47,15 +47,19 @@ impl StoredSnapshot {
     }
 
     /// `None` if it is damaged.
-    pub fn read(&self, disk: &dyn Disk) -> Option<Snapshot> {
-        let state = match &self.place {
-            Place::Inline(state) => state.clone(),
-            Place::File { number, copies } => copies.iter().find_map(|copy| {
-                let state = disk.read(FileName::Snapshot(*number), copy.at, copy.bytes as usize).ok()?;
-                copy.holds(&state).then(|| state.into())
-            })?,
+    pub fn read(&self, disk: &dyn Disk) -> Result<Option<Snapshot>, Fatal> {
+        let snapshot = |state| Ok(Some(Snapshot { position: self.position, state }));
+        let (number, copies) = match &self.place {
+            Place::Inline(state) => return snapshot(state.clone()),
+            Place::File { number, copies } => (*number, copies),
         };
-        Some(Snapshot { position: self.position, state })
+        for copy in copies {
+            let state = disk.read(FileName::Snapshot(number), copy.at, copy.bytes as usize)?;
+            if copy.holds(&state) {
+                return snapshot(state.into());
+            }
+        }
+        Ok(None)
     }
 
     pub fn file(&self) -> Option<FileName> {

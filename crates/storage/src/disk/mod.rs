@@ -10,14 +10,13 @@ mod quota;
 mod real;
 mod stamp;
 
-use std::io;
 use std::ops::Range;
 
 pub use memory::MemoryDisk;
 pub use name::FileName;
 pub use real::RealDisk;
 
-use crate::Fatal;
+use crate::{Fatal, WriteError};
 
 /// The most that a disk is trusted to write all or nothing of.
 pub const SECTOR_BYTES: usize = 512;
@@ -31,16 +30,16 @@ pub struct Space {
     pub total_bytes: u64,
 }
 
-/// A data folder. Running out of room is [`io::ErrorKind::StorageFull`].
+/// A data folder. A missing file is an answer, not an error: it reads as an empty one.
 pub trait Disk: Send + Sync {
     /// The files, in order.
-    fn list(&self) -> io::Result<Vec<FileName>>;
+    fn list(&self) -> Result<Vec<FileName>, Fatal>;
 
     /// The length of a file.
-    fn size(&self, file: FileName) -> io::Result<u64>;
+    fn size(&self, file: FileName) -> Result<u64, Fatal>;
 
-    /// A number that changes if the file is replaced by a copy.
-    fn fingerprint(&self, file: FileName) -> io::Result<u64>;
+    /// A number that changes if the file is replaced by a copy, or removed.
+    fn fingerprint(&self, file: FileName) -> Result<u64, Fatal>;
 
     /// Marks a file in a way that any change to it undoes. So may a crash, and it may not work at all.
     fn stamp(&self, file: FileName);
@@ -49,28 +48,29 @@ pub trait Disk: Send + Sync {
     fn is_stamped(&self, file: FileName) -> bool;
 
     /// Reads `bytes` bytes, or fewer if the file ends first.
-    fn read(&self, file: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>>;
+    fn read(&self, file: FileName, at: u64, bytes: usize) -> Result<Vec<u8>, Fatal>;
 
     /// Writes, creating or lengthening the file as needed.
-    fn write(&self, file: FileName, at: u64, bytes: &[u8]) -> io::Result<()>;
+    fn write(&self, file: FileName, at: u64, bytes: &[u8]) -> Result<(), WriteError>;
 
-    /// Creates, cuts or zero-fills a file to this length, and reserves the room if it can.
-    fn resize(&self, file: FileName, bytes: u64) -> io::Result<()>;
+    /// Creates, cuts or zero-fills a file to this length, and reserves the room if it can. If there is none,
+    /// the file stays as it was.
+    fn resize(&self, file: FileName, bytes: u64) -> Result<(), WriteError>;
 
     /// Makes a file's content durable. A failed sync cannot be retried: the data may be gone already.
     fn sync(&self, file: FileName) -> Result<(), Fatal>;
 
     /// Renames a file, replacing any that has the new name.
-    fn rename(&self, from: FileName, to: FileName) -> io::Result<()>;
+    fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError>;
 
     /// Removes a file, if there is one.
-    fn remove(&self, file: FileName) -> io::Result<()>;
+    fn remove(&self, file: FileName) -> Result<(), WriteError>;
 
     /// Makes creations, renames and removals durable.
     fn sync_folder(&self) -> Result<(), Fatal>;
 
     /// How much room there is now.
-    fn space(&self) -> io::Result<Space>;
+    fn space(&self) -> Result<Space, Fatal>;
 
     /// Writes to the write-ahead log are aligned to this, on disk and in memory. It is a multiple of 512.
     fn page_bytes(&self) -> usize;

@@ -4,6 +4,9 @@ use std::path::Path;
 use std::{fs, io};
 
 use super::Space;
+use super::real::unless_missing;
+
+pub const FILE: &str = "quota";
 
 /// The limit, and how much of it is used. Without a limit nothing is counted.
 #[derive(Default)]
@@ -15,7 +18,7 @@ pub struct Quota {
 impl Quota {
     /// Reads the limit again. The folder is measured only when the limit has changed.
     pub fn refresh(&mut self, folder: &Path) -> io::Result<()> {
-        let text = fs::read_to_string(folder.join("quota")).unwrap_or_default();
+        let text = unless_missing(fs::read_to_string(folder.join(FILE)))?.unwrap_or_default();
         let limit_bytes = text.trim().parse().ok();
         if limit_bytes.is_some() && limit_bytes != self.limit_bytes {
             let files = fs::read_dir(folder)?.filter_map(|file| file.ok()?.metadata().ok());

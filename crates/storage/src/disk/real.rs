@@ -1,6 +1,6 @@
 //! A folder of the real file system.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -11,10 +11,10 @@ use tidelog_protocol::{FastMap, codec};
 use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
-use super::quota::Quota;
+use super::quota::{self, Quota};
 use super::{Disk, FileName, Space, stamp};
 use crate::cache::Cache;
-use crate::{Fatal, OpenError};
+use crate::{Fatal, OpenError, WriteError};
 
 const CACHED_FILES: usize = 256;
 const MAX_UNSYNCED_FILES: usize = 256;
@@ -41,18 +41,15 @@ struct Files {
 impl RealDisk {
     /// Opens the folder, making it if need be.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
-        let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
-        for parent in path.ancestors().skip(1).take(missing) {
-            File::open(parent)?.sync_all()?;
-        }
+        let path = path.as_ref();
+        let refused = |reason| Fatal::new("use the data folder", path, reason);
+        let path = std::path::absolute(path).map_err(refused)?;
         // The lock is on the folder itself, so there is no lock file for anyone to delete or restore.
-        let folder = File::open(&path)?;
+        let folder = make_folder(&path).map_err(refused)?;
         match folder.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(path)),
-            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(TryLockError::Error(error)) => return Err(refused(error).into()),
         }
         let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default(), forgotten: 0 };
         Ok(Self { path, folder, files: Mutex::new(files), quota: Mutex::default(), drag: Drag::default() })
@@ -60,6 +57,35 @@ impl RealDisk {
 
     fn path_of(&self, name: FileName) -> PathBuf {
         self.path.join(name.to_string())
+    }
+
+    /// Does something to a file, and names both if it fails.
+    fn attempt<T>(
+        &self,
+        action: &'static str,
+        name: FileName,
+        call: impl FnOnce() -> io::Result<T>,
+    ) -> Result<T, Fatal> {
+        call().map_err(|reason| Fatal::new(action, self.path_of(name), reason))
+    }
+
+    /// The same, for what may find no room.
+    fn change(
+        &self,
+        action: &'static str,
+        name: FileName,
+        call: impl FnOnce() -> io::Result<()>,
+    ) -> Result<(), WriteError> {
+        call().map_err(|reason| WriteError::new(action, self.path_of(name), reason))
+    }
+
+    fn metadata(&self, name: FileName) -> io::Result<Option<Metadata>> {
+        let metadata = unless_missing(fs::metadata(self.path_of(name)))?;
+        if metadata.is_none() {
+            // A file that was deleted behind our back must not live on in the cache.
+            self.forget(name);
+        }
+        Ok(metadata)
     }
 
     /// Creating a file can take milliseconds, so the lock that the write-ahead log needs is not held for it.
@@ -112,7 +138,7 @@ impl RealDisk {
         if !quota.is_set() {
             return Ok(());
         }
-        let old_bytes = self.size(name).unwrap_or(0);
+        let old_bytes = self.metadata(name)?.map_or(0, |file| file.len());
         quota.resize(old_bytes, new_bytes(old_bytes))
     }
 
@@ -128,23 +154,23 @@ impl RealDisk {
 }
 
 impl Disk for RealDisk {
-    fn list(&self) -> io::Result<Vec<FileName>> {
-        let mut names = Vec::new();
-        for file in fs::read_dir(&self.path)? {
-            names.extend(file?.file_name().to_str().and_then(FileName::parse));
-        }
+    fn list(&self) -> Result<Vec<FileName>, Fatal> {
+        let files = fs::read_dir(&self.path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let files = files.map_err(|reason| Fatal::new("list", &self.path, reason))?;
+        let mut names: Vec<_> =
+            files.iter().filter_map(|file| FileName::parse(file.file_name().to_str()?)).collect();
         names.sort_unstable();
         Ok(names)
     }
 
-    fn size(&self, name: FileName) -> io::Result<u64> {
-        // A file that was deleted behind our back must not live on in the cache.
-        let metadata = fs::metadata(self.path_of(name)).inspect_err(|_| self.forget(name))?;
-        Ok(metadata.len())
+    fn size(&self, name: FileName) -> Result<u64, Fatal> {
+        Ok(self.attempt("examine", name, || self.metadata(name))?.map_or(0, |file| file.len()))
     }
 
-    fn fingerprint(&self, name: FileName) -> io::Result<u64> {
-        let metadata = fs::metadata(self.path_of(name))?;
+    fn fingerprint(&self, name: FileName) -> Result<u64, Fatal> {
+        let Some(metadata) = self.attempt("examine", name, || self.metadata(name))? else {
+            return Ok(u64::MAX);
+        };
         let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         Ok(XxHash3_64::oneshot(&codec::encode(&(metadata.ino(), birth))))
     }
@@ -158,78 +184,76 @@ impl Disk for RealDisk {
         fs::metadata(self.path_of(name)).is_ok_and(|file| stamp::is_on(&file))
     }
 
-    fn read(&self, name: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
-        let file = match name {
-            // The cached descriptor would want an aligned buffer.
-            FileName::Wal(_) => Arc::new(File::open(self.path_of(name))?),
-            _ => self.file(name, false)?,
-        };
-        let mut buffer = vec![0; bytes];
-        let mut filled = 0;
-        while filled < bytes {
-            match file.read_at(&mut buffer[filled..], at + filled as u64) {
-                Ok(0) => break,
-                Ok(count) => filled += count,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        buffer.truncate(filled);
-        Ok(buffer)
+    fn read(&self, name: FileName, at: u64, bytes: usize) -> Result<Vec<u8>, Fatal> {
+        self.attempt("read", name, || {
+            let file = match name {
+                // The cached descriptor would want an aligned buffer.
+                FileName::Wal(_) => File::open(self.path_of(name)).map(Arc::new),
+                _ => self.file(name, false),
+            };
+            unless_missing(file)?.map_or(Ok(Vec::new()), |file| read_up_to(&file, at, bytes))
+        })
     }
 
-    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
-        self.charge(name, |old_bytes| old_bytes.max(at + bytes.len() as u64))?;
-        let file = self.file_to_change(name)?;
-        let is_aligned = at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
-        if is_aligned && matches!(name, FileName::Segment(_)) {
-            return self.write_past_cache(name, at, bytes);
-        }
-        file.write_all_at(bytes, at)
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> Result<(), WriteError> {
+        self.change("write", name, || {
+            self.charge(name, |old_bytes| old_bytes.max(at + bytes.len() as u64))?;
+            let file = self.file_to_change(name)?;
+            let is_aligned = at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
+            if is_aligned && matches!(name, FileName::Segment(_)) {
+                return self.write_past_cache(name, at, bytes);
+            }
+            file.write_all_at(bytes, at)
+        })
     }
 
-    fn resize(&self, name: FileName, bytes: u64) -> io::Result<()> {
-        self.charge(name, |_| bytes)?;
-        let file = self.file_to_change(name)?;
-        if bytes > file.metadata()?.len() {
-            match rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
-                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        file.set_len(bytes)
+    fn resize(&self, name: FileName, bytes: u64) -> Result<(), WriteError> {
+        self.change("resize", name, || {
+            self.charge(name, |_| bytes)?;
+            set_len_with_room(&*self.file_to_change(name)?, bytes)
+        })
     }
 
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
-        let unsynced = lock(&self.files).unsynced.remove(&name);
-        let file = unsynced.map_or_else(|| self.file(name, true), Ok).map_err(Fatal)?;
-        self.drag.wait();
-        file.sync_data().map_err(Fatal)
+        self.attempt("sync", name, || {
+            let unsynced = lock(&self.files).unsynced.remove(&name);
+            let file = unsynced.map_or_else(|| self.file(name, true), Ok)?;
+            self.drag.wait();
+            file.sync_data()
+        })
     }
 
-    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
-        self.charge(to, |_| 0)?;
-        fs::rename(self.path_of(from), self.path_of(to))?;
-        self.forget(from);
-        self.forget(to);
-        Ok(())
+    fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError> {
+        self.change("rename", from, || {
+            self.charge(to, |_| 0)?;
+            fs::rename(self.path_of(from), self.path_of(to))?;
+            self.forget(from);
+            self.forget(to);
+            Ok(())
+        })
     }
 
-    fn remove(&self, name: FileName) -> io::Result<()> {
-        self.charge(name, |_| 0)?;
-        let result = fs::remove_file(self.path_of(name));
-        self.forget(name);
-        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    fn remove(&self, name: FileName) -> Result<(), WriteError> {
+        self.change("remove", name, || {
+            self.charge(name, |_| 0)?;
+            let result = fs::remove_file(self.path_of(name));
+            self.forget(name);
+            unless_missing(result).map(drop)
+        })
     }
 
     fn sync_folder(&self) -> Result<(), Fatal> {
-        self.folder.sync_all().map_err(Fatal)
+        self.folder.sync_all().map_err(|reason| Fatal::new("sync", &self.path, reason))
     }
 
-    fn space(&self) -> io::Result<Space> {
-        let stats = rustix::fs::fstatvfs(&self.folder)?;
+    fn space(&self) -> Result<Space, Fatal> {
+        let stats = rustix::fs::fstatvfs(&self.folder);
+        let stats =
+            stats.map_err(|reason| Fatal::new("measure the free space of", &self.path, reason.into()))?;
         let mut quota = lock(&self.quota);
-        quota.refresh(&self.path)?;
+        quota
+            .refresh(&self.path)
+            .map_err(|reason| Fatal::new("read", self.path.join(quota::FILE), reason))?;
         self.drag.refresh(&self.path);
         let (free_bytes, total_bytes) = (stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize);
         Ok(quota.cap(Space { free_bytes, total_bytes }))
@@ -244,6 +268,50 @@ impl Disk for RealDisk {
             system::evict(&file, bytes);
         }
     }
+}
+
+/// Opens a folder, after durably making whatever of its path is missing.
+fn make_folder(path: &Path) -> io::Result<File> {
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(path)?;
+    for parent in path.ancestors().skip(1).take(missing) {
+        File::open(parent)?.sync_all()?;
+    }
+    File::open(path)
+}
+
+/// `None` if there is no such file. No other error says anything about what is on the disk.
+pub(super) fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn read_up_to(file: &File, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
+    let (mut buffer, mut filled) = (vec![0; bytes], 0);
+    while filled < bytes {
+        match file.read_at(&mut buffer[filled..], at + filled as u64) {
+            Ok(0) => break,
+            Ok(count) => filled += count,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    buffer.truncate(filled);
+    Ok(buffer)
+}
+
+fn set_len_with_room(file: &File, bytes: u64) -> io::Result<()> {
+    let old_bytes = file.metadata()?.len();
+    if bytes > old_bytes {
+        match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
+            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
+            // On ext4 a call that fails keeps what it got, which is all the room that there was.
+            Err(error) => return file.set_len(old_bytes).and(Err(error.into())),
+        }
+    }
+    file.set_len(bytes)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -17,7 +17,7 @@ use tidelog_protocol::LogId;
 
 use crate::content::{Content, Lost, StoredSnapshot};
 use crate::wal::Op;
-use crate::{Entry, HardState, Snapshot, Unreadable};
+use crate::{Entry, HardState, Snapshot, Unavailable};
 
 /// A handle on a log. Once the log has been sealed or removed, changes through it go nowhere.
 #[derive(Clone)]
@@ -53,10 +53,10 @@ impl Log {
 
     /// The entries from `low` up to but not including `high`, as far as they fit in `max_bytes`, and at
     /// least one. Old ones are read from the disk, which blocks.
-    pub fn entries(&self, low: u64, high: u64, max_bytes: u64) -> Result<Vec<Entry>, Unreadable> {
+    pub fn entries(&self, low: u64, high: u64, max_bytes: u64) -> Result<Vec<Entry>, Unavailable> {
         let state = self.state();
         if low < self.first_index() {
-            return Err(Unreadable);
+            return Err(Unavailable);
         }
         let (tail, high) = (&state.content.tail, high.min(self.last_index() + 1));
         let (mut entries, mut bytes) = (Vec::new(), 0);
@@ -73,7 +73,7 @@ impl Log {
             if !wanted.all(&mut take) {
                 return Ok(entries);
             }
-            next = chunk.last().ok_or(Unreadable)?.index + 1;
+            next = chunk.last().ok_or(Unavailable)?.index + 1;
         }
         if next < high {
             tail.between(next - 1, high - 1).all(take);
@@ -139,10 +139,10 @@ impl Log {
     /// is damaged there is none: the entries are all still there.
     pub fn snapshot(&self) -> Option<Snapshot> {
         let state = self.state();
-        state
-            .held_snapshot
-            .clone()
-            .or_else(|| state.content.outline.snapshot.as_ref()?.read(&*self.shared.disk))
+        state.held_snapshot.clone().or_else(|| {
+            let read = state.content.outline.snapshot.as_ref()?.read(&*self.shared.disk);
+            self.shared.unless_failed(read).ok()?
+        })
     }
 
     /// Saves a snapshot of committed state, in the background. A partition's log keeps all its entries.

@@ -11,9 +11,10 @@ use super::Cutter;
 use super::damage::Damage;
 use crate::cache::Cache;
 use crate::content::{Content, StoredSnapshot};
+use crate::error::if_intact;
 use crate::segment::{Chunk, Closing, SegmentFile};
 use crate::wal::{Hold, Op, Queue};
-use crate::{Disk, Entry, FileName, Lane, Options, Snapshot, Unreadable};
+use crate::{Disk, Entry, Fatal, FileName, Lane, Options, Snapshot, Unavailable};
 
 /// A chunk of some partition. The checksum is there in case the partition is removed and made again.
 type ChunkKey = (PartitionId, u64);
@@ -41,6 +42,8 @@ pub struct Shared {
     pub doomed: RefCell<VecDeque<(u64, FileName)>>,
     pub damage: RefCell<Damage>,
     pub usage: Cell<Usage>,
+    /// A read on the loop has failed. No job starts after that.
+    pub failure: Cell<Option<Fatal>>,
     /// A follower that is catching up asks for the same chunk many times in a row.
     read_back: RefCell<Cache<ChunkKey, Rc<[Entry]>>>,
     last_serial: Cell<u64>,
@@ -56,9 +59,18 @@ impl Shared {
             doomed: RefCell::default(),
             damage: RefCell::default(),
             usage: Cell::default(),
+            failure: Cell::default(),
             read_back: RefCell::new(Cache::new(options.cache_bytes / 8)),
             last_serial: Cell::new(0),
         }
+    }
+
+    /// For reads on the loop, whose callers cannot stop the node themselves.
+    pub fn unless_failed<T>(&self, result: Result<T, Fatal>) -> Result<T, Unavailable> {
+        result.map_err(|fatal| {
+            self.failure.set(Some(fatal));
+            Unavailable
+        })
     }
 
     pub fn delete_once_durable(&self, files: impl IntoIterator<Item = FileName>) {
@@ -226,19 +238,21 @@ impl State {
     }
 
     /// The entries of the chunk that has `index`.
-    pub fn read_chunk(&self, index: u64, shared: &Shared) -> Result<Rc<[Entry]>, Unreadable> {
-        let (partition, chunks) = (self.partition().ok_or(Unreadable)?, &self.content.outline.chunks);
-        let chunk = chunks.get(chunks.partition_point(|chunk| chunk.last_index < index)).ok_or(Unreadable)?;
+    pub fn read_chunk(&self, index: u64, shared: &Shared) -> Result<Rc<[Entry]>, Unavailable> {
+        let (partition, chunks) = (self.partition().ok_or(Unavailable)?, &self.content.outline.chunks);
+        let chunk =
+            chunks.get(chunks.partition_point(|chunk| chunk.last_index < index)).ok_or(Unavailable)?;
         let (key, mut cache) = ((partition, chunk.region.checksum), shared.read_back.borrow_mut());
         if let Some(entries) = cache.get(key) {
             return Ok(entries);
         }
         marks::reached("storage: entries read back from a chunk");
-        let Ok(entries) = chunk.read_entries(&SegmentFile::open(&shared.disk, partition)) else {
+        let read = chunk.read_entries(&SegmentFile::open(&shared.disk, partition));
+        let Some(entries) = shared.unless_failed(if_intact(read))? else {
             if !self.removed {
                 shared.damage.borrow_mut().note(partition, chunk.region.at);
             }
-            return Err(Unreadable);
+            return Err(Unavailable);
         };
         let weight = chunk.region.bytes as usize + size_of_val(&*entries);
         let entries: Rc<[Entry]> = entries.into();

@@ -17,7 +17,8 @@ use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, R
 
 use super::splice::splice;
 use super::{Region, SegmentFile};
-use crate::{Entry, Unreadable, piece};
+use crate::error::ReadError;
+use crate::{Entry, piece};
 
 /// About what a bucket adds to the index.
 const INDEX_BYTES_A_BUCKET: usize = 10;
@@ -116,7 +117,7 @@ impl Chunk {
     }
 
     /// The entries that the chunk was made of.
-    pub fn read_entries(&self, file: &SegmentFile) -> Result<Vec<Entry>, Unreadable> {
+    pub fn read_entries(&self, file: &SegmentFile) -> Result<Vec<Entry>, ReadError> {
         Ok(self.decode(file, &file.read(self.region.at, self.region.bytes as usize)?)?)
     }
 
@@ -161,7 +162,7 @@ impl Chunk {
         take(ours, at..theirs.len());
     }
 
-    pub fn read_index(&self, file: &SegmentFile) -> Result<Index, Unreadable> {
+    pub fn read_index(&self, file: &SegmentFile) -> Result<Index, ReadError> {
         Ok(codec::decode(&file.read_piece(self.region.at, self.index_bytes)?)?)
     }
 }

@@ -1,13 +1,13 @@
 //! Checked reads and writes at known places in a partition's file.
 
-use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::PartitionId;
 use twox_hash::XxHash3_64;
 
-use crate::{Disk, FileName, Unreadable, piece};
+use crate::error::ReadError;
+use crate::{Disk, Fatal, FileName, piece};
 
 /// A run of pieces that is written, checked and repaired as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,21 +55,23 @@ impl SegmentFile {
     }
 
     /// Unchecked bytes, perhaps fewer than were asked for.
-    pub fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, Unreadable> {
-        match self.disk.read(self.name, at, bytes) {
-            // It may have been sealed since this read was planned. Its chunks have not moved.
-            Err(error)
-                if error.kind() == io::ErrorKind::NotFound && matches!(self.name, FileName::Segment(_)) =>
-            {
-                self.disk.read(FileName::Sealed(self.partition), at, bytes)
-            }
-            result => result,
+    pub fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, Fatal> {
+        let read = self.disk.read(self.name, at, bytes)?;
+        // It may have been sealed since this read was planned. Its chunks have not moved.
+        if read.is_empty() && matches!(self.name, FileName::Segment(_)) {
+            return self.disk.read(FileName::Sealed(self.partition), at, bytes);
         }
-        .map_err(|_| Unreadable)
+        Ok(read)
+    }
+
+    /// A region's bytes, which are certainly those that it was made of.
+    pub fn read_region(&self, region: Region) -> Result<Vec<u8>, ReadError> {
+        let read = self.read(region.at, region.bytes as usize)?;
+        if region.holds(&read) { Ok(read) } else { Err(ReadError::Damaged) }
     }
 
     /// The body of one piece.
-    pub fn read_piece(&self, at: u64, bytes: u32) -> Result<Vec<u8>, Unreadable> {
+    pub fn read_piece(&self, at: u64, bytes: u32) -> Result<Vec<u8>, ReadError> {
         let mut read = self.read(at, bytes as usize)?;
         let body_bytes = piece::open(&read, self.seed(at))?.len();
         read.truncate(body_bytes);

@@ -10,7 +10,8 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Ending, HashRange, Offset, PartitionId, ProducerId, StreamId};
 
 use super::{Chunk, Region, SegmentFile};
-use crate::{FORMAT_VERSION, Unreadable, piece};
+use crate::error::{ReadError, if_intact};
+use crate::{FORMAT_VERSION, Fatal, piece};
 
 const MAGIC: &[u8; 8] = b"tidelog\n";
 const TRAILER_BYTES: usize = 16;
@@ -49,17 +50,17 @@ impl Footer {
         out.put_slice(MAGIC);
     }
 
-    pub fn read(file: &SegmentFile) -> Result<Self, Unreadable> {
-        let size = file.disk.size(file.name).map_err(|_| Unreadable)?;
+    pub fn read(file: &SegmentFile) -> Result<Self, ReadError> {
+        let size = file.disk.size(file.name)?;
         let (at, end) = Self::read_by_trailer(file, size)?;
-        Some(Self::parse(file, &end)?).filter(|footer| footer.at() == at).ok_or(Unreadable)
+        Some(Self::parse(file, &end)?).filter(|footer| footer.at() == at).ok_or(ReadError::Damaged)
     }
 
     /// The footer and the trailer, or if they are damaged, enough of the end of the file to hold them.
-    pub fn read_end(file: &SegmentFile) -> Result<Vec<u8>, Unreadable> {
-        let size = file.disk.size(file.name).map_err(|_| Unreadable)?;
-        match Self::read_by_trailer(file, size) {
-            Ok((_, end)) if Self::parse(file, &end).is_ok() => Ok(end),
+    pub fn read_end(file: &SegmentFile) -> Result<Vec<u8>, Fatal> {
+        let size = file.disk.size(file.name)?;
+        match if_intact(Self::read_by_trailer(file, size))? {
+            Some((_, end)) if Self::parse(file, &end).is_ok() => Ok(end),
             _ => file.read(size.saturating_sub(USUAL_MAX_BYTES), size.min(USUAL_MAX_BYTES) as usize),
         }
     }
@@ -72,10 +73,10 @@ impl Footer {
         (footer.id == file.partition && footer.is_tiled()).then_some(footer).ok_or(Malformed)
     }
 
-    fn read_by_trailer(file: &SegmentFile, size: u64) -> Result<(u64, Vec<u8>), Unreadable> {
-        let trailer_at = size.checked_sub(TRAILER_BYTES as u64).ok_or(Unreadable)?;
+    fn read_by_trailer(file: &SegmentFile, size: u64) -> Result<(u64, Vec<u8>), ReadError> {
+        let trailer_at = size.checked_sub(TRAILER_BYTES as u64).ok_or(ReadError::Damaged)?;
         let bytes = Self::size_in(&file.read(trailer_at, TRAILER_BYTES)?)?;
-        let at = trailer_at.checked_sub(bytes.into()).ok_or(Unreadable)?;
+        let at = trailer_at.checked_sub(bytes.into()).ok_or(ReadError::Damaged)?;
         Ok((at, file.read(at, (size - at) as usize)?))
     }
 

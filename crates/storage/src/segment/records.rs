@@ -3,7 +3,7 @@
 use tidelog_protocol::{HashRange, Offset, Page, PageWriter};
 
 use super::{Chunk, SegmentFile};
-use crate::Unreadable;
+use crate::error::ReadError;
 
 /// Bounds the time for which a reader that finds little holds a thread.
 pub const MAX_CHUNKS_A_READ: usize = 64;
@@ -36,7 +36,7 @@ pub fn read_page(
     chunks: &[Chunk],
     end: Offset,
     query: Query,
-) -> Result<Scanned, Unreadable> {
+) -> Result<Scanned, ReadError> {
     let chunks = query.remaining(chunks);
     let mut reading =
         Reading { query, page: PageWriter::new(query.from, 0), next: query.from, scanned_bytes: 0 };
@@ -45,7 +45,7 @@ pub fn read_page(
         let before = reading.page.bytes();
         match reading.add(file, chunk) {
             // The next read will meet the damage, and this one can still give what came before it.
-            Err(Unreadable) if finished > 0 => break,
+            Err(ReadError::Damaged) if finished > 0 => break,
             result => result?,
         }
         finished += usize::from(reading.next >= chunk.end_offset);
@@ -66,7 +66,7 @@ struct Reading {
 }
 
 impl Reading {
-    fn add(&mut self, file: &SegmentFile, chunk: &Chunk) -> Result<(), Unreadable> {
+    fn add(&mut self, file: &SegmentFile, chunk: &Chunk) -> Result<(), ReadError> {
         let index = chunk.read_index(file)?;
         let buckets = index.overlapping(self.query.range);
         let (skipped, wanted) = (index.bytes(0..buckets.start), index.bytes(buckets.clone()));

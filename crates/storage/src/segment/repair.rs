@@ -11,8 +11,8 @@ use tidelog_protocol::{Digest, Ending, PartitionId, marks};
 
 use super::splice::splice;
 use super::{Chunk, Footer, Region, SegmentFile};
-use crate::error::WriteError;
-use crate::{FileName, Unreadable};
+use crate::error::{WriteError, if_intact};
+use crate::{Fatal, FileName, Options};
 
 /// No answer is larger than this. It has room for a chunk that ends with the largest entry.
 const MAX_PART_BYTES: usize = 64 << 20;
@@ -44,7 +44,9 @@ pub enum Progress {
     Paused,
     /// The file is whole and durable.
     Finished,
-    /// It has come to nothing: the file has changed hands, the disk is full, or the copy proved wrong.
+    /// The disk has no room for the file.
+    NoRoom,
+    /// It has come to nothing: the file has changed hands, or the copy proved wrong.
     Failed,
 }
 
@@ -73,7 +75,7 @@ impl std::fmt::Debug for Repair {
 
 impl Part {
     /// The bytes as they are here, damaged or not.
-    pub(crate) fn read(self, file: &SegmentFile) -> Result<Vec<u8>, Unreadable> {
+    pub(crate) fn read(self, file: &SegmentFile) -> Result<Vec<u8>, Fatal> {
         match self {
             Self::Footer => Footer::read_end(file),
             Self::Bytes { at, bytes } => file.read(at, MAX_PART_BYTES.min(bytes as usize)),
@@ -121,11 +123,19 @@ impl Repair {
     }
 
     /// Does a bounded amount of work. `answer` is to the last step's need.
-    pub(crate) fn step(&mut self, mut answer: Option<&[u8]>) -> Result<Progress, WriteError> {
+    pub(crate) fn step(
+        &mut self,
+        mut answer: Option<&[u8]>,
+        options: &Options,
+    ) -> Result<Progress, WriteError> {
         if self.unchecked.is_none() {
+            let is_theirs = answer.is_some();
             let Some(footer) = self.find_footer(answer.take())? else {
                 return Ok(Progress::Needs(Part::Footer));
             };
+            if is_theirs && !self.write_footer(&footer, options)? {
+                return Ok(Progress::NoRoom);
+            }
             self.expect(&footer.chunks, footer.regions().skip(footer.chunks.len()));
             self.footer = Some(footer);
         }
@@ -142,32 +152,42 @@ impl Repair {
         progress
     }
 
-    fn find_footer(&mut self, answer: Option<&[u8]>) -> Result<Option<Footer>, WriteError> {
+    fn find_footer(&mut self, answer: Option<&[u8]>) -> Result<Option<Footer>, Fatal> {
         let (file, ending) = (&self.file, self.ending);
         let is_right = |footer: &Footer| ending.is_none_or(|ending| footer.ending == ending);
         let parse = |end: &[u8]| Footer::parse(file, end).ok().filter(is_right);
         let Some(theirs) = answer else {
-            self.draft = Footer::read_end(file).unwrap_or_default();
-            let intact = Footer::read(file).ok().filter(is_right);
+            self.draft = Footer::read_end(file)?;
+            let intact = if_intact(Footer::read(file))?.filter(is_right);
             return Ok(intact.inspect(|_| self.draft.clear()));
         };
         // The two end at the same place, but where damage hides a footer's size they start at different ones.
-        let (mut ours, mut theirs) = (std::mem::take(&mut self.draft), theirs.to_vec());
+        let (mut ours, theirs) = (std::mem::take(&mut self.draft), theirs.to_vec());
         let shared = ours.len().min(theirs.len());
         let (our_start, their_start) = (ours.len() - shared, theirs.len() - shared);
         let footer = parse(&theirs).or_else(|| {
             splice(&mut ours[our_start..], &theirs[their_start..], |end| parse(end).is_some());
             parse(&ours)
         });
-        let Some(footer) = footer else {
+        if footer.is_none() {
             self.draft = theirs;
-            return Ok(None);
-        };
-        theirs.clear();
-        footer.encode_into(file, &mut theirs);
-        file.disk.resize(file.name, footer.at() + theirs.len() as u64)?;
-        file.disk.write(file.name, footer.at(), &theirs)?;
-        Ok(Some(footer))
+        }
+        Ok(footer)
+    }
+
+    /// Gives the file its full size and its footer, unless it is a copy that would leave the disk full.
+    fn write_footer(&self, footer: &Footer, options: &Options) -> Result<bool, WriteError> {
+        let (SegmentFile { disk, name, .. }, mut end) = (&self.file, Vec::new());
+        footer.encode_into(&self.file, &mut end);
+        let (bytes, space) = (footer.at() + end.len() as u64, disk.space()?);
+        let room = space.free_bytes.saturating_sub(options.reserve_of(space));
+        if self.is_copy() && bytes.saturating_sub(disk.size(*name)?) > room {
+            marks::reached("storage: no room for a copy");
+            return Ok(false);
+        }
+        disk.resize(*name, bytes)?;
+        disk.write(*name, footer.at(), &end)?;
+        Ok(true)
     }
 
     /// Checks the next few regions, which lie end to end, and stops at the first that cannot be made good.
@@ -185,7 +205,7 @@ impl Repair {
                 end = next.end();
             }
             let bytes = MAX_PART_BYTES.min((end - first.at) as usize);
-            self.draft = self.file.read(first.at, bytes).unwrap_or_default();
+            self.draft = self.file.read(first.at, bytes)?;
             self.draft.resize(bytes, 0);
         }
         let (mut draft, mut done) = (std::mem::take(&mut self.draft), 0);

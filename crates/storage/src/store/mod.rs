@@ -33,7 +33,7 @@ use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
 use crate::log::Shared;
 use crate::wal::{Hold, Op, Writer};
-use crate::{Fatal, Lane, Log, Unreadable};
+use crate::{Fatal, Lane, Log, Unavailable};
 
 /// News from the store.
 #[derive(Debug)]
@@ -43,14 +43,14 @@ pub enum Event {
         /// As given.
         ticket: u64,
         /// The records.
-        result: Result<Page, Unreadable>,
+        result: Result<Page, Unavailable>,
     },
     /// The answer to [`Store::count_saved`].
     Counted {
         /// As given.
         ticket: u64,
         /// How many of the producer's numbers the partition decided.
-        result: Result<u64, Unreadable>,
+        result: Result<u64, Unavailable>,
     },
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
     Sealed(PartitionId),
@@ -208,7 +208,10 @@ impl Store {
     }
 
     /// Adds to `jobs` all that can start now. Call it after every batch of changes.
-    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
+    ///
+    /// It fails if one of a [`Log`]'s blocking reads has. Whatever was concluded from that read must not be sent,
+    /// and the store must not be used again.
+    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) -> Result<(), Fatal> {
         self.free_old_writes();
         self.start_segment_jobs();
         self.forget_oldest_entries();
@@ -216,7 +219,9 @@ impl Store {
         self.start_counts();
         self.delete_doomed_files();
         self.watch_room();
+        self.shared.failure.take().map_or(Ok(()), Err)?;
         jobs.append(&mut self.jobs);
+        Ok(())
     }
 
     /// Takes in the result of a job. After an error the store must not be used again.

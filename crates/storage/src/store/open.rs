@@ -17,7 +17,7 @@ use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
 use crate::log::Shared;
 use crate::wal::{Op, Queue, Writer};
-use crate::{Disk, FileName, Log, OpenError, Options};
+use crate::{Disk, Fatal, FileName, Log, OpenError, Options};
 
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
@@ -54,15 +54,15 @@ impl Store {
             counters,
         };
         store.sweep_folder()?;
-        store.note_short_segments();
+        store.note_short_segments()?;
         // A quota holds only from here on, so that it cannot keep the node from starting.
         store.on_space(store.shared.disk.space()?);
-        store.keep_spare_room();
+        store.keep_spare_room()?;
         Ok(store)
     }
 
     /// Removes the files that nothing refers to.
-    fn sweep_folder(&mut self) -> std::io::Result<()> {
+    fn sweep_folder(&mut self) -> Result<(), WriteError> {
         let disk = &self.shared.disk;
         let snapshots: BTreeSet<_> =
             self.logs.values().filter_map(|log| log.state().snapshot_file()).collect();
@@ -87,14 +87,15 @@ impl Store {
     }
 
     /// Segments are not read at a start, but one that is cut or missing can be told at a glance.
-    fn note_short_segments(&self) {
+    fn note_short_segments(&self) -> Result<(), Fatal> {
         for state in self.logs.values().map(Log::state) {
             if let (Some(partition), Some(last)) = (state.partition(), state.content.outline.chunks.last())
-                && self.shared.disk.size(FileName::Segment(partition)).unwrap_or(0) < last.region.end()
+                && self.shared.disk.size(FileName::Segment(partition))? < last.region.end()
             {
                 self.shared.damage.borrow_mut().note(partition, 0);
             }
         }
+        Ok(())
     }
 }
 

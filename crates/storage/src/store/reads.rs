@@ -1,14 +1,15 @@
 //! Reading records and producers' counts: from memory if they are there, and otherwise in a job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec};
 
 use super::{Event, Store};
 use crate::cache::Cache;
+use crate::error::{ReadError, if_intact};
 use crate::segment::{self, Chunk, Footer, MAX_CHUNKS_A_READ, ProducerCounts, Query, Scanned, SegmentFile};
-use crate::{Lane, Options, Unreadable};
+use crate::{Fatal, Lane, Options, Unavailable};
 
 /// What is kept in memory of sealed files.
 pub struct Shelf {
@@ -19,7 +20,7 @@ pub struct Shelf {
     uncounted: BTreeMap<PartitionId, Vec<(u64, ProducerId)>>,
 }
 
-type Pieces = BTreeMap<u64, Result<Arc<ProducerCounts>, Unreadable>>;
+type Pieces = BTreeMap<u64, Result<Arc<ProducerCounts>, Unavailable>>;
 
 impl Shelf {
     pub fn new(options: &Options) -> Self {
@@ -40,7 +41,7 @@ impl Shelf {
     pub fn footer_of(
         &mut self,
         file: &SegmentFile,
-    ) -> impl FnOnce() -> Result<Arc<Footer>, Unreadable> + use<> {
+    ) -> impl FnOnce() -> Result<Arc<Footer>, ReadError> + use<> {
         let (cached, file) = (self.footers.get(file.partition), file.clone());
         move || cached.map_or_else(|| Footer::read(&file).map(Arc::new), Ok)
     }
@@ -65,7 +66,7 @@ impl Store {
             return self.read_sealed(ticket, partition, query);
         }
         let Some(log) = self.logs.get(&LogId::Partition(partition)).cloned() else {
-            return self.events.push_back(Event::Read { ticket, result: Err(Unreadable) });
+            return self.events.push_back(Event::Read { ticket, result: Err(Unavailable) });
         };
         let content = &log.state().content;
         if let Some(Scanned { page, .. }) = content.tail.read(query, content.outline.committed) {
@@ -77,7 +78,7 @@ impl Store {
         let (file, suspect) = (SegmentFile::open(&self.shared.disk, partition), start_of(&chunks));
         let work = move || segment::read_page(&file, &chunks, 0, query);
         self.spawn(Lane::Read, work, move |store, result| {
-            store.on_read(ticket, partition, result.map_err(|_| suspect));
+            store.on_read(ticket, partition, if_intact(result)?.ok_or(suspect));
             Ok(())
         });
     }
@@ -87,13 +88,13 @@ impl Store {
         let footer = self.shelf.footer_of(&file);
         let work = move || {
             let footer = footer()?;
-            Ok((segment::read_page(&file, &footer.chunks, footer.ending.offset, query), footer))
+            Ok((if_intact(segment::read_page(&file, &footer.chunks, footer.ending.offset, query))?, footer))
         };
-        self.spawn(Lane::Read, work, move |store, result: Result<_, Unreadable>| {
-            let result = result.or(Err(0)).and_then(|(scanned, footer)| {
+        self.spawn(Lane::Read, work, move |store, result| {
+            let result = if_intact(result)?.ok_or(0).and_then(|(scanned, footer)| {
                 let suspect = start_of(query.remaining(&footer.chunks));
                 store.shelf.keep_footer(footer);
-                scanned.map_err(|_| suspect)
+                scanned.ok_or(suspect)
             });
             store.on_read(ticket, partition, result);
             Ok(())
@@ -110,18 +111,18 @@ impl Store {
     }
 
     /// Reports a failed read, unless the file was simply removed in the meantime.
-    pub(super) fn on_damage(&mut self, partition: PartitionId, at: u64) -> Unreadable {
+    pub(super) fn on_damage(&mut self, partition: PartitionId, at: u64) -> Unavailable {
         if self.has_sealed(partition) || self.has_log(LogId::Partition(partition)) {
             self.shared.damage.borrow_mut().note(partition, at);
         }
-        Unreadable
+        Unavailable
     }
 
     /// Asks a sealed file how many of a producer's numbers it decided: zero if it never heard of the
     /// producer. [`Event::Counted`] answers, perhaps at once.
     pub fn count_saved(&mut self, ticket: u64, partition: PartitionId, producer: ProducerId) {
         if !self.has_sealed(partition) {
-            return self.events.push_back(Event::Counted { ticket, result: Err(Unreadable) });
+            return self.events.push_back(Event::Counted { ticket, result: Err(Unavailable) });
         }
         let known =
             self.shelf.footers.get(partition).and_then(|footer| match footer.producer_piece(producer) {
@@ -139,11 +140,11 @@ impl Store {
             let file = SegmentFile::sealed(&self.shared.disk, partition);
             let footer = self.shelf.footer_of(&file);
             let work = move || {
-                let read = footer().map(|footer| (read_pieces(&file, &footer, &asked), footer));
+                let read = footer().and_then(|footer| Ok((read_pieces(&file, &footer, &asked)?, footer)));
                 (asked, read)
             };
             self.spawn(Lane::Read, work, move |store, (asked, read)| {
-                store.on_counts(partition, &asked, read);
+                store.on_counts(partition, &asked, if_intact(read)?.ok_or(Unavailable));
                 Ok(())
             });
         }
@@ -153,12 +154,12 @@ impl Store {
         &mut self,
         partition: PartitionId,
         asked: &[(u64, ProducerId)],
-        read: Result<(Pieces, Arc<Footer>), Unreadable>,
+        read: Result<(Pieces, Arc<Footer>), Unavailable>,
     ) {
         for (ticket, producer) in asked.iter().copied() {
-            let result = read.as_ref().map_err(|_| Unreadable).and_then(|(pieces, footer)| {
+            let result = read.as_ref().map_err(|_| Unavailable).and_then(|(pieces, footer)| {
                 let Some(piece) = footer.producer_piece(producer) else { return Ok(0) };
-                Ok(count_in(pieces[&piece.at].as_deref().map_err(|_| Unreadable)?, producer))
+                Ok(count_in(pieces[&piece.at].as_deref().map_err(|_| Unavailable)?, producer))
             });
             self.events.push_back(Event::Counted { ticket, result });
         }
@@ -172,7 +173,7 @@ impl Store {
                 Ok(counts) => {
                     self.shelf.counts.insert((partition, at), counts.clone(), size_of_val(&counts[..]))
                 }
-                Err(Unreadable) => _ = self.on_damage(partition, at),
+                Err(Unavailable) => _ = self.on_damage(partition, at),
             }
         }
     }
@@ -182,13 +183,15 @@ fn start_of(chunks: &[Chunk]) -> u64 {
     chunks.first().map_or(0, |chunk| chunk.region.at)
 }
 
-fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)]) -> Pieces {
+fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)]) -> Result<Pieces, Fatal> {
     let mut pieces = Pieces::new();
     for piece in asked.iter().filter_map(|(_, producer)| footer.producer_piece(*producer)) {
-        let read = || Ok(Arc::new(codec::decode(&file.read_piece(piece.at, piece.bytes)?)?));
-        pieces.entry(piece.at).or_insert_with(read);
+        if let btree_map::Entry::Vacant(unread) = pieces.entry(piece.at) {
+            let read = file.read_piece(piece.at, piece.bytes).and_then(|body| Ok(codec::decode(&body)?));
+            unread.insert(if_intact(read)?.map(Arc::new).ok_or(Unavailable));
+        }
     }
-    pieces
+    Ok(pieces)
 }
 
 fn count_in(counts: &ProducerCounts, producer: ProducerId) -> u64 {

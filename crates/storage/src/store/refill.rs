@@ -2,16 +2,23 @@
 
 use tidelog_protocol::marks;
 
+use crate::Fatal;
 use crate::content::Content;
+use crate::error::if_intact;
 use crate::segment::{Chunk, SegmentFile};
-use crate::{Entry, Unreadable};
 
-/// Reads the entries back from the chunks that were placed and not settled. If one is in none that can be
-/// read, the log is cut short before it.
-pub fn refill(content: &mut Content, placed: &[Chunk], file: &SegmentFile) -> Result<(), Unreadable> {
+/// Reads the entries back from the chunks that were placed and not settled. If one is in none that is
+/// intact, the log is cut short before it. Says whether the log is whole.
+pub fn refill(content: &mut Content, placed: &[Chunk], file: &SegmentFile) -> Result<bool, Fatal> {
     let mut image = content.image();
     let first = image.outline.settled() + 1;
-    for entry in placed.iter().flat_map(|chunk| read_exactly(chunk, file).unwrap_or_default()) {
+    let mut found = Vec::new();
+    for chunk in placed {
+        // Another chunk may lie there by now, whose pieces would pass their own checks.
+        let bytes = if_intact(file.read_region(chunk.region))?;
+        found.extend(bytes.and_then(|bytes| chunk.decode(file, &bytes).ok()).unwrap_or_default());
+    }
+    for entry in found {
         let held = entry.index.checked_sub(first).and_then(|at| image.entries.get_mut(at as usize));
         if let Some(held) = held.filter(|held| held.is_out_of_line() && held.term == entry.term) {
             marks::reached("storage: out-of-line entry refilled");
@@ -20,14 +27,8 @@ pub fn refill(content: &mut Content, placed: &[Chunk], file: &SegmentFile) -> Re
     }
     let first_lost = image.entries.iter().find(|entry| entry.is_out_of_line()).map(|entry| entry.index);
     *content = image.into();
-    let Some(first_lost) = first_lost else { return Ok(()) };
+    let Some(first_lost) = first_lost else { return Ok(true) };
     marks::reached("storage: placed chunk lost");
     content.cut_short(first_lost - 1);
-    Err(Unreadable)
-}
-
-/// Another chunk may lie there by now, whose pieces would pass their own checks.
-fn read_exactly(chunk: &Chunk, file: &SegmentFile) -> Result<Vec<Entry>, Unreadable> {
-    let bytes = file.read(chunk.region.at, chunk.region.bytes as usize)?;
-    if chunk.region.holds(&bytes) { Ok(chunk.decode(file, &bytes)?) } else { Err(Unreadable) }
+    Ok(false)
 }

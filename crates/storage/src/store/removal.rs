@@ -3,7 +3,6 @@
 use tidelog_protocol::LogId;
 
 use super::Store;
-use crate::error::WriteError;
 use crate::wal::Op;
 use crate::{FileName, Lane};
 
@@ -46,7 +45,7 @@ impl Store {
 
     pub(super) fn delete(&mut self, file: FileName) {
         let disk = self.shared.disk.clone();
-        let work = move || disk.remove(file).map_err(WriteError::from);
+        let work = move || disk.remove(file);
         self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
     }
 }

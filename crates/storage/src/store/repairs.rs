@@ -8,7 +8,7 @@ use tidelog_protocol::{Ending, LogId, PartitionId};
 
 use super::{Event, Glance, Scrubbed, Store};
 use crate::segment::{Part, Progress, Repair, SegmentFile};
-use crate::{FileName, Lane, Unreadable};
+use crate::{FileName, Lane, Unavailable};
 
 /// A step of a repair or a scrub covers about this many chunks.
 const WINDOW_CHUNKS: usize = 2;
@@ -21,7 +21,7 @@ pub enum Upkeep {
         /// As given.
         ticket: u64,
         /// The bytes, which have not been checked.
-        result: Result<Bytes, Unreadable>,
+        result: Result<Bytes, Unavailable>,
     },
     /// The answer to [`Store::advance`].
     Advanced(Box<Repair>, Progress),
@@ -35,8 +35,9 @@ impl Store {
     /// Reads part of a partition's file for another replica.
     pub fn lend(&mut self, ticket: u64, partition: PartitionId, part: Part) {
         let file = self.file_of(partition).filter(|_| part != Part::Footer || self.has_sealed(partition));
-        let work = move || part.read(&file.ok_or(Unreadable)?).map(Bytes::from);
-        self.spawn(Lane::Read, work, move |store, result| {
+        let work = move || file.map(|file| part.read(&file)).transpose();
+        self.spawn(Lane::Read, work, move |store, read| {
+            let result = read?.filter(|bytes| !bytes.is_empty()).map(Bytes::from).ok_or(Unavailable);
             store.events.push_back(Event::Upkeep(Upkeep::Lent { ticket, result }));
             Ok(())
         });
@@ -71,15 +72,16 @@ impl Store {
             return self.events.push_back(Event::Upkeep(Upkeep::Advanced(repair, Progress::Failed)));
         }
         self.counters.file_bytes += answer.as_ref().map_or(0, |answer| answer.len() as u64);
-        let work = move || (repair.step(answer.as_deref()), repair);
+        let options = self.shared.options;
+        let work = move || (repair.step(answer.as_deref(), &options), repair);
         self.spawn(Lane::Write, work, move |store, (result, mut repair)| {
-            let progress = store.unless_full(result)?.unwrap_or(Progress::Failed);
+            let progress = store.unless_full(result)?.unwrap_or(Progress::NoRoom);
             match progress {
                 Progress::Needs(Part::Bytes { at, .. }) => {
                     store.shared.damage.borrow_mut().resume_at(partition, at)
                 }
                 Progress::Finished => store.shared.damage.borrow_mut().forget(partition),
-                Progress::Needs(Part::Footer) | Progress::Paused | Progress::Failed => {}
+                Progress::Needs(Part::Footer) | Progress::Paused | Progress::NoRoom | Progress::Failed => {}
             }
             let is_installed = progress == Progress::Finished && repair.is_copy();
             if let Some(footer) = repair.footer.take_if(|_| is_installed) {

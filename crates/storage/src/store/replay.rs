@@ -1,7 +1,6 @@
 //! Rebuilding the logs from the write-ahead log, around whatever is missing from it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
 use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, marks};
@@ -10,7 +9,7 @@ use crate::basics::Basics;
 use crate::content::{Content, Image};
 use crate::segment::Chunk;
 use crate::wal::{Op, Scan, Subject};
-use crate::{Entry, Options};
+use crate::{Entry, Fatal, Options};
 
 #[derive(Default)]
 pub struct Replay {
@@ -30,7 +29,7 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn run(scan: &Scan, options: &Options) -> io::Result<Self> {
+    pub fn run(scan: &Scan, options: &Options) -> Result<Self, Fatal> {
         let mut replay = Self::default();
         for write in scan.needed().into_iter().flatten() {
             match scan.read(write)? {

@@ -62,11 +62,12 @@ impl Store {
         });
     }
 
-    /// Sets room aside for a few write-ahead files. If that fails, the next start tries again.
-    pub(super) fn keep_spare_room(&self) {
-        if !self.is_full() {
-            let _ =
-                self.shared.disk.resize(FileName::Spare, (self.shared.options.wal_bytes / 64).max(48 << 10));
+    /// Sets room aside for a few write-ahead files. If there is none, the next start tries again.
+    pub(super) fn keep_spare_room(&self) -> Result<(), Fatal> {
+        let bytes = (self.shared.options.wal_bytes / 64).max(48 << 10);
+        match (!self.is_full()).then(|| self.shared.disk.resize(FileName::Spare, bytes)) {
+            Some(Err(WriteError::Fatal(fatal))) => Err(fatal),
+            _ => Ok(()),
         }
     }
 
@@ -77,7 +78,7 @@ impl Store {
     }
 
     pub(super) fn on_space(&mut self, space: Space) {
-        let reserve = self.shared.options.reserve_bytes.min(space.total_bytes / 4);
+        let reserve = self.shared.options.reserve_of(space);
         // A margin keeps a disk that is just at the limit from going back and forth.
         let low = space.free_bytes < if self.room.low { reserve + reserve / 8 } else { reserve };
         match (self.room.low, low) {
@@ -116,7 +117,7 @@ impl Store {
         let work = move || disk.space();
         self.spawn(Lane::Read, work, move |store, space| {
             store.room.measuring = false;
-            store.on_space(space.map_err(Fatal)?);
+            store.on_space(space?);
             then(store);
             Ok(())
         });

@@ -10,7 +10,7 @@ use super::replay::Replay;
 use crate::error::WriteError;
 use crate::segment::SegmentFile;
 use crate::wal::{Manifest, Scan};
-use crate::{Disk, FileName, OpenError, Options, Snapshot};
+use crate::{Disk, Fatal, FileName, OpenError, Options, Snapshot};
 
 /// All that could be made of a folder. Logs that may have lost something are demoted, in memory so far.
 pub struct Salvage {
@@ -55,8 +55,8 @@ impl Salvage {
 
         let is_sealed = |id: &LogId| matches!(id, LogId::Partition(partition) if sealed.contains(partition));
         let superseded = replay.logs.extract_if(.., |id, _| is_sealed(id)).map(|(id, _)| id).collect();
-        let (snapshots, lost_snapshot) = load_snapshots(&**disk, &mut replay);
-        let lost_entries = refill_logs(disk, &mut replay);
+        let (snapshots, lost_snapshot) = load_snapshots(&**disk, &mut replay)?;
+        let lost_entries = refill_logs(disk, &mut replay)?;
         demote(&mut replay, scan.is_suspect());
         let lost_a_write = scan.is_suspect() || replay.last_lost.is_some();
         let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
@@ -86,10 +86,10 @@ fn set_aside(disk: &dyn Disk, sealed: BTreeSet<PartitionId>) -> Result<(), Write
 }
 
 /// Reads the snapshots that stand in for entries, and says whether one was lost along with its log.
-fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snapshot>, bool) {
+fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> Result<(BTreeMap<LogId, Snapshot>, bool), Fatal> {
     let (mut snapshots, mut lost) = (BTreeMap::new(), false);
     for (id, content) in replay.logs.iter_mut().filter(|(id, _)| !matches!(id, LogId::Partition(_))) {
-        match content.outline.snapshot.as_ref().map(|stored| stored.read(disk)) {
+        match content.outline.snapshot.as_ref().map(|stored| stored.read(disk)).transpose()? {
             Some(Some(snapshot)) => drop(snapshots.insert(*id, snapshot)),
             Some(None) => {
                 marks::reached("storage: snapshot lost");
@@ -104,23 +104,23 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> (BTreeMap<LogId, Snap
             None => {}
         }
     }
-    (snapshots, lost)
+    Ok((snapshots, lost))
 }
 
 /// Makes out-of-line entries whole, and says whether any was lost.
-fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> bool {
+fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> Result<bool, Fatal> {
     replay.placed.retain(|id, chunks| replay.logs.contains_key(id) && !chunks.is_empty());
     let mut lost = false;
     for (id, content) in &mut replay.logs {
         let placed = replay.placed.get(id).map_or(&[][..], Vec::as_slice);
         if let LogId::Partition(partition) = id
-            && refill(content, placed, &SegmentFile::open(disk, *partition)).is_err()
+            && !refill(content, placed, &SegmentFile::open(disk, *partition))?
         {
             tracing::warn!(%partition, "its newest entries are damaged; its log must catch up");
             (content.outline.demoted, lost) = (true, true);
         }
     }
-    lost
+    Ok(lost)
 }
 
 fn demote(replay: &mut Replay, all: bool) {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use tidelog_protocol::{LogId, PartitionId, marks};
 
 use super::{Event, Store, Upkeep};
+use crate::error::if_intact;
 use crate::segment::{Footer, Region, SegmentFile};
-use crate::{FileName, Lane};
+use crate::{Fatal, FileName, Lane};
 
 /// What can be told of a sealed file without reading it.
 #[derive(Clone, Copy, Debug)]
@@ -62,11 +63,11 @@ impl Store {
         let (disk, sealed) = (self.shared.disk.clone(), self.sealed.clone());
         let glance = move |partition| {
             let file = FileName::Sealed(partition);
-            Glance { partition, bytes: disk.size(file).unwrap_or(0), is_stamped: disk.is_stamped(file) }
+            Ok(Glance { partition, bytes: disk.size(file)?, is_stamped: disk.is_stamped(file) })
         };
-        let work = move || sealed.into_iter().map(glance).collect();
+        let work = move || sealed.into_iter().map(glance).collect::<Result<_, Fatal>>();
         self.spawn(Lane::Read, work, |store, glances| {
-            store.events.push_back(Event::Upkeep(Upkeep::Glanced(glances)));
+            store.events.push_back(Event::Upkeep(Upkeep::Glanced(glances?)));
             Ok(())
         });
     }
@@ -77,15 +78,15 @@ impl Store {
             return self.on_scrubbed(partition, from, Ok((Window::default(), None)));
         };
         let bytes = self.window_bytes().max(self.shared.options.least_scrub_bytes);
-        let then = move |store: &mut Self, checked| {
-            store.on_scrubbed(partition, from, checked);
+        let then = move |store: &mut Self, checked: Result<_, Fatal>| {
+            store.on_scrubbed(partition, from, checked?);
             Ok(())
         };
         if let Some(log) = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition))
         {
             let window =
                 Window::of(log.state().content.outline.chunks.iter().map(|chunk| chunk.region), from, bytes);
-            return self.spawn(Lane::Read, move || Ok((window.check(&file)?, None)), then);
+            return self.spawn(Lane::Read, move || window.check(&file, None), then);
         }
         // A footer in memory says nothing of the one on disk.
         if from == 0 {
@@ -93,8 +94,8 @@ impl Store {
         }
         let footer = self.shelf.footer_of(&file);
         let work = move || {
-            let footer = footer().or(Err(0u64))?;
-            Ok((Window::of(footer.regions(), from, bytes).check(&file)?, Some(footer)))
+            let Some(footer) = if_intact(footer())? else { return Ok(Err(0)) };
+            Window::of(footer.regions(), from, bytes).check(&file, Some(footer))
         };
         self.spawn(Lane::Read, work, then);
     }
@@ -129,14 +130,14 @@ impl Window {
         Self { regions, next_at: rest.next().map(|region| region.at) }
     }
 
-    fn check(self, file: &SegmentFile) -> Result<Self, u64> {
+    fn check(self, file: &SegmentFile, footer: Option<Arc<Footer>>) -> Result<Checked, Fatal> {
         for region in &self.regions {
-            if !file.read(region.at, region.bytes as usize).is_ok_and(|bytes| region.holds(&bytes)) {
-                return Err(region.at);
+            if if_intact(file.read_region(*region))?.is_none() {
+                return Ok(Err(region.at));
             }
             // The next round should see the disk, not the page cache.
             file.disk.evict(file.name, region.at..region.end());
         }
-        Ok(self)
+        Ok(Ok((self, footer)))
     }
 }

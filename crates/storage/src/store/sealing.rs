@@ -10,7 +10,7 @@ use super::{Event, Store};
 use crate::content::{Content, Image};
 use crate::log::{Shared, State};
 use crate::segment::{self, Closing, Footer};
-use crate::{Lane, Unreadable};
+use crate::{Lane, Unavailable};
 
 impl Store {
     /// Turns the partition's log, up to the position of its ending, into its sealed file, and then drops the
@@ -72,7 +72,7 @@ impl Store {
 
 /// Replicas have different entries after the one that ended the partition, and a chunk may have been cut
 /// among those. Such chunks go back to memory, and to the write-ahead log before the seal overwrites them.
-fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unreadable> {
+fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unavailable> {
     let Some(end) = state.sealing.as_ref().map(|closing| closing.ending.position.index) else {
         return Ok(());
     };

@@ -74,7 +74,7 @@ pub fn create(disk: &dyn Disk, number: u64, bytes: u64) -> Result<WalFile, Write
     disk.remove(name)?;
     if let Err(error) = disk.resize(name, bytes) {
         disk.remove(name)?;
-        return Err(error.into());
+        return Err(error);
     }
     disk.sync(name)?;
     disk.sync_folder()?;

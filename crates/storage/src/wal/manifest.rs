@@ -32,7 +32,7 @@ pub struct WalFile {
 impl Manifest {
     /// The newest intact copy, and whether the other is the same.
     pub fn load(disk: &dyn Disk) -> Result<Option<(Self, bool)>, OpenError> {
-        let [first, second] = COPIES.map(|copy| Self::decode(&read_or_nothing(disk, copy, 0, MAX_BYTES)?));
+        let [first, second] = COPIES.map(|copy| Self::decode(&disk.read(copy, 0, MAX_BYTES)?));
         let (first, second) = (first?, second?);
         let agree = first == second;
         Ok(first.into_iter().chain(second).max_by_key(|copy| copy.revision).map(|newest| (newest, agree)))
@@ -44,13 +44,13 @@ impl Manifest {
         bytes.resize((bytes.len() + piece::CHECKSUM_BYTES).next_multiple_of(512) - piece::CHECKSUM_BYTES, 0);
         piece::close(&mut bytes, 0, 0);
         // If only one copy is good, it must not be the one that a crash can tear.
-        let revision_of = |copy| {
-            let read = disk.read(copy, 0, MAX_BYTES).unwrap_or_default();
-            Self::decode(&read).ok().flatten().map(|manifest| manifest.revision)
-        };
-        let mut copies = COPIES;
-        copies.sort_by_cached_key(|copy| revision_of(*copy));
-        for copy in copies {
+        let mut copies = Vec::new();
+        for copy in COPIES {
+            let held = Self::decode(&disk.read(copy, 0, MAX_BYTES)?).ok().flatten();
+            copies.push((held.map(|manifest| manifest.revision), copy));
+        }
+        copies.sort_unstable();
+        for (_, copy) in copies {
             disk.resize(copy, bytes.len() as u64)?;
             disk.write(copy, 0, &bytes)?;
             disk.sync(copy)?;
@@ -68,14 +68,4 @@ impl Manifest {
             Err(_) => Ok(None),
         }
     }
-}
-
-/// Reads at start-up, where a file that is missing or has bad blocks is damage to be lived with. Any other
-/// error, such as a lack of permission, says nothing about the data and must not cost it.
-pub fn read_or_nothing(disk: &dyn Disk, file: FileName, at: u64, bytes: usize) -> std::io::Result<Vec<u8>> {
-    disk.read(file, at, bytes).or_else(|error| {
-        let is_damage = error.kind() == std::io::ErrorKind::NotFound
-            || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-        if is_damage { Ok(Vec::new()) } else { Err(error) }
-    })
 }

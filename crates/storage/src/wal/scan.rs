@@ -1,18 +1,17 @@
 //! Finding the writes again after a restart, and judging whether any that was synced is gone.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidelog_protocol::{FastMap, codec, marks};
 
-use super::manifest::{WalFile, read_or_nothing};
+use super::manifest::WalFile;
 use super::sectors::{self, Sector};
 use super::writer::Head;
 use super::{Batch, Manifest, Writer};
 use crate::disk::SECTOR_BYTES;
-use crate::{Disk, FileName, Options};
+use crate::{Disk, Fatal, FileName, Options};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -44,7 +43,7 @@ impl Extent {
 }
 
 impl Scan {
-    pub fn new(disk: Arc<dyn Disk>, files: &[WalFile]) -> io::Result<Self> {
+    pub fn new(disk: Arc<dyn Disk>, files: &[WalFile]) -> Result<Self, Fatal> {
         let mut scan = Self { disk, extents: BTreeMap::new(), last: None, suspect: false };
         for file in files {
             scan.index(*file)?;
@@ -60,7 +59,7 @@ impl Scan {
     }
 
     /// The files to scan when no manifest lists them.
-    pub fn unlisted(disk: &dyn Disk, names: &[FileName]) -> io::Result<Vec<WalFile>> {
+    pub fn unlisted(disk: &dyn Disk, names: &[FileName]) -> Result<Vec<WalFile>, Fatal> {
         let numbers =
             names.iter().filter_map(|name| if let FileName::Wal(n) = name { Some(*n) } else { None });
         numbers
@@ -84,7 +83,7 @@ impl Scan {
     }
 
     /// A write and its size on disk, if it is whole.
-    pub fn read(&self, write: u64) -> io::Result<Option<(Batch, u64)>> {
+    pub fn read(&self, write: u64) -> Result<Option<(Batch, u64)>, Fatal> {
         Ok(self.find(write)?.map(|(batch, extent)| (batch, extent.bytes() as u64)))
     }
 
@@ -105,15 +104,15 @@ impl Scan {
         ))
     }
 
-    fn index(&mut self, file: WalFile) -> io::Result<()> {
+    fn index(&mut self, file: WalFile) -> Result<(), Fatal> {
         let name = FileName::Wal(file.number);
-        if self.disk.fingerprint(name).ok() != Some(file.fingerprint) {
+        if self.disk.fingerprint(name)? != file.fingerprint {
             marks::reached("storage: write-ahead file missing or replaced");
             self.suspect = true;
         }
         for start in (0..file.bytes).step_by(READ_BYTES) {
             let wanted = READ_BYTES.min((file.bytes - start) as usize);
-            let read = read_or_nothing(&*self.disk, name, start, wanted)?;
+            let read = self.disk.read(name, start, wanted)?;
             self.suspect |= read.len() < wanted;
             for (at, sector) in (start..).step_by(SECTOR_BYTES).zip(read.as_chunks().0) {
                 let Sector::Written(label) = sectors::classify(sector) else { continue };
@@ -128,7 +127,7 @@ impl Scan {
         Ok(())
     }
 
-    fn find(&self, write: u64) -> io::Result<Option<(Batch, Extent)>> {
+    fn find(&self, write: u64) -> Result<Option<(Batch, Extent)>, Fatal> {
         for extent in self.extents.get(&write).into_iter().flatten() {
             let mut read = self.sectors(extent)?;
             let payload = sectors::gather(write, extent.sectors, &read).or_else(|| {
@@ -143,7 +142,7 @@ impl Scan {
     }
 
     /// Only the write after the last whole one can have been torn, and tearing garbles no sector.
-    fn has_lost_its_end(&self, files: &[WalFile]) -> io::Result<bool> {
+    fn has_lost_its_end(&self, files: &[WalFile]) -> Result<bool, Fatal> {
         let Some((last, extent, _)) = self.last else { return Ok(true) };
         let mut lost = self.newest_seen() > last + 1;
         for torn in self.extents.get(&(last + 1)).into_iter().flatten() {
@@ -157,12 +156,12 @@ impl Scan {
         Ok(lost)
     }
 
-    fn garbled(&self, extent: &Extent) -> io::Result<usize> {
+    fn garbled(&self, extent: &Extent) -> Result<usize, Fatal> {
         let read = self.sectors(extent)?;
         Ok(read.as_chunks().0.iter().filter(|sector| sectors::classify(sector) == Sector::Garbled).count())
     }
 
-    fn sectors(&self, extent: &Extent) -> io::Result<Vec<u8>> {
-        read_or_nothing(&*self.disk, FileName::Wal(extent.file.number), extent.at, extent.bytes())
+    fn sectors(&self, extent: &Extent) -> Result<Vec<u8>, Fatal> {
+        self.disk.read(FileName::Wal(extent.file.number), extent.at, extent.bytes())
     }
 }

@@ -10,7 +10,7 @@ use tidelog_protocol::{
     Block, BlockWriter, Digest, Ending, HashRange, KeyHash, LogPosition, Offset, Partition, PartitionId,
     Random, Record, StreamId, Timestamp,
 };
-use tidelog_storage::{Disk, Entry, Event, Options, Store, Unreadable};
+use tidelog_storage::{Disk, Entry, Event, Fatal, Options, Store, Unavailable};
 
 /// A record as a reader gets it: offset, time and value.
 pub type Seen = (Offset, Timestamp, Vec<u8>);
@@ -25,13 +25,18 @@ pub fn open(disk: &Arc<impl Disk + 'static>, options: Options, random: &mut Rand
 
 /// Runs jobs until there are none.
 pub fn settle(store: &mut Store) {
+    try_settle(store).unwrap();
+}
+
+/// The same, for a disk that may fail.
+pub fn try_settle(store: &mut Store) -> Result<(), Fatal> {
     let mut jobs = Vec::new();
     loop {
-        store.take_jobs(&mut jobs);
+        store.take_jobs(&mut jobs)?;
         if jobs.is_empty() {
-            return;
+            return Ok(());
         }
-        jobs.drain(..).for_each(|job| store.finish(job.run()).unwrap());
+        jobs.drain(..).try_for_each(|job| store.finish(job.run()))?;
     }
 }
 
@@ -112,7 +117,7 @@ pub fn read_all(
     range: HashRange,
     mut from: Offset,
     max_bytes: usize,
-) -> Result<(Vec<Seen>, Offset), Unreadable> {
+) -> Result<(Vec<Seen>, Offset), Unavailable> {
     let mut seen = Vec::new();
     loop {
         store.read(0, partition, range, from, max_bytes);

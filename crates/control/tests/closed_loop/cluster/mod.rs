@@ -36,6 +36,8 @@ pub struct Node {
     pub zone: String,
     pub up: bool,
     pub disk_full: bool,
+    /// It is not full, and yet no sealed file fits.
+    pub is_cramped: bool,
     pub slow: bool,
     pub overloaded: bool,
     pub clock_ahead_ms: u64,
@@ -106,6 +108,7 @@ impl Cluster {
             zone: format!("zone{}", n % 3),
             up: true,
             disk_full: false,
+            is_cramped: false,
             slow: false,
             overloaded: false,
             clock_ahead_ms: 0,

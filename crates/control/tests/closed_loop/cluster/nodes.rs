@@ -104,6 +104,7 @@ impl Cluster {
                 !self.copying_stalls && self.nodes.iter().any(|it| it.up && it.files.contains(&id));
             let node = &mut self.nodes[n];
             if self.map.should_hold(node.member.id, id) && !node.files.contains(&id) {
+                let has_source = has_source && !node.is_cramped;
                 if has_source { &mut node.files } else { &mut node.lacking }.insert(id);
                 self.tally.copies += usize::from(has_source);
             }
@@ -137,6 +138,7 @@ impl Cluster {
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),
+            no_room_for: node.lacking.iter().copied().filter(|_| node.is_cramped).collect(),
             unchecked: 0,
             recovering: node.recovering.clone(),
             commit_waits: Vec::new(),

@@ -1,12 +1,12 @@
 //! Files and their names, each both as they are and as they were when last synced.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::ops::Range;
 
 use rand::Rng;
 use tidelog_protocol::Random;
 
+use crate::WriteError;
 use crate::disk::{FileName, SECTOR_BYTES};
 
 pub type Inode = u64;
@@ -22,6 +22,7 @@ pub struct Folder {
     pub copies: u64,
     pub capacity_bytes: Option<u64>,
     pub syncs_fail: bool,
+    pub unreadable: Option<FileName>,
     pub changes_until_outage: Option<u64>,
 }
 
@@ -43,26 +44,31 @@ pub struct File {
 }
 
 impl Folder {
-    pub fn inode(&self, name: FileName) -> io::Result<Inode> {
-        self.names.get(&name).copied().ok_or_else(|| io::ErrorKind::NotFound.into())
+    pub fn inode(&self, name: FileName) -> Option<Inode> {
+        self.names.get(&name).copied()
     }
 
-    pub fn file(&mut self, name: FileName) -> io::Result<&mut File> {
+    pub fn file(&mut self, name: FileName) -> Option<&mut File> {
         let inode = self.inode(name)?;
-        Ok(self.files.entry(inode).or_default())
+        Some(self.files.entry(inode).or_default())
     }
 
-    /// The file, made if need be, and at least this long.
-    pub fn grow(&mut self, name: FileName, len: usize) -> io::Result<&mut File> {
+    /// The file, made if need be.
+    pub fn create(&mut self, name: FileName) -> &mut File {
         if !self.names.contains_key(&name) {
             self.next_inode += 1;
             self.link(Link { inode: self.next_inode, from: None, to: Some(name) });
         }
-        let growth = len.saturating_sub(self.file(name)?.bytes.len());
+        self.files.entry(self.names[&name]).or_default()
+    }
+
+    /// The file, made if need be, and at least this long.
+    pub fn grow(&mut self, name: FileName, len: usize) -> Result<&mut File, WriteError> {
+        let growth = len.saturating_sub(self.create(name).bytes.len());
         if growth > 0 && self.capacity_bytes.is_some_and(|limit| self.used_bytes() + growth as u64 > limit) {
-            return Err(io::ErrorKind::StorageFull.into());
+            return Err(WriteError::Full);
         }
-        let file = self.file(name)?;
+        let file = self.create(name);
         file.bytes.resize(file.bytes.len() + growth, 0);
         Ok(file)
     }

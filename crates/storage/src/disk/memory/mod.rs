@@ -11,7 +11,7 @@ use tidelog_protocol::Random;
 
 use self::folder::{File, Folder, Link};
 use super::{Disk, FileName, SECTOR_BYTES, Space};
-use crate::Fatal;
+use crate::{Fatal, WriteError};
 
 /// A data folder for tests and simulations. A clone is a block-level image: nothing tells it from the
 /// original.
@@ -63,6 +63,11 @@ impl MemoryDisk {
         self.folder().syncs_fail = true;
     }
 
+    /// Makes every read of one file fail, as a lack of permission would, until this is called again.
+    pub fn fail_reads_of(&self, file: Option<FileName>) {
+        self.folder().unreadable = file;
+    }
+
     /// Lets this many more changes and syncs through and fails the rest until the next crash, which can
     /// thereby fall in the middle of a job.
     pub fn fail_after(&self, changes: u64) {
@@ -76,7 +81,7 @@ impl MemoryDisk {
 
     /// Changes a file behind its owner's back, durably.
     pub fn tamper(&self, name: FileName, change: impl FnOnce(&mut Vec<u8>)) {
-        if let Ok(file) = self.folder().file(name) {
+        if let Some(file) = self.folder().file(name) {
             change(&mut file.bytes);
             file.is_stamped = false;
             file.sync();
@@ -113,18 +118,22 @@ impl MemoryDisk {
     }
 
     /// The folder, if it still has power.
-    fn folder_to_change(&self) -> io::Result<MutexGuard<'_, Folder>> {
+    fn folder_to_change(&self) -> Result<MutexGuard<'_, Folder>, Fatal> {
         let mut folder = self.folder();
         if let Some(left) = &mut folder.changes_until_outage {
-            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated loss of power"))?;
+            *left = left.checked_sub(1).ok_or_else(|| simulated("change", "loss of power"))?;
         }
         Ok(folder)
     }
 
     fn folder_to_sync(&self) -> Result<MutexGuard<'_, Folder>, Fatal> {
-        let folder = self.folder_to_change().map_err(Fatal)?;
-        if folder.syncs_fail { Err(Fatal(io::Error::other("simulated failure to sync"))) } else { Ok(folder) }
+        let folder = self.folder_to_change()?;
+        if folder.syncs_fail { Err(simulated("sync", "failure")) } else { Ok(folder) }
     }
+}
+
+fn simulated(action: &'static str, fault: &str) -> Fatal {
+    Fatal::new(action, "the data folder", io::Error::other(format!("simulated {fault}")))
 }
 
 impl Clone for MemoryDisk {
@@ -134,36 +143,39 @@ impl Clone for MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn list(&self) -> io::Result<Vec<FileName>> {
+    fn list(&self) -> Result<Vec<FileName>, Fatal> {
         Ok(self.folder().names.keys().copied().collect())
     }
 
-    fn size(&self, name: FileName) -> io::Result<u64> {
-        Ok(self.folder().file(name)?.bytes.len() as u64)
+    fn size(&self, name: FileName) -> Result<u64, Fatal> {
+        Ok(self.folder().file(name).map_or(0, |file| file.bytes.len() as u64))
     }
 
-    fn fingerprint(&self, name: FileName) -> io::Result<u64> {
+    fn fingerprint(&self, name: FileName) -> Result<u64, Fatal> {
         let folder = self.folder();
-        Ok(folder.inode(name)? ^ (folder.copies << 40))
+        Ok(folder.inode(name).map_or(u64::MAX, |inode| inode ^ (folder.copies << 40)))
     }
 
     fn stamp(&self, name: FileName) {
-        if let Ok(file) = self.folder().file(name) {
+        if let Some(file) = self.folder().file(name) {
             file.is_stamped = true;
         }
     }
 
     fn is_stamped(&self, name: FileName) -> bool {
-        self.folder().file(name).is_ok_and(|file| file.is_stamped)
+        self.folder().file(name).is_some_and(|file| file.is_stamped)
     }
 
-    fn read(&self, name: FileName, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
+    fn read(&self, name: FileName, at: u64, bytes: usize) -> Result<Vec<u8>, Fatal> {
         let mut folder = self.folder();
-        let rest = folder.file(name)?.bytes.get(at as usize..).unwrap_or_default();
+        if folder.unreadable == Some(name) {
+            return Err(Fatal::new("read", name.to_string(), io::ErrorKind::PermissionDenied.into()));
+        }
+        let rest = folder.file(name).and_then(|file| file.bytes.get(at as usize..)).unwrap_or_default();
         Ok(rest[..bytes.min(rest.len())].to_vec())
     }
 
-    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> Result<(), WriteError> {
         let range = at as usize..at as usize + bytes.len();
         let mut folder = self.folder_to_change()?;
         let file = folder.grow(name, range.end)?;
@@ -172,7 +184,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn resize(&self, name: FileName, bytes: u64) -> io::Result<()> {
+    fn resize(&self, name: FileName, bytes: u64) -> Result<(), WriteError> {
         let mut folder = self.folder_to_change()?;
         let file = folder.grow(name, bytes as usize)?;
         file.unsync(bytes as usize..file.bytes.len());
@@ -181,20 +193,22 @@ impl Disk for MemoryDisk {
     }
 
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
-        self.folder_to_sync()?.grow(name, 0).map_err(Fatal)?.sync();
+        self.folder_to_sync()?.create(name).sync();
         Ok(())
     }
 
-    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+    fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError> {
         let mut folder = self.folder_to_change()?;
-        let inode = folder.inode(from)?;
+        let inode = folder
+            .inode(from)
+            .ok_or_else(|| Fatal::new("rename", from.to_string(), io::ErrorKind::NotFound.into()))?;
         folder.link(Link { inode, from: Some(from), to: Some(to) });
         Ok(())
     }
 
-    fn remove(&self, name: FileName) -> io::Result<()> {
+    fn remove(&self, name: FileName) -> Result<(), WriteError> {
         let mut folder = self.folder_to_change()?;
-        if let Ok(inode) = folder.inode(name) {
+        if let Some(inode) = folder.inode(name) {
             folder.link(Link { inode, from: Some(name), to: None });
         }
         Ok(())
@@ -205,7 +219,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn space(&self) -> io::Result<Space> {
+    fn space(&self) -> Result<Space, Fatal> {
         let folder = self.folder();
         Ok(match folder.capacity_bytes {
             Some(total_bytes) => {
