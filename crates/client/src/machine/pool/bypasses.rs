@@ -73,7 +73,7 @@ impl Bypasses {
         self.put(now, partition, self.place_of_conn(conn));
     }
 
-    /// A lane of this partition has got nowhere `since` then.
+    /// A queue of this partition has got nowhere `since` then.
     pub fn complain(&mut self, now: Instant, partition: PartitionId, since: Instant) {
         let came_at = self.open.iter().find_map(|it| it.partitions.get(&partition));
         if came_at.is_some_and(|at| now - since.max(*at) >= PATIENCE) {

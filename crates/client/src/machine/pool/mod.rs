@@ -1,25 +1,25 @@
 //! Any number of producers, sharing one connection.
 //!
-//! A record goes to its [producer], which gives it to the [lane] for its partition, or holds it while its
-//! key is in doubt at another. Each turn [sends](sending) what all the lanes have waiting, and
+//! A record goes to its [producer], which gives it to the [queue] for its partition, or holds it while its
+//! key is in doubt at another. Each turn [sends](sending) what all the queues have waiting, and
 //! [acks] settle the records or send them on to a sealed partition's children.
 //!
 //! Producers share nothing that they know. Each has its own sessions and its own routes, and after the
 //! first look-up of its stream it learns only from its own acks.
 
 mod acks;
+mod breakers;
 mod bypasses;
 mod direct;
-mod holdups;
-mod lane;
-mod lanes;
+mod flow;
 mod pending;
 mod producer;
 mod producers;
+mod queue;
+mod queues;
 mod routes;
 mod sending;
 mod sessions;
-mod throttle;
 
 use std::time::Duration;
 
@@ -31,16 +31,16 @@ use super::{Answer, EntryNode};
 use crate::{Outcome, Reason, Write};
 use bypasses::Bypasses;
 use direct::Direct;
-use lanes::Lanes;
+use flow::Flow;
 use pending::Buffer;
 use producer::Standing;
 pub use producers::ProducerHandle;
 use producers::Producers;
+use queues::Queues;
 use routes::{RouteMap, Target};
-use throttle::Throttle;
 
-/// Finding the records whose deadline has passed takes a look at all of them, so it is not done oftener.
-const DEADLINE_GRAIN: Duration = Duration::from_millis(20);
+/// Finding what is overdue takes a look at everything, so it is not done oftener.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How records reach a partition's leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,14 +97,13 @@ pub struct Pool<T = u64> {
     direct: Direct,
     bypasses: Bypasses,
     producers: Producers<T>,
-    lanes: Lanes<T>,
+    queues: Queues<T>,
     buffer: Buffer<T>,
-    /// With this much in flight, more would only queue in the nodes. Here it makes larger batches instead.
-    window_bytes: usize,
-    throttle: Throttle,
+    flow: Flow,
     latest_routes: RouteMap,
-    /// No record's deadline is much before this.
+    /// No record's deadline is before this.
     next_deadline: Instant,
+    may_sweep_at: Instant,
     stats: PoolStats,
 }
 
@@ -119,12 +118,12 @@ impl<T> Pool<T> {
             direct: Direct::new(options.routing),
             bypasses: Bypasses::default(),
             producers: Producers::new(),
-            lanes: Lanes::new(),
+            queues: Queues::new(),
             buffer: Buffer::new(options.buffer_bytes),
-            window_bytes: options.buffer_bytes / 6,
-            throttle: Throttle::new(),
+            flow: Flow::new(options.buffer_bytes),
             latest_routes: RouteMap::default(),
             next_deadline: Instant::NEVER,
+            may_sweep_at: Instant(0),
             stats: PoolStats::default(),
         }
     }
@@ -170,7 +169,7 @@ impl<T> Pool<T> {
         let function = producer.target().map(|target| target.hash).unwrap_or_default();
         let record = self.buffer.admit(now, token, write, function);
         self.next_deadline = self.next_deadline.min(record.deadline);
-        producer.place(now, record, &mut self.lanes, self.entry_node.random());
+        producer.place(now, record, &mut self.queues, self.entry_node.random());
         Ok(())
     }
 
@@ -192,7 +191,7 @@ impl<T> Pool<T> {
     /// Makes the producer lose all that it knows, as a restart would. Its records are answered with
     /// [`Reason::Stopped`], and those in doubt are in no order with its later ones.
     pub fn reset(&mut self, producer: ProducerHandle) {
-        self.producers[producer].abandon(&Reason::Stopped, &mut self.lanes, &mut self.buffer);
+        self.producers[producer].abandon(&Reason::Stopped, &mut self.queues, &mut self.buffer);
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.entry_node);
         }
@@ -245,14 +244,26 @@ impl<T> Pool<T> {
         }
     }
 
+    fn sweep_due(&self) -> Instant {
+        self.next_deadline.min(self.queues.first_due()).max(self.may_sweep_at)
+    }
+
+    fn sweep(&mut self, now: Instant, net: &mut dyn Network) {
+        self.may_sweep_at = now + SWEEP_INTERVAL;
+        if self.next_deadline <= now {
+            self.expire(now);
+        }
+        self.time_out_queues(now, net);
+    }
+
     fn expire(&mut self, now: Instant) {
         let mut next = Instant::NEVER;
         for handle in self.producers.with_records() {
             let producer = &mut self.producers[handle];
-            next = next.min(producer.expire(now, &mut self.lanes, &mut self.buffer));
+            next = next.min(producer.expire(now, &mut self.queues, &mut self.buffer));
             self.producers.mark_for_reroute(handle);
         }
-        self.next_deadline = next.max(now + DEADLINE_GRAIN);
+        self.next_deadline = next;
     }
 }
 
@@ -263,7 +274,7 @@ impl<T> Endpoint for Pool<T> {
             self.on_denied(why);
         }
         if self.bypasses.heard(conn) {
-            self.lanes.probe_all();
+            self.queues.probe_all();
         }
         if let Some(NodeFrame::Ack(ack)) = self.entry_node.receive(now.instant, conn, frame, net) {
             self.on_ack(now.instant, conn, ack, net);
@@ -273,7 +284,7 @@ impl<T> Endpoint for Pool<T> {
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.entry_node.on_closed(now, conn, net);
         if self.direct.quarantine(now.instant, conn, net) || self.bypasses.on_closed(conn) {
-            self.lanes.probe_all();
+            self.queues.probe_all();
         }
     }
 
@@ -284,29 +295,28 @@ impl<T> Endpoint for Pool<T> {
                 None => self.direct.on_answer(now, call, answer, net),
             }
         }
-        if self.next_deadline <= now {
-            self.expire(now);
+        if self.sweep_due() <= now {
+            self.sweep(now, net);
         }
         while let Some(producer) = self.producers.next_to_reroute() {
-            self.producers[producer].reroute(now, &mut self.lanes, self.entry_node.random());
+            self.producers[producer].reroute(now, &mut self.queues, self.entry_node.random());
             self.producers.remove_if_finished(producer);
         }
-        self.time_out_lanes(now, net);
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
-        let only_lingers = now < self.send_at && self.lanes.flowing_lanes() == 0;
-        let is_waiting = !self.lanes.is_empty() && !only_lingers;
+        let only_lingers = now < self.send_at && self.queues.flowing_bytes() == 0;
+        let is_waiting = !self.queues.is_empty() && !only_lingers;
         let (bypasses_due, has_lost_one) = self.bypasses.tend(now, is_waiting, net);
         if has_lost_one {
-            self.lanes.probe_all();
+            self.queues.probe_all();
         }
         let mut wake = self.entry_node.tend(now, is_waiting, net).min(bypasses_due);
         if let Some(conn) = self.entry_node.proven_conn() {
             if self.sent_on.replace(conn) != Some(conn) {
-                self.lanes.probe_all();
+                self.queues.probe_all();
                 self.send_at = now;
             }
             wake = wake.min(self.send_when_due(now, conn, net));
         }
-        wake.min(self.lanes.next_alarm()).min(self.next_deadline)
+        wake.min(self.sweep_due())
     }
 }

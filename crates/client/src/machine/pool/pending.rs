@@ -6,7 +6,7 @@ use tidelog_protocol::{HashFunction, Instant, KeyHash, Record};
 
 use crate::{Outcome, Reason, Write};
 
-/// What a record costs beyond its key and value: its bookkeeping, and often a lane of its own.
+/// What a record costs beyond its key and value: its bookkeeping, and often a queue of its own.
 const OVERHEAD_BYTES: usize = 128;
 /// The most that encoding adds to a key and a value.
 const ENCODING_BYTES: usize = 24;

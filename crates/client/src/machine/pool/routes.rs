@@ -5,11 +5,6 @@ use std::sync::Arc;
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{HashFunction, KeyHash, PartitionId, RangeMap, Stream, StreamId};
 
-/// What a producer may have in flight to one partition. With few partitions it is more, up to this many
-/// times as much, or else a long round trip would cap the producer far below what its pool allows.
-const WINDOW_BYTES: usize = 1 << 20;
-const FEWEST_WINDOWS: usize = 4;
-
 /// The newest partition heard of for each hash. Producers that happen to know the same share one copy,
 /// since 50,000 maps of 256 partitions would be most of a pool's memory.
 pub(super) type RouteMap = Arc<RangeMap<PartitionId>>;
@@ -20,20 +15,12 @@ pub(super) struct Target {
     pub stream: StreamId,
     pub hash: HashFunction,
     pub epoch: u64,
-    /// For each of the producer's lanes.
-    pub window_bytes: usize,
     map: RouteMap,
 }
 
 impl Target {
     pub fn new(stream: &Stream, routes: &Routes, latest: &mut RouteMap) -> Self {
-        let mut target = Self {
-            stream: stream.id,
-            hash: stream.hash,
-            epoch: 0,
-            window_bytes: WINDOW_BYTES,
-            map: RouteMap::default(),
-        };
+        let mut target = Self { stream: stream.id, hash: stream.hash, epoch: 0, map: RouteMap::default() };
         target.learn(routes, latest);
         target
     }
@@ -60,7 +47,6 @@ impl Target {
                 *latest = Arc::new(RangeMap::clone(&self.map));
             }
             self.map = latest.clone();
-            self.window_bytes = WINDOW_BYTES * FEWEST_WINDOWS / self.map.iter().take(FEWEST_WINDOWS).count();
         }
         superseded
     }

@@ -7,17 +7,15 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Batch, ClientFrame, Session};
 use tidelog_protocol::{FastMap, Instant};
 
-use super::Pool;
-use super::lane::{Cargo, Tag};
+use super::queue::{Cargo, Slot};
+use super::{Pool, SWEEP_INTERVAL};
 
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const FRAME_BYTES: usize = 256 << 10;
 /// About what a batch takes beside its records.
 const BATCH_HEADER_BYTES: usize = 32;
-/// Behind more than this, records wait in their lanes, where they can still be rerouted or refused.
+/// Behind more than this, records wait in their queues, where they can still be rerouted or refused.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
-/// How soon to look again at a connection that was too far behind to be written to.
-const BACKLOG_POLL: Duration = Duration::from_millis(5);
 
 /// A pool that lingers this long has one frame in flight at a time, and can wait for all of its acks.
 const LONG_LINGER: Duration = Duration::from_millis(50);
@@ -45,17 +43,17 @@ impl<T> Pool<T> {
         entry_node: ConnId,
         net: &mut dyn Network,
     ) -> Instant {
-        if !self.lanes.any_ready() {
+        if !self.queues.any_ready() {
             return Instant::NEVER;
         }
         if now < self.send_at {
             return self.send_at;
         }
         if !self.send_ready(now, entry_node, net) {
-            return now + BACKLOG_POLL;
+            return now + SWEEP_INTERVAL;
         }
         // Any that are left wait for the window, which opens only with an ack or a timeout.
-        if !self.lanes.any_ready() {
+        if !self.queues.any_ready() {
             self.send_at = now + self.linger;
         }
         Instant::NEVER
@@ -66,8 +64,8 @@ impl<T> Pool<T> {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
         let mut has_room = net.backlog(entry_node) < MAX_BACKLOG_BYTES;
-        while has_room && let Some(tag) = self.lanes.next_ready(self.window_bytes, self.throttle.lanes()) {
-            let batch = self.next_batch(now, tag, &mut scratch);
+        while has_room && let Some(slot) = self.queues.next_ready(self.flow.window_bytes()) {
+            let batch = self.next_batch(now, slot, &mut scratch);
             let partition = batch.session.partition;
             let conn =
                 self.direct.conn(partition).or_else(|| self.bypasses.conn(partition)).unwrap_or(entry_node);
@@ -90,39 +88,36 @@ impl<T> Pool<T> {
         has_room
     }
 
-    fn next_batch(&mut self, now: Instant, tag: Tag, scratch: &mut BytesMut) -> Batch {
-        let lane = &mut self.lanes[tag];
-        let target = self.producers[lane.owner].target().expect("only a producer with a stream has lanes");
-        let session = Session { tag, partition: lane.partition, producer: lane.id };
-        let Cargo { first_seq, fresh, records } = lane.next_batch(now, scratch, self.entry_node.random());
+    fn next_batch(&mut self, now: Instant, slot: Slot, scratch: &mut BytesMut) -> Batch {
+        let queue = &mut self.queues[slot];
+        let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
+        let session = Session { tag: slot, partition: queue.partition, producer: queue.id };
+        let Cargo { first_seq, fresh, records } = queue.next_batch(now, scratch, self.entry_node.random());
         let batch = Batch { session, stream: target.stream, epoch: target.epoch, first_seq, fresh, records };
-        self.lanes.schedule(tag);
+        self.queues.schedule(slot);
         batch
     }
 
-    /// Has every lane whose ack is overdue, or whose pause is over, send a probe.
-    pub(super) fn time_out_lanes(&mut self, now: Instant, net: &mut dyn Network) {
-        while let Some(tag) = self.lanes.next_due(now) {
-            let lane = &mut self.lanes[tag];
-            if lane.waited(now).is_some_and(|waited| self.throttle.excuses(now, waited)) {
-                lane.wait_on(now);
-                if self.throttle.has_time_to_spare(now) {
-                    lane.stop_gathering();
-                }
-                self.lanes.schedule(tag);
+    /// Has every queue whose ack is overdue, or whose pause is over, send a probe.
+    pub(super) fn time_out_queues(&mut self, now: Instant, net: &mut dyn Network) {
+        for slot in self.queues.take_due(now) {
+            let queue = &mut self.queues[slot];
+            if queue.waited(now).is_some_and(|waited| waited < self.flow.ack_timeout(now)) {
+                queue.wait_on(now);
+                self.queues.schedule(slot);
                 continue;
             }
-            if lane.time_out(self.entry_node.random()) {
+            if queue.time_out(self.entry_node.random()) {
                 self.stats.timeouts += 1;
-                if let Some(conn) = self.direct.conn(lane.partition) {
+                if let Some(conn) = self.direct.conn(queue.partition) {
                     self.direct.quarantine(now, conn, net);
                 }
             }
             self.send_at = now;
-            self.bypasses.complain(now, lane.partition, lane.stalled_since());
-            self.entry_node.complain(now, lane.stalled_since(), net);
-            self.lanes.hold_up(tag);
-            self.lanes.schedule(tag);
+            self.bypasses.complain(now, queue.partition, queue.stalled_since());
+            self.entry_node.complain(now, queue.stalled_since(), net);
+            self.queues.open_breaker(slot);
+            self.queues.schedule(slot);
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use tidelog_protocol::{PartitionId, ProducerId};
 
-use super::lane::Tag;
+use super::queue::Slot;
 
 /// Sessions are added a few at a time rather than by doubling, which would waste a third of the memory.
 const GROWTH: usize = 8;
@@ -15,7 +15,7 @@ pub(super) struct Sessions {
     /// In order of partition.
     resting: Vec<Resting>,
     /// In order of partition.
-    active: Vec<(PartitionId, Tag)>,
+    active: Vec<(PartitionId, Slot)>,
 }
 
 #[derive(Debug)]
@@ -26,17 +26,17 @@ struct Resting {
 }
 
 impl Sessions {
-    /// The lanes of the sessions that have records.
-    pub fn tags(&self) -> impl Iterator<Item = Tag> {
-        self.active.iter().map(|(_, tag)| *tag)
+    /// The queues of the sessions that have records.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.active.iter().map(|(_, slot)| *slot)
     }
 
-    /// The lane for `partition`. If there is none, `open` makes it, from the resting session if any.
+    /// The queue for `partition`. If there is none, `open` makes it, from the resting session if any.
     pub fn activate(
         &mut self,
         partition: PartitionId,
-        open: impl FnOnce(Option<(ProducerId, u64)>) -> Tag,
-    ) -> Tag {
+        open: impl FnOnce(Option<(ProducerId, u64)>) -> Slot,
+    ) -> Slot {
         let at = self.find_active(partition).unwrap_or_else(|at| {
             let resting = self.find_resting(partition).ok().map(|at| &self.resting[at]);
             self.active.insert(at, (partition, open(resting.map(|it| (it.id, it.next_seq)))));
@@ -45,7 +45,7 @@ impl Sessions {
         self.active[at].1
     }
 
-    /// The lane has gone, and the session will go on from `next_seq`.
+    /// The queue has gone, and the session will go on from `next_seq`.
     pub fn rest(&mut self, partition: PartitionId, id: ProducerId, next_seq: u64) {
         self.active.retain(|(active, _)| *active != partition);
         let resting = Resting { partition, id, next_seq };
@@ -60,14 +60,14 @@ impl Sessions {
         }
     }
 
-    /// The lane has gone, and the session is over.
+    /// The queue has gone, and the session is over.
     pub fn forget(&mut self, partition: PartitionId) {
         self.active.retain(|(active, _)| *active != partition);
         self.supersede(partition);
     }
 
-    /// Forgets the session if it is at rest, and otherwise gives its lane.
-    pub fn supersede(&mut self, partition: PartitionId) -> Option<Tag> {
+    /// Forgets the session if it is at rest, and otherwise gives its queue.
+    pub fn supersede(&mut self, partition: PartitionId) -> Option<Slot> {
         if let Ok(at) = self.find_resting(partition) {
             self.resting.remove(at);
         }

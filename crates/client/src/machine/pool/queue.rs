@@ -1,4 +1,4 @@
-//! A session while it has records: numbering, the window, and what each ack proves.
+//! A session while it has records: numbering, timeouts, and what each ack proves.
 //!
 //! ```text
 //!            next_seq
@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
 use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, marks};
 
@@ -22,22 +23,16 @@ use super::pending::{Buffer, Pending};
 use crate::machine::Backoff;
 use crate::{Outcome, Reason};
 
-/// A lane's slot in its pool. It travels as `Session::tag`, so an ack finds its lane without a search.
-pub(super) type Tag = u32;
+/// A queue's place in its pool. It travels as `Session::tag`, so an ack finds its queue without a search.
+pub(super) type Slot = u32;
 
-const MIN_WINDOW_BYTES: usize = 8 << 10;
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// The time allowed for an ack, on top of the backoff, before a probe is sent.
-const ACK_WITHIN: Duration = Duration::from_millis(250);
-/// A busy partition is no reason to leave an entry node. But an entry node whose own queues are stuck says "busy" too.
-const BUSY_GRACE: Duration = Duration::from_millis(1500);
-
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
 
 /// One producer's records for one partition.
 #[derive(Debug)]
-pub(super) struct Lane<T> {
+pub(super) struct Queue<T> {
     pub owner: ProducerHandle,
     pub partition: PartitionId,
     pub id: ProducerId,
@@ -45,23 +40,19 @@ pub(super) struct Lane<T> {
     pub superseded: bool,
     /// The number of the first record in the queue. All below it are decided.
     next_seq: u64,
-    queue: VecDeque<Pending<T>>,
+    records: VecDeque<Pending<T>>,
     cursor: usize,
     numbered: usize,
     /// No number from here on has been sent twice.
     resent_below: u64,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
-    /// Where its last two batches that were not full ended. A third waits for the older one's ack, so
-    /// batches grow with the load.
-    small_batch_ends: [u64; 2],
     in_flight_bytes: usize,
-    window_bytes: usize,
-    /// The window of a lane that has not been told to slow down.
-    full_window_bytes: usize,
-    /// Its entry node has found no leader since it last got an ack, or was told to slow down.
+    /// It has met a full queue since it last got an ack.
+    was_busy: bool,
+    /// Its last attempt found no leader.
     is_leaderless: bool,
-    pace: Pace,
+    state: State,
     backoff: Backoff,
     /// When a pause ends, or an ack is overdue.
     due: Instant,
@@ -71,13 +62,13 @@ pub(super) struct Lane<T> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Pace {
+enum State {
     Flowing,
     Paused,
     OwesProbe,
 }
 
-/// A lane's part of a batch.
+/// A queue's part of a batch.
 pub(super) struct Cargo {
     pub first_seq: u64,
     pub fresh: bool,
@@ -104,14 +95,13 @@ impl Placement<'_> {
     }
 }
 
-impl<T> Lane<T> {
+impl<T> Queue<T> {
     pub fn new(
         now: Instant,
         owner: ProducerHandle,
         partition: PartitionId,
         id: ProducerId,
         next_seq: u64,
-        window_bytes: usize,
     ) -> Self {
         Self {
             owner,
@@ -119,17 +109,15 @@ impl<T> Lane<T> {
             id,
             superseded: false,
             next_seq,
-            queue: VecDeque::with_capacity(1),
+            records: VecDeque::with_capacity(1),
             cursor: 0,
             numbered: 0,
             resent_below: 0,
             rewound_to: None,
-            small_batch_ends: [0; 2],
             in_flight_bytes: 0,
-            window_bytes,
-            full_window_bytes: window_bytes,
+            was_busy: false,
             is_leaderless: false,
-            pace: Pace::Flowing,
+            state: State::Flowing,
             backoff: Backoff::default(),
             due: Instant::NEVER,
             progress_at: now,
@@ -138,20 +126,20 @@ impl<T> Lane<T> {
     }
 
     pub fn push(&mut self, record: Pending<T>) {
-        self.queue.push_back(record);
+        self.records.push_back(record);
     }
 
     pub fn records(&self) -> impl Iterator<Item = &Pending<T>> {
-        self.queue.iter()
+        self.records.iter()
     }
 
     /// Every record, and whether it has been sent.
     pub fn into_records(self) -> impl Iterator<Item = (Pending<T>, bool)> {
-        self.queue.into_iter().enumerate().map(move |(at, record)| (record, at < self.numbered))
+        self.records.into_iter().enumerate().map(move |(at, record)| (record, at < self.numbered))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.records.is_empty()
     }
 
     /// Whether any of its records has been sent, and so may be stored.
@@ -167,37 +155,29 @@ impl<T> Lane<T> {
         self.due
     }
 
-    /// Since when it has had cause to blame the entry node.
+    /// Since when it has had cause to blame the entry node. A busy partition is none, but an entry node whose own
+    /// queues are stuck says "busy" too.
     pub fn stalled_since(&self) -> Instant {
-        if self.is_slowed_down() && !self.is_leaderless {
-            self.progress_at + BUSY_GRACE
+        if self.was_busy && !self.is_leaderless {
+            self.progress_at + CONNECT_TIMEOUT
         } else {
             self.progress_at
         }
     }
 
-    fn is_slowed_down(&self) -> bool {
-        self.window_bytes < self.full_window_bytes
-    }
-
     /// How long it has waited for an ack, if that is what it is doing.
     pub fn waited(&self, now: Instant) -> Option<Duration> {
-        (self.cursor > 0 && self.pace != Pace::Paused).then(|| now - self.waiting_since)
+        (self.cursor > 0 && self.state != State::Paused).then(|| now - self.waiting_since)
     }
 
     /// Gives an overdue ack more time.
     pub fn wait_on(&mut self, now: Instant) {
-        self.due = now + ACK_WITHIN;
+        self.due = now + ACK_TIMEOUT;
     }
 
-    /// Lets one more small batch go without waiting for an ack.
-    pub fn stop_gathering(&mut self) {
-        self.small_batch_ends[0] = 0;
-    }
-
-    /// What it has in flight, unless it is in trouble. Then it must not take up the other lanes' room.
+    /// What it has in flight, unless it is in trouble. Then it must not take up the other queues' room.
     pub fn flowing_bytes(&self) -> usize {
-        if self.pace != Pace::Paused && self.backoff.failures() < FAILURES_OF_TROUBLE {
+        if self.state != State::Paused && self.backoff.failures() < FAILURES_OF_TROUBLE {
             self.in_flight_bytes
         } else {
             0
@@ -206,19 +186,14 @@ impl<T> Lane<T> {
 
     /// With nothing in flight there is nothing to ask about, and its next batch takes its turn like any other.
     pub fn owes_probe(&self) -> bool {
-        self.pace == Pace::OwesProbe && self.cursor > 0
+        self.state == State::OwesProbe && self.cursor > 0
     }
 
     pub fn wants_to_send(&self) -> bool {
-        match self.pace {
-            Pace::Flowing => {
-                let gathers = self.cursor == self.numbered
-                    && self.cursor > 0
-                    && self.small_batch_ends[0] > self.next_seq;
-                self.cursor < self.queue.len() && self.in_flight_bytes < self.window_bytes && !gathers
-            }
-            Pace::Paused => false,
-            Pace::OwesProbe => true,
+        match self.state {
+            State::Flowing => self.cursor < self.records.len(),
+            State::Paused => false,
+            State::OwesProbe => true,
         }
     }
 
@@ -238,16 +213,15 @@ impl<T> Lane<T> {
             self.load(scratch);
         }
         if self.due == Instant::NEVER {
-            self.due = now + ACK_WITHIN + self.backoff.clone().next(random);
+            self.due = now + ACK_TIMEOUT + self.backoff.clone().next(random);
         }
-        self.pace = Pace::Flowing;
+        self.state = State::Flowing;
         Cargo { first_seq, fresh, records: scratch.split().freeze() }
     }
 
     fn load(&mut self, batch: &mut BytesMut) {
         let is_resend = self.cursor < self.numbered;
-        while let Some(record) = self.queue.get(self.cursor)
-            && self.in_flight_bytes < self.window_bytes
+        while let Some(record) = self.records.get(self.cursor)
             && batch.len() < MAX_BATCH_BYTES
         {
             batch.extend_from_slice(record.encoded());
@@ -259,30 +233,26 @@ impl<T> Lane<T> {
             self.resent_below = self.resent_below.max(self.next_seq + self.cursor.min(self.numbered) as u64);
         }
         self.numbered = self.numbered.max(self.cursor);
-        if batch.len() < MAX_BATCH_BYTES {
-            self.small_batch_ends = [self.small_batch_ends[1], self.next_seq + self.cursor as u64];
-        }
     }
 
     /// Settles every number below `next_seq`.
     pub fn decide(&mut self, now: Instant, next_seq: u64, placement: &Placement<'_>, buffer: &mut Buffer<T>) {
         let count = next_seq.saturating_sub(self.next_seq).min(self.numbered as u64);
         for _ in 0..count {
-            let Some(record) = self.queue.pop_front() else { break };
+            let Some(record) = self.records.pop_front() else { break };
             if self.cursor > 0 {
                 self.cursor -= 1;
                 self.in_flight_bytes -= record.weight;
             }
-            self.window_bytes = self.full_window_bytes.min(self.window_bytes + record.weight / 4);
             let place = placement.of(self.next_seq);
             (self.next_seq, self.numbered) = (self.next_seq + 1, self.numbered - 1);
             self.settle(record, place, buffer);
         }
         if count > 0 {
-            (self.progress_at, self.waiting_since, self.is_leaderless) = (now, now, false);
+            (self.progress_at, self.waiting_since, self.was_busy) = (now, now, false);
             self.backoff.reset();
-            if self.pace == Pace::Flowing {
-                self.due = if self.cursor > 0 { now + ACK_WITHIN } else { Instant::NEVER };
+            if self.state == State::Flowing {
+                self.due = if self.cursor > 0 { now + ACK_TIMEOUT } else { Instant::NEVER };
             }
         }
     }
@@ -315,8 +285,8 @@ impl<T> Lane<T> {
         marks::reached("producer asked again for a key_seq status");
         record.lose_status();
         let earlier =
-            self.queue.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
-        self.queue.insert(self.numbered + earlier, record);
+            self.records.range(self.numbered..).take_while(|other| other.serial < record.serial).count();
+        self.records.insert(self.numbered + earlier, record);
     }
 
     /// The way to the leader works, so the wait is no fault of the entry node's.
@@ -330,7 +300,7 @@ impl<T> Lane<T> {
             return;
         };
         if self.rewound_to.replace(expected_seq) != Some(expected_seq) {
-            let lost = self.queue.range(at as usize..self.cursor);
+            let lost = self.records.range(at as usize..self.cursor);
             self.in_flight_bytes -= lost.map(|record| record.weight).sum::<usize>();
             self.cursor = at as usize;
         }
@@ -344,29 +314,20 @@ impl<T> Lane<T> {
 
     /// Sends nothing for a while, and then only a probe.
     pub fn pause(&mut self, now: Instant, random: &mut Random) {
-        if self.pace != Pace::Paused {
-            (self.pace, self.due) = (Pace::Paused, now + self.backoff.next(random));
+        if self.state != State::Paused {
+            (self.state, self.due) = (State::Paused, now + self.backoff.next(random));
         }
     }
 
-    /// Pauses, since its entry node can find no leader.
-    pub fn on_unavailable(&mut self, now: Instant, random: &mut Random) {
-        self.is_leaderless = true;
-        self.pause(now, random);
-    }
-
-    /// Pauses, and keeps less in flight afterwards.
-    pub fn slow_down(&mut self, now: Instant, random: &mut Random) {
-        if self.pace != Pace::Paused {
-            self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes.min(self.in_flight_bytes) / 2);
-        }
-        self.is_leaderless = false;
+    /// Pauses, since its attempt met a full queue, or else found no leader.
+    pub fn on_refused(&mut self, now: Instant, was_busy: bool, random: &mut Random) {
+        (self.was_busy, self.is_leaderless) = (self.was_busy || was_busy, !was_busy);
         self.pause(now, random);
     }
 
     /// Ends a pause or a wait. Says whether it was a wait, for an ack that has not come.
     pub fn time_out(&mut self, random: &mut Random) -> bool {
-        let unanswered = self.pace != Pace::Paused;
+        let unanswered = self.state != State::Paused;
         if unanswered {
             self.backoff.next(random);
         }
@@ -376,7 +337,7 @@ impl<T> Lane<T> {
 
     /// Probes by a new way. Long waits would leave a good entry node only one try before it is left.
     pub fn probe_anew(&mut self) {
-        if !self.is_slowed_down() {
+        if !self.was_busy {
             self.backoff.relent();
         }
         self.probe();
@@ -384,12 +345,12 @@ impl<T> Lane<T> {
 
     /// Asks what has become of the records in flight, without sending them again.
     pub fn probe(&mut self) {
-        (self.pace, self.due, self.rewound_to) = (Pace::OwesProbe, Instant::NEVER, None);
+        (self.state, self.due, self.rewound_to) = (State::OwesProbe, Instant::NEVER, None);
     }
 
     /// Nobody can say any more what became of the records in doubt, except the key table.
     pub fn give_up_all_in_doubt(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
-        for record in self.queue.range_mut(..self.numbered) {
+        for record in self.records.range_mut(..self.numbered) {
             record.lose_status();
             if !record.has_key_seq {
                 buffer.give_up(record, true, reason.clone());
@@ -402,7 +363,7 @@ impl<T> Lane<T> {
     /// and whichever of the two reaches the partition first wins.
     pub fn give_up(&mut self, mut reason: impl FnMut(&Pending<T>) -> Option<Reason>, buffer: &mut Buffer<T>) {
         let (mut at, mut left_filler) = (0, false);
-        self.queue.retain_mut(|record| {
+        self.records.retain_mut(|record| {
             let was_sent = at < self.numbered;
             at += 1;
             let Some(reason) = reason(record) else { return true };

@@ -1,0 +1,99 @@
+//! Flow control: one congestion window for a pool, and the round trip that it has measured.
+//!
+//! What does not fit in the window waits in the pool, where it costs the cluster nothing, makes batches
+//! larger, and cannot be lost. Bytes that meet congestion shrink the window, and all others grow it.
+//!
+//! Congestion is a full queue, or an ack that is late *and* has passed an overloaded node. Lateness alone is
+//! not: a slow disk or a far zone needs more in flight, and not less.
+
+use std::time::Duration;
+
+use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
+use tidelog_protocol::{Instant, marks};
+
+/// About sixteen small records.
+const MIN_WINDOW_BYTES: usize = 2 << 10;
+/// The round trip is an average over about this many acks.
+const AVERAGED_OVER: u32 = 16;
+
+#[derive(Debug)]
+pub(super) struct Flow {
+    window_bytes: usize,
+    max_window_bytes: usize,
+    round_trip: Duration,
+    acked_at: Instant,
+}
+
+impl Flow {
+    /// With more than a sixth of the buffer in flight, more would only queue in the nodes.
+    pub fn new(buffer_bytes: usize) -> Self {
+        let window_bytes = MIN_WINDOW_BYTES.max(buffer_bytes / 6);
+        Self {
+            window_bytes,
+            max_window_bytes: window_bytes,
+            round_trip: Duration::ZERO,
+            acked_at: Instant(0),
+        }
+    }
+
+    pub fn window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    /// So many `bytes` were acknowledged after they had `waited`, while so many were `in_flight`.
+    pub fn on_ack(
+        &mut self,
+        now: Instant,
+        waited: Duration,
+        is_overloaded: bool,
+        bytes: usize,
+        in_flight: usize,
+    ) {
+        self.round_trip = (self.round_trip * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
+        self.acked_at = now;
+        if !is_overloaded {
+            // A longer wait was for an outage, and says nothing of the next.
+            self.round_trip = self.round_trip.min(REQUEST_TIMEOUT);
+            self.window_bytes = self.max_window_bytes.min(self.window_bytes + bytes);
+        } else if waited > ACK_TIMEOUT * 4 / 5 {
+            marks::reached("pool throttled itself");
+            self.on_congestion(2 * bytes, in_flight);
+        }
+    }
+
+    /// So many `bytes` have met congestion, while so many were `in_flight`.
+    pub fn on_congestion(&mut self, bytes: usize, in_flight: usize) {
+        self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes.min(in_flight).saturating_sub(bytes / 2));
+    }
+
+    /// How long an ack may take before it is asked for. While others keep coming, it is likely in a queue that moves.
+    pub fn ack_timeout(&self, now: Instant) -> Duration {
+        if now - self.acked_at < REQUEST_TIMEOUT { ACK_TIMEOUT.max(self.round_trip * 3) } else { ACK_TIMEOUT }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATE: Duration = Duration::from_millis(400);
+
+    #[test]
+    fn lateness_shrinks_the_window_only_when_a_node_is_overloaded() {
+        let mut flow = Flow::new(6 << 20);
+        flow.on_ack(Instant(0), LATE, false, 1000, 50_000);
+        assert_eq!(flow.window_bytes(), 1 << 20);
+        flow.on_ack(Instant(0), LATE, true, 1000, 50_000);
+        assert_eq!(flow.window_bytes(), 49_000);
+        flow.on_ack(Instant(0), LATE, false, 1000, 49_000);
+        assert_eq!(flow.window_bytes(), 50_000);
+    }
+
+    #[test]
+    fn slow_acks_lengthen_the_timeout_until_they_stop() {
+        let mut flow = Flow::new(6 << 20);
+        (0..100).for_each(|_| flow.on_ack(Instant(0), LATE, false, 1, 1));
+        assert!(flow.ack_timeout(Instant(0)) > LATE * 2);
+        assert_eq!(flow.ack_timeout(Instant(0) + Duration::from_secs(2)), ACK_TIMEOUT);
+    }
+}

@@ -1,0 +1,185 @@
+//! All the partition queues of a pool, with those that have something to send and those that are due.
+//!
+//! A turn touches only the queues that need it, however many producers there are.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Index, IndexMut};
+
+use tidelog_protocol::wire::Session;
+use tidelog_protocol::{Instant, PartitionId};
+
+use super::breakers::Breakers;
+use super::queue::{Queue, Slot};
+
+#[derive(Debug)]
+pub(super) struct Queues<T> {
+    entries: Vec<Entry<T>>,
+    free: Vec<Slot>,
+    ready: VecDeque<Slot>,
+    /// Those that owe a probe, which does not wait for the window.
+    probing: BTreeSet<Slot>,
+    breakers: Breakers,
+    /// None is due before this. Most live for one round trip, so a sweep now and then costs less than a heap.
+    first_due: Instant,
+    /// What counts against the window.
+    flowing_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Entry<T> {
+    queue: Option<Queue<T>>,
+    is_ready: bool,
+    /// It is waiting behind a breaker.
+    is_stopped: bool,
+    /// Its share of the total.
+    flowing_bytes: usize,
+}
+
+impl<T> Queues<T> {
+    pub fn new() -> Self {
+        let (entries, free, ready, probing, breakers) = Default::default();
+        Self { entries, free, ready, probing, breakers, first_due: Instant::NEVER, flowing_bytes: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.free.len() == self.entries.len()
+    }
+
+    pub fn insert(&mut self, queue: Queue<T>) -> Slot {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.entries.push(Entry { queue: None, is_ready: false, is_stopped: false, flowing_bytes: 0 });
+            (self.entries.len() - 1) as Slot
+        });
+        self.entries[slot as usize].queue = Some(queue);
+        slot
+    }
+
+    pub fn remove(&mut self, slot: Slot) -> Queue<T> {
+        self.free.push(slot);
+        let entry = &mut self.entries[slot as usize];
+        self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
+        entry.is_stopped = false;
+        let queue = entry.queue.take().expect("a slot is forgotten with its queue");
+        if self.breakers.is_tried_by(queue.partition, slot) {
+            self.close_breaker(queue.partition);
+        }
+        queue
+    }
+
+    /// The queue has met trouble. Until its partition settles something, only one queue will try it.
+    pub fn open_breaker(&mut self, slot: Slot) {
+        self.breakers.open(self[slot].partition, slot);
+    }
+
+    /// The partition has settled something.
+    pub fn close_breaker(&mut self, partition: PartitionId) {
+        for slot in self.breakers.close(partition).into_iter().flatten() {
+            self.entries[slot as usize].is_stopped = false;
+            self.schedule(slot);
+        }
+    }
+
+    /// The queue that an ack is for, unless it has come too late.
+    pub fn find(&mut self, session: Session) -> Option<&mut Queue<T>> {
+        let queue = self.entries.get_mut(session.tag as usize)?.queue.as_mut()?;
+        (queue.id == session.producer && queue.partition == session.partition).then_some(queue)
+    }
+
+    /// Call this after changing a queue, so that it gets its turn to send and its timeout.
+    pub fn schedule(&mut self, slot: Slot) {
+        let entry = &mut self.entries[slot as usize];
+        let Some(queue) = &entry.queue else { return };
+        if !entry.is_stopped && queue.wants_to_send() {
+            if self.breakers.stops(queue.partition, slot) {
+                entry.is_stopped = true;
+            } else if queue.owes_probe() {
+                self.probing.insert(slot);
+            } else if !std::mem::replace(&mut entry.is_ready, true) {
+                self.ready.push_back(slot);
+            }
+        }
+        self.first_due = self.first_due.min(queue.due());
+        let flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
+        self.flowing_bytes += flowing_bytes;
+        self.flowing_bytes -= std::mem::replace(&mut entry.flowing_bytes, flowing_bytes);
+    }
+
+    /// What is in flight in the queues that are not in trouble.
+    pub fn flowing_bytes(&self) -> usize {
+        self.flowing_bytes
+    }
+
+    pub fn any_ready(&self) -> bool {
+        !self.ready.is_empty() || !self.probing.is_empty()
+    }
+
+    /// The next queue with something to send. They take turns, while there is room in the window.
+    pub fn next_ready(&mut self, window_bytes: usize) -> Option<Slot> {
+        while let Some(slot) = self.probing.pop_first() {
+            if self.may_send(slot) && self[slot].owes_probe() {
+                return Some(slot);
+            }
+        }
+        while self.flowing_bytes < window_bytes {
+            let slot = self.ready.pop_front()?;
+            self.entries[slot as usize].is_ready = false;
+            if self.may_send(slot) {
+                return Some(slot);
+            }
+        }
+        None
+    }
+
+    /// While it stood in line, the queue may have gone, been answered, or had its partition's breaker open.
+    fn may_send(&mut self, slot: Slot) -> bool {
+        let entry = &self.entries[slot as usize];
+        let Some(queue) = entry.queue.as_ref().filter(|queue| queue.wants_to_send()) else { return false };
+        let is_stopped = self.breakers.stops(queue.partition, slot);
+        if is_stopped {
+            self.schedule(slot);
+        }
+        !is_stopped
+    }
+
+    /// When [`take_due`](Self::take_due) may next have any.
+    pub fn first_due(&self) -> Instant {
+        self.first_due
+    }
+
+    /// The queues whose time is up. Each must be scheduled again.
+    pub fn take_due(&mut self, now: Instant) -> Vec<Slot> {
+        let mut due = Vec::new();
+        self.first_due = Instant::NEVER;
+        for (slot, entry) in (0..).zip(&self.entries) {
+            match entry.queue.as_ref().map_or(Instant::NEVER, Queue::due) {
+                at if at <= now => due.push(slot),
+                at => self.first_due = self.first_due.min(at),
+            }
+        }
+        due
+    }
+
+    /// A connection has been lost, and with it who knows which batches and acks.
+    pub fn probe_all(&mut self) {
+        for slot in 0..self.entries.len() {
+            if let Some(queue) = &mut self.entries[slot].queue {
+                queue.probe_anew();
+                self.schedule(slot as Slot);
+            }
+        }
+    }
+}
+
+impl<T> Index<Slot> for Queues<T> {
+    type Output = Queue<T>;
+
+    fn index(&self, slot: Slot) -> &Queue<T> {
+        self.entries[slot as usize].queue.as_ref().expect("a slot is forgotten with its queue")
+    }
+}
+
+impl<T> IndexMut<Slot> for Queues<T> {
+    fn index_mut(&mut self, slot: Slot) -> &mut Queue<T> {
+        self.entries[slot as usize].queue.as_mut().expect("a slot is forgotten with its queue")
+    }
+}
