@@ -11,7 +11,7 @@ use tidelog_protocol::Random;
 pub use arrivals::Arrivals;
 pub use keys::{Key, Keys, Shard};
 pub use mix::Mix;
-pub use reading::{Reading, Stamp};
+pub use reading::{KEY_BYTES, Reading, Stamp};
 
 /// One producer's sequence of one key's records.
 ///

@@ -14,6 +14,7 @@ use super::{Lane, random_for};
 use crate::clock::Micros;
 use crate::workload::{Between, Workload};
 
+pub const KEY_BYTES: usize = 12;
 const CHECK_BYTES: usize = 4;
 const HEADER_BYTES: usize = 24;
 const NOT_SHARED: u32 = u32::MAX;
@@ -43,16 +44,18 @@ impl Stamp {
 
     /// The name of the key with this serial number.
     #[inline]
-    pub fn key(&self, serial: u32) -> [u8; 12] {
+    pub fn key(&self, serial: u32) -> [u8; KEY_BYTES] {
         let number = self.salt.wrapping_add(serial.into());
         std::array::from_fn(|digit| b"0123456789abcdef"[(number >> (44 - 4 * digit)) as usize & 15])
     }
 
-    /// Makes `value` the reading's value, which is the same each time that it is sent.
-    pub fn write(&self, key: &[u8], reading: Reading, value: &mut Vec<u8>) {
+    /// Appends the reading's value to `out`. It is the same each time that it is sent.
+    pub fn write(&self, key: &[u8], reading: Reading, out: &mut Vec<u8>) {
         let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
         let mut random = Random::seed_from_u64(self.salt ^ identity);
-        value.resize(random.random_range(self.bytes.0..=self.bytes.1).max(HEADER_BYTES), 0);
+        let start = out.len();
+        out.resize(start + random.random_range(self.bytes.0..=self.bytes.1).max(HEADER_BYTES), 0);
+        let value = &mut out[start..];
         let mut rest = &mut value[CHECK_BYTES..];
         rest.put_u32_le(reading.lane);
         rest.put_u32_le(reading.seq);

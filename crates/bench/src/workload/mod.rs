@@ -87,6 +87,19 @@ pub struct Fleet {
     pub key_seq: bool,
     #[serde(default)]
     pub linger_ms: u64,
+    #[serde(default)]
+    pub api: Api,
+}
+
+/// Which of the client library's interfaces the records are given to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Api {
+    /// `ProducerPool`, with one queue of outcomes for each client.
+    #[default]
+    Pool,
+    /// `Producer::send`, with a future for each record.
+    Producer,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidelog_protocol::MAX_VALUE_BYTES;
 use toml::Value;
 
-use super::{Action, Between, Event, Fleet, Phase, Readers, Target, Workload};
+use super::{Action, Api, Between, Event, Fleet, Phase, Readers, Target, Workload};
 
 impl Workload {
     /// Parses `text`, after applying overrides such as `fleet.clients=10000` or `phase.*.seconds=5`.
@@ -64,7 +64,10 @@ impl Workload {
             Action::Slow | Action::SlowDisk => ensure!(event.ms.is_some(), "it needs `ms`"),
             Action::OldDisk => ensure!(event.age.is_some(), "it needs `age`"),
             Action::AddNodes => ensure!(event.nodes.is_some(), "it needs `nodes`"),
-            Action::RestartProducers => ensure!(self.fleet.key_seq, "it needs `key_seq = true` in [fleet]"),
+            Action::RestartProducers => {
+                ensure!(self.fleet.key_seq, "it needs `key_seq = true` in [fleet]");
+                ensure!(self.fleet.api == Api::Pool, "it needs `api = \"pool\"` in [fleet]");
+            }
             _ => {}
         }
         let has_share = event.share.is_some_and(is_share);

@@ -1,17 +1,16 @@
 //! Offers the load through real producers, and takes their outcomes.
 
+mod gateways;
 mod outcomes;
 mod sending;
 mod vans;
 
 use std::cell::RefCell;
-use std::pin::pin;
 use std::rc::Rc;
-use std::task::{Context, Waker};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::{ProducerHandle, ProducerPool};
+use futures_util::future::try_join_all;
 use tidelog_protocol::{KeyHash, Random};
 use tokio::task::spawn_local;
 
@@ -20,6 +19,7 @@ use crate::clock::Micros;
 use crate::fleet::{Arrivals, Keys, Mix, Stamp, random_for};
 use crate::link::{Cohort, News, Order};
 use crate::measure::{Stall, StallLog, Stalls, Tick};
+use gateways::Gateways;
 use vans::{Ticket, Vans};
 
 /// Tens of thousands of clients dialling at once would overflow the listeners' queues.
@@ -38,9 +38,9 @@ pub struct Producers {
     worker: Rc<Worker>,
     stamp: Stamp,
     mix: Mix,
-    pools: Vec<ProducerPool<Token>>,
-    /// Each producer's pool, and its name there.
-    producers: Vec<(usize, ProducerHandle)>,
+    clients: Vec<Gateways>,
+    /// Each producer's client, and its number there.
+    producers: Vec<(u32, u32)>,
     state: RefCell<State>,
 }
 
@@ -57,31 +57,30 @@ struct State {
     refused: Vec<Ticket>,
     stalls: Stalls,
     stall_log: StallLog,
-    value: Vec<u8>,
 }
 
 impl Producers {
     pub async fn connect(worker: Rc<Worker>) -> Result<Rc<Self>> {
         let Worker { workload, shard, client, stream, .. } = &*worker;
         let keys = Keys::new(workload, *shard);
-        let clients = keys.client_of.iter().max().map_or(0, |last| last + 1);
-        let pools: Vec<_> = (0..clients).map(|_| client.pool()).collect();
-        let mut producers = vec![None; keys.client_of.len()];
-        let mut by_pool: Vec<_> = keys.client_of.iter().map(|pool| *pool as usize).zip(0..).collect();
-        by_pool.sort_unstable();
-        for wave in by_pool.chunk_by(|a, b| a.0 / DIALS_AT_ONCE == b.0 / DIALS_AT_ONCE) {
-            let handles: Vec<_> = wave.iter().map(|&(pool, n)| (n, pool, pools[pool].open(stream))).collect();
-            for (n, pool, handle) in handles {
-                pools[pool].ready(handle).await?;
-                producers[n] = Some((pool, handle));
-            }
+        let mut counts = vec![0; keys.client_of.iter().max().map_or(0, |last| *last as usize + 1)];
+        let mut number = |client: u32| {
+            counts[client as usize] += 1;
+            (client, counts[client as usize] - 1)
+        };
+        let producers: Vec<_> = keys.client_of.iter().copied().map(&mut number).collect();
+        let mut clients = Vec::with_capacity(counts.len());
+        for wave in counts.chunks(DIALS_AT_ONCE) {
+            let connect =
+                |count: &u32| Gateways::connect(client, stream, workload.fleet.api, *count as usize);
+            clients.extend(try_join_all(wave.iter().map(connect)).await?);
         }
         let mix = Mix::new(workload, &keys);
         let state = State::new(Vans::new(&workload.fleet, *shard, keys.own, producers.len()), &worker);
-        let (stamp, producers) = (Stamp::new(workload), producers.into_iter().flatten().collect());
-        let this = Rc::new(Self { worker, stamp, mix, pools, producers, state: RefCell::new(state) });
-        for pool in &this.pools {
-            spawn_local(this.clone().take_outcomes(pool.clone()));
+        let stamp = Stamp::new(workload);
+        let this = Rc::new(Self { worker, stamp, mix, clients, producers, state: RefCell::new(state) });
+        for client in 0..this.clients.len() {
+            spawn_local(this.clone().take_outcomes(client));
         }
         Ok(this)
     }
@@ -118,10 +117,9 @@ impl Producers {
     /// Wipes these producers' memories, and gives the records that they had not answered.
     fn reset(&self, producers: impl IntoIterator<Item = usize>) -> Vec<Ticket> {
         let mut outcomes = Vec::new();
-        for (pool, producer) in producers.into_iter().map(|n| self.producers[n]) {
-            self.pools[pool].reset(producer);
-            // They are ready now, and must be had before anything newer is submitted.
-            _ = pin!(self.pools[pool].outcomes(&mut outcomes)).poll(&mut Context::from_waker(Waker::noop()));
+        // They are ready now, and must be had before anything newer is submitted.
+        for (client, number) in producers.into_iter().map(|n| self.producers[n]) {
+            self.clients[client as usize].reset(number as usize, &mut outcomes);
         }
         self.count(outcomes);
         std::mem::take(&mut self.state.borrow_mut().orphans)
@@ -174,7 +172,7 @@ impl State {
     fn new(vans: Vans, worker: &Worker) -> Self {
         let random = random_for(worker.workload.seed, "keys", worker.shard.index as usize);
         let (history_to_write, in_flight, pushed_back_at, orphans, refused) = Default::default();
-        let (arrivals, stalls, stall_log, value) = Default::default();
+        let (arrivals, stalls, stall_log) = Default::default();
         Self {
             vans,
             random,
@@ -186,7 +184,6 @@ impl State {
             refused,
             stalls,
             stall_log,
-            value,
         }
     }
 }

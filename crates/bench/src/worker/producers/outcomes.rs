@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidelog_client::{Outcome, ProducerPool, Reason};
+use tidelog_client::{Outcome, Reason};
 use tidelog_protocol::{Offset, PartitionId};
 
 use super::{Producers, State, Token};
@@ -11,10 +11,10 @@ use crate::clock::Micros;
 use crate::measure::{Activity, Tick};
 
 impl Producers {
-    pub(super) async fn take_outcomes(self: Rc<Self>, pool: ProducerPool<Token>) {
+    pub(super) async fn take_outcomes(self: Rc<Self>, client: usize) {
         let mut outcomes = Vec::new();
         loop {
-            pool.outcomes(&mut outcomes).await;
+            self.clients[client].outcomes(&mut outcomes).await;
             self.count(outcomes.drain(..));
         }
     }

@@ -3,6 +3,7 @@
 //! When a producer's buffer is full the generator waits, so memory stays bounded. The records' intended
 //! times do not move, so the wait counts against every one of them.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use tidelog_client::Write;
@@ -12,10 +13,29 @@ use tokio::task::{spawn_local, yield_now};
 use super::vans::Ticket;
 use super::{Producers, State, Token, Worker};
 use crate::clock::{MILLISECOND, Micros};
-use crate::fleet::{Arrivals, random_for};
+use crate::fleet::{Arrivals, KEY_BYTES, random_for};
 
 /// So many records are submitted before the sockets get a turn.
 const STRIDE: usize = 2048;
+/// A client is given its records in lots of about this size, so that few are made in vain when it is full.
+const LOT_BYTES: usize = 64 << 10;
+
+/// Records that have been made and not yet submitted.
+#[derive(Default)]
+struct Lot {
+    records: Vec<Made>,
+    values: Vec<u8>,
+}
+
+struct Made {
+    /// Its number in its client.
+    producer: usize,
+    token: Token,
+    key: [u8; KEY_BYTES],
+    key_seq: Option<u64>,
+    /// Its place in the lot's values.
+    value: Range<usize>,
+}
 
 impl Producers {
     pub(super) fn start(self: &Rc<Self>) {
@@ -28,7 +48,8 @@ impl Producers {
     }
 
     pub(super) async fn generate(self: Rc<Self>) {
-        while let Some(next) = self.submit_what_is_due() {
+        let mut lot = Lot::default();
+        while let Some(next) = self.submit_what_is_due(&mut lot) {
             if next <= self.worker.clock.now() {
                 yield_now().await
             } else {
@@ -38,27 +59,37 @@ impl Producers {
     }
 
     /// Says when there will be more, if ever.
-    fn submit_what_is_due(&self) -> Option<Micros> {
+    fn submit_what_is_due(&self, lot: &mut Lot) -> Option<Micros> {
         let (state, tick) = (&mut *self.state.borrow_mut(), &mut *self.worker.tick.borrow_mut());
         let (timetable, now) = (self.worker.timetable.borrow(), self.worker.clock.now());
-        for _ in 0..STRIDE {
-            let Some(&ticket) = state.vans.due.front() else {
-                match state.next_due()? {
-                    // A restart may put records back meanwhile, so never sleep for long.
-                    due if due > now => return Some(due.min(now + 5 * MILLISECOND)),
-                    due => self.draw(state, due, |sent| tick.phase(timetable.phase_at(sent)).offered += 1),
-                }
-                continue;
-            };
-            if !self.submit(state, ticket) {
-                state.pushed_back_at = now;
-                return Some(now + MILLISECOND);
-            }
-            state.vans.due.pop_front();
-            let lag = now.saturating_sub(ticket.intended.max(state.pushed_back_at));
-            tick.phase(timetable.phase_at(ticket.intended)).lag.record(lag);
+        while state.vans.due.len() < STRIDE
+            && let Some(due) = state.next_due().filter(|due| *due <= now)
+        {
+            self.draw(state, due, |sent| tick.phase(timetable.phase_at(sent)).offered += 1);
         }
-        Some(now)
+
+        let count = STRIDE.min(state.vans.due.len());
+        let place = |ticket: &Ticket| (self.producers[state.vans.producer(*ticket)], *ticket);
+        let mut due: Vec<_> = state.vans.due.range(..count).map(place).collect();
+        state.vans.due.drain(..count);
+        due.sort_by_key(|((client, _), _)| *client);
+        let mut left = Vec::new();
+        for of_client in due.chunk_by(|(a, _), (b, _)| a.0 == b.0) {
+            let (taken, rest) = of_client.split_at(self.submit(state, of_client, lot));
+            for (_, ticket) in taken {
+                let lag = now.saturating_sub(ticket.intended.max(state.pushed_back_at));
+                tick.phase(timetable.phase_at(ticket.intended)).lag.record(lag);
+            }
+            left.extend(rest.iter().map(|(_, ticket)| *ticket));
+        }
+
+        if !left.is_empty() {
+            left.into_iter().rev().for_each(|ticket| state.vans.due.push_front(ticket));
+            state.pushed_back_at = now;
+            return Some(now + MILLISECOND);
+        }
+        // A restart may put records back meanwhile, so never sleep for long.
+        if state.vans.due.is_empty() { Some(state.next_due()?.min(now + 5 * MILLISECOND)) } else { Some(now) }
     }
 
     /// Queues whatever it is that is `due`, and tells `offered` when each new record is to be sent.
@@ -75,21 +106,43 @@ impl Producers {
         (0..burst).for_each(|_| offered(state.vans.offer(key, intended, &mut state.random)));
     }
 
-    fn submit(&self, state: &mut State, ticket: Ticket) -> bool {
-        let (serial, reading) = state.vans.reading(ticket);
-        let key = self.stamp.key(serial);
-        self.stamp.write(&key, reading, &mut state.value);
-        let key_seq = self.worker.workload.fleet.key_seq.then_some(reading.seq.into());
-        let token = Token {
-            ticket,
-            hash: HashFunction::Xxh3.hash(&key),
-            bytes: (key.len() + state.value.len()) as u32,
-        };
-        let (pool, producer) = self.producers[state.vans.producer(ticket)];
-        let write = Write { key_seq, ..Write::new(&key, &state.value) };
-        let taken = self.pools[pool].try_submit(producer, token, write).is_ok();
-        state.in_flight += u64::from(taken);
+    /// Gives one client its records, and says how many it took.
+    fn submit(&self, state: &mut State, due: &[((u32, u32), Ticket)], lot: &mut Lot) -> usize {
+        let mut taken = 0;
+        while let Some(((client, _), _)) = due.get(taken) {
+            lot.records.clear();
+            lot.values.clear();
+            for ((_, producer), ticket) in &due[taken..] {
+                self.make(state, *producer as usize, *ticket, lot);
+                if lot.values.len() >= LOT_BYTES {
+                    break;
+                }
+            }
+            let records = lot.records.iter().map(|Made { producer, token, key, key_seq, value }| {
+                (
+                    *producer,
+                    *token,
+                    Write { key_seq: *key_seq, ..Write::new(key, &lot.values[value.clone()]) },
+                )
+            });
+            let count = self.clients[*client as usize].submit(records);
+            taken += count;
+            if count < lot.records.len() {
+                break;
+            }
+        }
+        state.in_flight += taken as u64;
         taken
+    }
+
+    fn make(&self, state: &State, producer: usize, ticket: Ticket, lot: &mut Lot) {
+        let (serial, reading) = state.vans.reading(ticket);
+        let (key, start) = (self.stamp.key(serial), lot.values.len());
+        self.stamp.write(&key, reading, &mut lot.values);
+        let (hash, value) = (HashFunction::Xxh3.hash(&key), start..lot.values.len());
+        let token = Token { ticket, hash, bytes: (key.len() + value.len()) as u32 };
+        let key_seq = self.worker.workload.fleet.key_seq.then_some(reading.seq.into());
+        lot.records.push(Made { producer, token, key, key_seq, value });
     }
 }
 
