@@ -42,6 +42,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Deduplication: ask the parent, inherit nothing](deduplication.md)
 - [The key table, and how children inherit it](key-table.md)
 - [Fifty thousand producers in one process](producer-pool.md)
+- [One congestion window](one-congestion-window.md)
 - Bugs:
   - [A restart could make one replica's sealed file differ](bugs/key-table-clock-lost-in-snapshot.md)
   - [A new producer was told "unknown" by a node that had just started](bugs/routes-older-than-retention.md)

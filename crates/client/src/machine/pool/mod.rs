@@ -24,6 +24,7 @@ mod sessions;
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{HashFunction, Instant, Now, codec};
 
@@ -38,9 +39,6 @@ pub use producers::ProducerHandle;
 use producers::Producers;
 use queues::Queues;
 use routes::{RouteMap, Target};
-
-/// Finding what is overdue takes a look at everything, so it is not done oftener.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How records reach a partition's leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,6 +101,7 @@ pub struct Pool<T = u64> {
     latest_routes: RouteMap,
     /// No record's deadline is before this.
     next_deadline: Instant,
+    /// Finding what is overdue takes a look at everything, so it is not done before this.
     may_sweep_at: Instant,
     stats: PoolStats,
 }
@@ -249,7 +248,7 @@ impl<T> Pool<T> {
     }
 
     fn sweep(&mut self, now: Instant, net: &mut dyn Network) {
-        self.may_sweep_at = now + SWEEP_INTERVAL;
+        self.may_sweep_at = now + POLL;
         if self.next_deadline <= now {
             self.expire(now);
         }

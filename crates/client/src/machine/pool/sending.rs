@@ -1,14 +1,13 @@
 //! Putting what is waiting on the wire: one frame for all the producers of a pool.
 
-use std::time::Duration;
-
 use bytes::BytesMut;
 use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::{POLL, RETRY};
 use tidelog_protocol::wire::{Batch, ClientFrame, Session};
 use tidelog_protocol::{FastMap, Instant};
 
+use super::Pool;
 use super::queue::{Cargo, Slot};
-use super::{Pool, SWEEP_INTERVAL};
 
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const FRAME_BYTES: usize = 256 << 10;
@@ -16,9 +15,6 @@ const FRAME_BYTES: usize = 256 << 10;
 const BATCH_HEADER_BYTES: usize = 32;
 /// Behind more than this, records wait in their queues, where they can still be rerouted or refused.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
-
-/// A pool that lingers this long has one frame in flight at a time, and can wait for all of its acks.
-const LONG_LINGER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct Frame {
@@ -50,7 +46,7 @@ impl<T> Pool<T> {
             return self.send_at;
         }
         if !self.send_ready(now, entry_node, net) {
-            return now + SWEEP_INTERVAL;
+            return now + POLL;
         }
         // Any that are left wait for the window, which opens only with an ack or a timeout.
         if !self.queues.any_ready() {
@@ -78,8 +74,9 @@ impl<T> Pool<T> {
             }
         }
         for (conn, frame) in &mut frames {
+            // With so long a linger it has one frame in flight at a time, and can wait for all of its acks.
             if let Ok(count @ 2..) = frame.batches.len().try_into()
-                && self.linger >= LONG_LINGER
+                && self.linger >= RETRY
             {
                 net.send(*conn, &ClientFrame::Gather(count));
             }
