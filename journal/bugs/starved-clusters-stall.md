@@ -21,13 +21,13 @@ messages by kind, and every `marks::reached`, in each second of each process.
 
 **1. Asking grew with the backlog.** Each *lane*, which is one producer's queue for one partition, sent a probe when its receipt
 was 250 ms late. There are 50,000 producers and 100 partitions. The nodes answered up to a million probes a second, and saved
-10,000 records. Now one lane [scouts](../../crates/client/src/machine/pool/holdups.rs) for a partition, and the rest of its pool
+10,000 records. Now one lane [scouts](../../crates/client/src/machine/pool/breakers.rs) for a partition, and the rest of its pool
 waits. A receipt is also not late until it has taken three times the pool's usual wait.
 
 **2. Nothing limited the batches in flight.** A pool's window was in bytes, which here is 4,000 batches, in each of 200 pools.
 Scouts alone did not help for long. Receipts took over a second, so each client left its home every second, and lost the receipts that
 were on their way. A lost verdict on a `key_seq` means sending the record again. Now a node that is short of time marks its
-receipts, and a pool whose receipts are marked and late [keeps fewer lanes in flight](../../crates/client/src/machine/pool/throttle.rs).
+receipts, and a pool whose receipts are marked and late [keeps fewer lanes in flight](../../crates/client/src/machine/pool/flow.rs).
 
 **3. Turns grew until nodes looked dead.** A turn read up to 2 MiB from each peer. In tiny batches, on a fraction of a core, that
 took 1.5 s, and a peer is lost after 0.7. The node also counted its own long turn as a slow sync. Now what a turn may read
