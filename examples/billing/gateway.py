@@ -34,8 +34,8 @@ def main(stream: str) -> None:
         for reading in map(json.loads, sys.stdin):
             delivery = producer.send(reading["van"], str(reading["metres"]), key_seq=reading["seq"])
             awaited.put((reading, delivery))
-    awaited.put(None)
-    acknowledger.join()
+        awaited.put(None)
+        acknowledger.join()
 
 
 if __name__ == "__main__":

@@ -6,8 +6,9 @@
 #![allow(clippy::disallowed_methods, reason = "timeouts here are the caller's, on the real clock")]
 
 use std::pin::Pin;
-use std::sync::{LazyLock, Mutex};
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use pyo3::IntoPyObjectExt;
@@ -35,6 +36,18 @@ fn runtime() -> PyResult<&'static Runtime> {
         ));
     }
     Ok(runtime)
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+thread_local! {
+    static THREAD_WAKER: Waker = Arc::new(Unpark(std::thread::current())).into();
 }
 
 /// A result, waiting for the interpreter so that it can become a Python object.
@@ -76,20 +89,18 @@ impl Call {
     #[pyo3(signature = (timeout=None))]
     fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Py<PyAny>> {
         let (mut work, timeout) = (self.take()?, timeout.map(errors::duration).transpose()?);
-        if let Poll::Ready(finished) = poll_once(&mut work, Waker::noop())? {
-            return finished(py);
-        }
-        let (runtime, began) = (runtime()?, Instant::now());
+        let (waker, began) = (THREAD_WAKER.with(Waker::clone), Instant::now());
         loop {
+            if let Poll::Ready(finished) = poll_once(&mut work, &waker)? {
+                return finished(py);
+            }
             let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
             if left.is_zero() {
                 return Err(errors::Timeout::new_err("nothing came before the timeout"));
             }
-            let slice = async { tokio::time::timeout(left.min(SIGNAL_CHECK), &mut work).await };
-            match py.detach(|| runtime.block_on(slice)) {
-                Ok(finished) => return finished(py),
-                Err(_) => py.check_signals()?,
-            }
+            py.detach(|| std::thread::park_timeout(left.min(SIGNAL_CHECK)));
+            // Before the next poll, so that a call does not go through after the signal that ends it.
+            py.check_signals()?;
         }
     }
 

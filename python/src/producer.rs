@@ -1,26 +1,59 @@
 //! Writing.
 
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, MutexGuard};
+use std::task::{Context, Poll, Waker};
 
 use pyo3::prelude::*;
 use tidelog_client::protocol::KeyHash;
-use tidelog_client::{Outcome, Write};
+use tidelog_client::{Error, Outcome, Write};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::call::Call;
-use crate::errors;
+use crate::errors::{self, raise};
 
 /// Any number of threads and tasks may share it.
 #[pyclass(frozen)]
-pub struct Producer(std::sync::Mutex<Option<Arc<tidelog_client::Producer>>>);
+#[derive(Clone)]
+pub struct Producer(Arc<std::sync::Mutex<State>>);
+
+#[derive(Clone)]
+enum State {
+    Open(Arc<tidelog_client::Producer>),
+    /// It takes no more records, and goes on with those it has, whether or not a `close` is still waiting.
+    Closing(Arc<tidelog_client::Producer>),
+    /// Every later `close` or `flush` gives this same answer.
+    Closed(Result<(), Error>),
+    Abandoned,
+}
 
 impl Producer {
     pub fn new(producer: tidelog_client::Producer) -> Self {
-        Self(Some(Arc::new(producer)).into())
+        Self(Arc::new(State::Open(Arc::new(producer)).into()))
     }
 
-    fn slot(&self) -> std::sync::MutexGuard<'_, Option<Arc<tidelog_client::Producer>>> {
+    fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+
+    async fn settle(self) -> PyResult<()> {
+        let state = self.state().clone();
+        match state {
+            State::Open(producer) => producer.flush().await,
+            State::Closing(producer) => {
+                let flushed = producer.flush().await;
+                let mut state = self.state();
+                let flushed = if let State::Closed(earlier) = &*state { earlier.clone() } else { flushed };
+                *state = State::Closed(flushed.clone());
+                flushed
+            }
+            State::Closed(flushed) => flushed,
+            State::Abandoned => {
+                let why = "the producer was abandoned with records that may or may not be stored";
+                return Err(errors::OutcomeUnknown::new_err(why));
+            }
+        }
+        .map_err(raise)
     }
 }
 
@@ -34,11 +67,13 @@ impl Producer {
         hash: Option<u64>,
         deadline: Option<f64>,
     ) -> PyResult<Call> {
-        let producer =
-            self.slot().clone().ok_or_else(|| errors::Closed::new_err("the producer is closed"))?;
-        let (key, value, deadline) =
-            (key.to_vec(), value.to_vec(), deadline.map(errors::duration).transpose()?);
+        let (this, key, value) = (self.clone(), key.to_vec(), value.to_vec());
+        let deadline = deadline.map(errors::duration).transpose()?;
         Ok(Call::new(async move {
+            // One poll both looks and takes a place in line, so no `close` can come between the two.
+            let State::Open(producer) = this.state().clone() else {
+                return Err(errors::Closed::new_err("the producer is closed"));
+            };
             let write = Write { key_seq, hash: hash.map(KeyHash), deadline, ..Write::new(&*key, &*value) };
             let coming = Mutex::new(producer.send(write).await);
             Ok(Delivery(Arc::new(Awaited { coming, outcome: OnceCell::new() })))
@@ -46,17 +81,33 @@ impl Producer {
     }
 
     fn flush(&self) -> Call {
-        let producer = self.slot().clone();
-        Call::new(async move {
-            if let Some(producer) = producer {
-                producer.flush().await;
-            }
-            Ok(())
-        })
+        Call::new(self.clone().settle())
+    }
+
+    fn close(&self) -> Call {
+        let mut state = self.state();
+        if let State::Open(producer) = &*state {
+            *state = State::Closing(producer.clone());
+        }
+        self.flush()
     }
 
     fn abandon(&self) {
-        self.slot().take();
+        let mut state = self.state();
+        if let State::Open(producer) | State::Closing(producer) = state.clone() {
+            *state = match pin!(producer.flush()).poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(flushed) => State::Closed(flushed),
+                Poll::Pending => State::Abandoned,
+            };
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(*self.state(), State::Open(_))
+    }
+
+    fn is_closing(&self) -> bool {
+        matches!(*self.state(), State::Closing(_))
     }
 }
 

@@ -1,32 +1,51 @@
 //! Reading, alone or in a group. Records and events cross to Python as plain tuples.
+//!
+//! A signal can raise an exception between almost any two steps of Python code, and whatever the interrupted
+//! function held is then lost. So `next` only *offers* a batch, with a number. The batch is handed out when
+//! that number is assigned to `taken`, which the Python method does just before it returns: the interpreter
+//! looks for signals after a call, but not after an assignment or a return.
 
 use std::sync::Arc;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange};
-use tidelog_client::{GroupEvent, GroupMember, Records};
+use tidelog_client::{Error, GroupEvent, GroupMember, Records};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 
 use crate::call::Call;
 use crate::errors::{self, raise};
 
 /// Something that one thread or task uses at a time, until it is closed.
-struct Exclusive<T>(Arc<Mutex<Option<T>>>);
+struct Exclusive<T>(Arc<Mutex<Option<Open<T>>>>);
+
+struct Open<T> {
+    inner: T,
+    /// The number of the latest offer. Each can be taken once.
+    offer: u64,
+}
 
 impl<T> Exclusive<T> {
-    fn new(value: T) -> Self {
-        Self(Arc::new(Mutex::new(Some(value))))
+    fn new(inner: T) -> Self {
+        Self(Arc::new(Mutex::new(Some(Open { inner, offer: 0 }))))
     }
 
-    fn slot(&self) -> PyResult<OwnedMutexGuard<Option<T>>> {
-        let in_use = |_| PyRuntimeError::new_err("another thread or task is waiting on this reader");
-        self.0.clone().try_lock_owned().map_err(in_use)
+    fn slot(&self) -> PyResult<OwnedMutexGuard<Option<Open<T>>>> {
+        self.0.clone().try_lock_owned().map_err(|_| in_use())
     }
 
-    fn get(&self) -> PyResult<OwnedMappedMutexGuard<Option<T>, T>> {
+    fn get(&self) -> PyResult<OwnedMappedMutexGuard<Option<Open<T>>, Open<T>>> {
         OwnedMutexGuard::try_map(self.slot()?, Option::as_mut)
             .map_err(|_| errors::Closed::new_err("the reader is closed"))
+    }
+
+    fn take(&self, offer: u64, hand_out: impl FnOnce(&mut T)) -> PyResult<()> {
+        let mut open = self.get()?;
+        if open.offer != offer {
+            return Err(in_use());
+        }
+        hand_out(&mut open.inner);
+        Ok(())
     }
 
     fn close(&self) -> PyResult<()> {
@@ -34,24 +53,55 @@ impl<T> Exclusive<T> {
     }
 }
 
+impl<T> Open<T> {
+    fn offer<U>(&mut self, offered: U) -> (u64, U) {
+        self.offer += 1;
+        (self.offer, offered)
+    }
+}
+
+fn in_use() -> PyErr {
+    PyRuntimeError::new_err("another thread or task is waiting on this reader")
+}
+
 #[pyclass(frozen)]
-pub struct Reader(Exclusive<tidelog_client::Reader>);
+pub struct Reader(Exclusive<Offering>);
+
+struct Offering {
+    reader: tidelog_client::Reader,
+    /// Records that have been offered and not taken, and the checkpoint before them.
+    offered: Option<(Checkpoint, Records)>,
+}
 
 impl Reader {
     pub fn new(reader: tidelog_client::Reader) -> Self {
-        Self(Exclusive::new(reader))
+        Self(Exclusive::new(Offering { reader, offered: None }))
     }
 }
 
 #[pymethods]
 impl Reader {
     fn next(&self) -> PyResult<Call> {
-        let mut reader = self.0.get()?;
-        Ok(Call::new(async move { Ok(reader.next().await.map_err(raise)?.as_ref().map(rows)) }))
+        let mut open = self.0.get()?;
+        Ok(Call::new(async move {
+            let Offering { reader, offered } = &mut open.inner;
+            if offered.is_none() {
+                let before = reader.checkpoint();
+                *offered = reader.next().await.map_err(raise)?.map(|records| (before, records));
+            }
+            let rows = offered.as_ref().map(|(_, records)| rows(records));
+            Ok(open.offer(rows))
+        }))
+    }
+
+    #[setter]
+    fn set_taken(&self, offer: u64) -> PyResult<()> {
+        self.0.take(offer, |offering| offering.offered = None)
     }
 
     fn checkpoint(&self) -> PyResult<String> {
-        Ok(self.0.get()?.checkpoint().to_string())
+        let Offering { reader, offered } = &self.0.get()?.inner;
+        Ok(offered.as_ref().map_or_else(|| reader.checkpoint(), |(before, _)| before.clone()).to_string())
     }
 
     fn close(&self) -> PyResult<()> {
@@ -71,30 +121,39 @@ impl Member {
 #[pymethods]
 impl Member {
     fn next(&self) -> PyResult<Call> {
-        let mut member = self.0.get()?;
-        Ok(Call::new(async move { Ok(member.next().await.map_err(raise)?.map(Event::from)) }))
+        let mut open = self.0.get()?;
+        Ok(Call::new(async move {
+            let event = open.inner.peek().await.map_err(raise)?.map(Event::from);
+            Ok(open.offer(event))
+        }))
+    }
+
+    #[setter]
+    fn set_taken(&self, offer: u64) -> PyResult<()> {
+        self.0.take(offer, GroupMember::advance)
     }
 
     fn start_from(&self, checkpoint: &str) -> PyResult<()> {
-        self.0.get()?.start_from(&parse_checkpoint(checkpoint)?).map_err(raise)
+        self.0.get()?.inner.start_from(&parse_checkpoint(checkpoint)?).map_err(raise)
     }
 
     fn checkpoints(&self) -> PyResult<Vec<(Hashes, String)>> {
-        Ok(self.0.get()?.checkpoints().iter().map(|it| (hashes(it.range), it.to_string())).collect())
+        Ok(self.0.get()?.inner.checkpoints().iter().map(|it| (hashes(it.range), it.to_string())).collect())
     }
 
     fn commit(&self) -> PyResult<Call> {
-        let mut member = self.0.get()?;
-        Ok(Call::new(async move { member.commit().await.map_err(raise) }))
+        let mut open = self.0.get()?;
+        Ok(Call::new(async move { open.inner.commit().await.map_err(raise) }))
     }
 
+    /// The member stays open until the group has answered, so that a second call waits for that too.
     fn leave(&self) -> PyResult<Call> {
-        let member = self.0.slot()?.take();
+        let mut slot = self.0.slot()?;
         Ok(Call::new(async move {
-            match member {
-                Some(member) => member.leave().await.map_err(raise),
-                None => Ok(()),
-            }
+            let Some(open) = &mut *slot else { return Ok(()) };
+            let left = open.inner.leave().await;
+            slot.take_if(|_| !matches!(left, Err(Error::TimedOut { .. })));
+            left.map_err(raise)
         }))
     }
 

@@ -1,10 +1,13 @@
 """What the blocking and asyncio classes share: everything that does not wait."""
 
+import asyncio
 import os
 from collections.abc import Iterable
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
 from . import _native
+from .errors import OutcomeUnknown, RecordRefused
 from .values import Event, Expelled, Gained, HashRange, Lost, Record
 
 
@@ -38,6 +41,12 @@ class ProducerBase:
         """Close without waiting. Records that have no outcome yet may or may not be stored."""
         self._native.abandon()
 
+    def _must_close(self, leaving_by: type[BaseException] | None) -> bool:
+        """Whether the end of a `with` block has to wait. It does not repeat what `close` has raised."""
+        if leaving_by is not None and issubclass(leaving_by, (KeyboardInterrupt, asyncio.CancelledError)):
+            self.abandon()
+        return self._native.is_open() or (self._native.is_closing() and leaving_by is None)
+
 
 class ReaderBase:
     def __init__(self, native: _native.Reader) -> None:
@@ -57,16 +66,27 @@ class MemberBase:
         self._native = native
 
     def checkpoints(self) -> dict[HashRange, str]:
-        """For each range that it reads, a token that covers exactly the records handed out so far."""
+        """For each range that it owns, a token that covers exactly the records handed out so far.
+
+        It is right for the batch in hand even if the member has been replaced meanwhile.
+        """
         return {HashRange(*hashes): token for hashes, token in self._native.checkpoints()}
 
     def start_from(self, checkpoint: str) -> None:
-        """Right after `Gained`: start those hashes from `checkpoint`, wherever it speaks for them."""
+        """Right after `Gained`: start those hashes from `checkpoint`, wherever it speaks for them.
+
+        Give it every checkpoint that is stored, in any order: where they overlap, the furthest counts.
+        """
         self._native.start_from(checkpoint)
 
     def abandon(self) -> None:
         """Stop without committing, as if dead. Others go on from its last commit after a few seconds."""
         self._native.abandon()
+
+
+def unless_raising(kind: type[BaseException] | None) -> AbstractContextManager[None]:
+    """Keeps a failed record from hiding the exception that a `with` block is already ending with."""
+    return nullcontext() if kind is None else suppress(RecordRefused, OutcomeUnknown)
 
 
 def as_bytes(data: bytes | str) -> bytes:

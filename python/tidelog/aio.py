@@ -10,7 +10,16 @@ from collections.abc import AsyncIterator, Generator
 from typing import Any
 
 from . import _native
-from ._common import ClientBase, MemberBase, ProducerBase, ReaderBase, as_bytes, as_event, as_records
+from ._common import (
+    ClientBase,
+    MemberBase,
+    ProducerBase,
+    ReaderBase,
+    as_bytes,
+    as_event,
+    as_records,
+    unless_raising,
+)
 from ._waiting import finish
 from .values import ALL_HASHES, Event, HashRange, Record, Saved
 
@@ -84,22 +93,20 @@ class Producer(ProducerBase):
         )
 
     async def flush(self) -> None:
-        """Wait until every record sent so far has its outcome."""
+        """Wait until every record sent so far has its outcome, and raise a failure that nobody has seen."""
         await finish(self._native.flush())
 
     async def close(self) -> None:
-        """Take no more records, and wait until those sent have their outcomes."""
-        flush = self._native.flush()
-        self.abandon()
-        await finish(flush)
+        """Take no more records, and flush. If it is cancelled they are still on their way: call it again."""
+        await finish(self._native.close())
 
     async def __aenter__(self) -> Producer:
         return self
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind in (KeyboardInterrupt, asyncio.CancelledError):
-            self.abandon()
-        await self.close()
+        if self._must_close(kind):
+            with unless_raising(kind):
+                await self.close()
 
 
 class Reader(ReaderBase):
@@ -108,12 +115,18 @@ class Reader(ReaderBase):
     async def read(self) -> list[Record] | None:
         """The next records, or None at the end of a read `until_end`."""
         await _let_others_run()
-        rows = await finish(self._native.next())
-        return None if rows is None else as_records(rows)
+        offer, rows = await finish(self._native.next())
+        records = None if rows is None else as_records(rows)
+        self._native.taken = offer
+        return records
 
-    async def __aiter__(self) -> AsyncIterator[list[Record]]:
-        while (records := await self.read()) is not None:
-            yield records
+    def __aiter__(self) -> AsyncIterator[list[Record]]:
+        return self
+
+    async def __anext__(self) -> list[Record]:
+        if (records := await self.read()) is None:
+            raise StopAsyncIteration
+        return records
 
     async def __aenter__(self) -> Reader:
         return self
@@ -131,20 +144,29 @@ class GroupMember(MemberBase):
     async def next_event(self) -> Event | None:
         """The next records or change of hands, or None at the end of a read `until_end`."""
         await _let_others_run()
-        return as_event(await finish(self._native.next()))
+        offer, native = await finish(self._native.next())
+        event = as_event(native)
+        self._native.taken = offer
+        return event
 
     async def commit(self) -> None:
         """Commit every record handed out so far, or raise `Replaced`."""
         await finish(self._native.commit())
 
     async def leave(self) -> None:
-        """Commit every record handed out so far, and give its keys to the others. Nothing is repeated."""
+        """Give its keys to the others. With `auto_commit`, first commit every record handed out so far."""
         await finish(self._native.leave())
 
-    async def __aiter__(self) -> AsyncIterator[list[Record]]:
-        while (event := await self.next_event()) is not None:
-            if isinstance(event, list):
-                yield event
+    def __aiter__(self) -> AsyncIterator[list[Record]]:
+        return self
+
+    async def __anext__(self) -> list[Record]:
+        while True:
+            match event := await self.next_event():
+                case list():
+                    return event
+                case None:
+                    raise StopAsyncIteration
 
     async def __aenter__(self) -> GroupMember:
         return self

@@ -5,7 +5,16 @@ from __future__ import annotations
 from collections.abc import Iterator
 
 from . import _native
-from ._common import ClientBase, MemberBase, ProducerBase, ReaderBase, as_bytes, as_event, as_records
+from ._common import (
+    ClientBase,
+    MemberBase,
+    ProducerBase,
+    ReaderBase,
+    as_bytes,
+    as_event,
+    as_records,
+    unless_raising,
+)
 from .values import ALL_HASHES, Event, HashRange, Record, Saved
 
 
@@ -49,12 +58,13 @@ class Client(ClientBase):
         """Share a stream with the other members of `group`. `start` applies only if the group is new.
 
         With `auto_commit`, each read says that all earlier records are processed and may be committed.
+        Without it, nothing but `commit` does.
         """
         return GroupMember(self._native.join(stream, group, start, until_end, auto_commit).wait())
 
 
 class Delivery:
-    """The outcome of one record, when it comes. A failure shows only here, so keep it and look."""
+    """The outcome of one record, when it comes. A failure that is not seen here is raised by `flush`."""
 
     def __init__(self, native: _native.Delivery) -> None:
         self._native = native
@@ -90,31 +100,35 @@ class Producer(ProducerBase):
         return Delivery(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline).wait())
 
     def flush(self, timeout: float | None = None) -> None:
-        """Wait until every record sent so far has its outcome."""
+        """Wait until every record sent so far has its outcome.
+
+        If any has failed, raise `RecordRefused` or `OutcomeUnknown`, unless its `result` or an earlier
+        flush has raised that already.
+        """
         self._native.flush().wait(timeout)
 
     def close(self, timeout: float | None = None) -> None:
-        """Take no more records, and wait until those sent have their outcomes."""
-        flush = self._native.flush()
-        self.abandon()
-        flush.wait(timeout)
+        """Take no more records, and flush. After a `Timeout` they are still on their way: call it again."""
+        self._native.close().wait(timeout)
 
     def __enter__(self) -> Producer:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind is KeyboardInterrupt:
-            self.abandon()
-        self.close()
+        if self._must_close(kind):
+            with unless_raising(kind):
+                self.close()
 
 
 class Reader(ReaderBase):
     """Reads each key's records once and in order, through any resharding. It iterates in batches."""
 
     def read(self, timeout: float | None = None) -> list[Record] | None:
-        """The next records, or None at the end of a read `until_end`. A `Timeout` loses nothing."""
-        rows = self._native.next().wait(timeout)
-        return None if rows is None else as_records(rows)
+        """The next records, or None at the end of a read `until_end`. A `Timeout` or Ctrl-C takes none."""
+        offer, rows = self._native.next().wait(timeout)
+        records = None if rows is None else as_records(rows)
+        self._native.taken = offer
+        return records
 
     def __iter__(self) -> Iterator[list[Record]]:
         return iter(self.read, None)
@@ -135,18 +149,28 @@ class GroupMember(MemberBase):
 
     def next_event(self, timeout: float | None = None) -> Event | None:
         """The next records or change of hands, or None at the end of a read `until_end`."""
-        return as_event(self._native.next().wait(timeout))
+        offer, native = self._native.next().wait(timeout)
+        event = as_event(native)
+        self._native.taken = offer
+        return event
 
     def commit(self) -> None:
         """Commit every record handed out so far, or raise `Replaced`."""
         self._native.commit().wait()
 
     def leave(self) -> None:
-        """Commit every record handed out so far, and give its keys to the others. Nothing is repeated."""
+        """Give its keys to the others. With `auto_commit`, first commit every record handed out so far."""
         self._native.leave().wait()
 
     def __iter__(self) -> Iterator[list[Record]]:
-        return (event for event in iter(self.next_event, None) if isinstance(event, list))
+        return iter(self._next_records, None)
+
+    def _next_records(self) -> list[Record] | None:
+        while True:
+            # Unlike `isinstance`, a pattern is no call, so Ctrl-C cannot strike with the batch taken.
+            match event := self.next_event():
+                case list() | None:
+                    return event
 
     def __enter__(self) -> GroupMember:
         return self

@@ -48,7 +48,10 @@ class Gained:
 
 @dataclass(frozen=True)
 class Lost:
-    """These hashes are going to another member. The next read commits their records, so finish them first."""
+    """These hashes are going to another member. The next read lets go of them.
+
+    Those of their records that are not committed by then go to the new owner again.
+    """
 
     hashes: HashRange
 

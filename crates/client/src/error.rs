@@ -1,10 +1,12 @@
-//! What can go wrong with a call. What becomes of a record is an outcome, not an error.
+//! What can go wrong with a call. What becomes of one record is an outcome, not an error.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{HashRange, Offset};
+
+use crate::Reason;
 
 /// Why a call to the cluster failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +29,16 @@ pub enum Error {
     /// The answer does not go with the question.
     #[error("the node's answer makes no sense: check that it runs the same version as this client")]
     Protocol,
+    /// Records that a flush waited for have failed.
+    #[error("{} record(s) failed ({refused} refused, {unknown} in doubt): {reason}", refused + unknown)]
+    NotSaved {
+        /// How many are not stored, and never will be.
+        refused: u64,
+        /// How many may or may not be stored.
+        unknown: u64,
+        /// Why one of them failed.
+        reason: Reason,
+    },
     /// Retention has deleted records that the reader had yet to read.
     #[error(
         "the checkpoint has expired: retention has deleted offsets {}..{} of hashes {range}. \
@@ -60,4 +72,7 @@ pub enum Error {
         "the group has replaced this member, so the records since its last commit will be delivered again"
     )]
     Expelled,
+    /// The member was asked to commit after it was asked to leave.
+    #[error("the member has left its group: commit before leaving")]
+    Left,
 }

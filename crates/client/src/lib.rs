@@ -19,6 +19,7 @@ mod member;
 mod pool;
 mod producer;
 mod reader;
+mod tally;
 mod write;
 
 pub use admin::Admin;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::{Checkpoint, Offset, RangeMap, Stream};
+use tidelog_protocol::{Checkpoint, Now, Offset, RangeMap, Stream};
 
 use crate::driver::now;
 use crate::machine::{GroupEvent, GroupOptions, Member, Waiting};
@@ -33,6 +33,7 @@ pub struct GroupMember {
     driver: Driver<Member>,
     stream: Stream,
     call_timeout: Duration,
+    has_left: bool,
 }
 
 impl Client {
@@ -40,7 +41,7 @@ impl Client {
     pub async fn join(&self, stream: &str, group: &str, options: GroupOptions) -> Result<GroupMember, Error> {
         let driver = Driver::spawn(self, Member::new(self.entry_node(), stream, group, options));
         let stream = driver.poll(|member, _| member.joined().map_ok(Stream::clone), |_, _| false).await?;
-        Ok(GroupMember { driver, stream, call_timeout: self.options().call_timeout })
+        Ok(GroupMember { driver, stream, call_timeout: self.options().call_timeout, has_left: false })
     }
 }
 
@@ -57,13 +58,30 @@ impl GroupMember {
             .await
     }
 
+    /// As [`next`](Self::next), but the event is not handed out until [`advance`](Self::advance): no commit
+    /// or checkpoint covers it, and records come again at the next call. This is for a caller that may be
+    /// interrupted while it passes the event on.
+    pub async fn peek(&mut self) -> Result<Option<GroupEvent>, Error> {
+        let peek = |member: &mut Member, now: Now| member.peek(now.instant).map_ok(|event| event.cloned());
+        self.driver.poll(peek, |member, now| member.wants_turn(now.instant)).await
+    }
+
+    /// Hands out the event that [`peek`](Self::peek) last gave.
+    pub fn advance(&mut self) {
+        self.driver.with(|member, _| member.take());
+    }
+
     /// Right after [`GroupEvent::Gained`]: starts those hashes from `place`, wherever it speaks for them,
     /// instead of from the group's commit. This is for sinks that store their place with their output.
+    /// Give it every place that is stored, in any order: where they overlap, the furthest counts.
     pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
         self.driver.with(|member, _| member.start_from(place))
     }
 
-    /// For each range that it reads, a checkpoint of exactly the records that have been handed out.
+    /// For each range that it owns, a checkpoint of exactly the records that have been handed out.
+    ///
+    /// It changes only with the events that are handed out, so it is right for the batch in hand even if the
+    /// member has been replaced meanwhile. A range that is [`Lost`](GroupEvent::Lost) stays until the next call.
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
         self.driver.peek(Member::checkpoints)
     }
@@ -79,12 +97,17 @@ impl GroupMember {
     /// # Errors
     /// [`Error::Expelled`] if it has been replaced. The member can go on.
     pub async fn commit(&mut self) -> Result<(), Error> {
+        if self.has_left {
+            return Err(Error::Left);
+        }
         self.driver.with(|member, _| member.commit());
         self.committed().await
     }
 
-    /// Commits every record that has been handed out, and gives its hashes to the other members.
-    pub async fn leave(self) -> Result<(), Error> {
+    /// Gives its hashes to the other members. With [`auto_commit`](GroupOptions::auto_commit), it first commits
+    /// every record that has been handed out. If this times out or is cancelled, it can be called again.
+    pub async fn leave(&mut self) -> Result<(), Error> {
+        self.has_left = true;
         self.driver.with(|member, _| member.leave());
         self.committed().await
     }

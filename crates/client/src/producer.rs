@@ -2,14 +2,16 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{HashFunction, Instant, Now};
-use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, oneshot};
+use tokio::sync::{Mutex, MutexGuard, oneshot};
+use tokio::task::{consume_budget, unconstrained};
 
-use crate::machine::{Full, Pool, ProducerHandle};
+use crate::machine::{Pool, ProducerHandle};
+use crate::tally::{Tally, Ticket};
 use crate::{Client, Driver, Error, Outcome, Reason, Write};
 
 /// Saves records exactly once, and each key's in the order of the calls to [`send`](Self::send).
@@ -32,8 +34,7 @@ use crate::{Client, Driver, Error, Outcome, Reason, Write};
 pub struct Producer {
     shared: Arc<Shared>,
     handle: ProducerHandle,
-    /// Every record without an outcome holds this for reading.
-    unanswered: Arc<RwLock<()>>,
+    tally: Tally,
 }
 
 #[derive(Debug)]
@@ -44,10 +45,12 @@ struct Shared {
     call_timeout: Duration,
 }
 
-/// The outcome of one record, when it comes. Dropping it does not take the record back.
+/// The outcome of one record, when it comes. Dropping it does not take the record back, and leaves a failure
+/// for [`Producer::flush`] to report.
 #[derive(Debug)]
 pub struct Delivery {
     outcome: oneshot::Receiver<Outcome>,
+    ticket: Ticket,
     _connection: Arc<Shared>,
 }
 
@@ -63,7 +66,7 @@ impl Client {
 impl Producer {
     async fn open(shared: Arc<Shared>, stream: &str) -> Result<Self, Error> {
         let handle = shared.driver.with(|Dispatcher(pool), _| pool.open(stream));
-        let producer = Self { shared, handle, unanswered: Arc::default() };
+        let producer = Self { shared, handle, tally: Tally::default() };
         let Shared { driver, call_timeout: waited, .. } = &*producer.shared;
         match tokio::time::timeout(*waited, driver.wait(|Dispatcher(pool), _| pool.resolution(handle))).await
         {
@@ -88,22 +91,43 @@ impl Producer {
 
     /// Takes a record, waiting only while the buffer is full. Await the [`Delivery`] for its outcome.
     ///
-    /// A deadline counts from when the record is taken. If this is cancelled, it was not taken.
+    /// Records go in the order in which these futures are first polled. A deadline counts from when the record
+    /// is taken. If this is cancelled, it was not taken.
     pub async fn send(&self, write: Write<'_>) -> Delivery {
-        let (sender, outcome) = oneshot::channel();
-        let mut waiter = Some(Waiter { sender, _unanswered: self.unanswered.clone().read_owned().await });
-        let _first_in_line = self.shared.line.lock().await;
+        let _first_in_line = self.shared.wait_in_line().await;
+        consume_budget().await;
         let submit = |Dispatcher(pool): &mut Dispatcher, now: Now| {
-            let submitted = pool.submit(now.instant, self.handle, waiter.take()?, write);
-            submitted.map_err(|Full(back)| waiter = Some(back)).ok()
+            if pool.is_full() {
+                return None;
+            }
+            let ((sender, outcome), ticket) = (oneshot::channel(), self.tally.on_sent());
+            let taken =
+                pool.submit(now.instant, self.handle, Waiter { sender, ticket: ticket.clone() }, write);
+            assert!(taken.is_ok(), "a pool that is not full takes a record");
+            Some(Delivery { outcome, ticket, _connection: self.shared.clone() })
         };
-        self.shared.driver.wait(submit).await;
-        Delivery { outcome, _connection: self.shared.clone() }
+        self.shared.driver.wait(submit).await
     }
 
-    /// Waits until every record sent so far has its outcome. Meanwhile, further sends wait too.
-    pub async fn flush(&self) {
-        drop(self.unanswered.write().await);
+    /// Waits until every record sent so far has its outcome. Further sends go on meanwhile. Cancelling this
+    /// changes nothing.
+    ///
+    /// # Errors
+    /// [`Error::NotSaved`] if any of those records failed, unless its [`Delivery`] has said so, or a flush
+    /// that ended before this one began.
+    pub async fn flush(&self) -> Result<(), Error> {
+        let flush = {
+            let _behind_earlier_sends = self.shared.wait_in_line().await;
+            self.tally.begin_flush()
+        };
+        self.shared.driver.poll(|_, _| self.tally.poll_flush(flush), |_, _| false).await
+    }
+}
+
+impl Shared {
+    /// Takes a place at the first poll. If tokio could make it yield first, a later caller would get ahead.
+    async fn wait_in_line(&self) -> MutexGuard<'_, ()> {
+        unconstrained(self.line.lock()).await
     }
 }
 
@@ -119,16 +143,28 @@ impl Future for Delivery {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Outcome> {
-        Pin::new(&mut self.outcome)
-            .poll(cx)
-            .map(|outcome| outcome.unwrap_or(Outcome::Unknown(Reason::Stopped)))
+        let outcome =
+            ready!(Pin::new(&mut self.outcome).poll(cx)).unwrap_or(Outcome::Unknown(Reason::Stopped));
+        if !outcome.is_saved() {
+            self.ticket.on_failure_seen();
+        }
+        Poll::Ready(outcome)
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        self.outcome.close();
+        if self.outcome.try_recv().is_ok_and(|outcome| !outcome.is_saved()) {
+            self.ticket.on_failure_ignored();
+        }
     }
 }
 
 #[derive(Debug)]
 struct Waiter {
     sender: oneshot::Sender<Outcome>,
-    _unanswered: OwnedRwLockReadGuard<()>,
+    ticket: Ticket,
 }
 
 /// A pool that hands each outcome to its [`Delivery`].
@@ -146,8 +182,10 @@ impl Endpoint for Dispatcher {
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         let wake = self.0.turn(now, net);
         while let Some((waiter, outcome)) = self.0.next_outcome() {
-            // An error means only that the caller has dropped the delivery.
-            let _ = waiter.sender.send(outcome);
+            waiter.ticket.on_outcome(&outcome);
+            if waiter.sender.send(outcome).is_err_and(|outcome| !outcome.is_saved()) {
+                waiter.ticket.on_failure_ignored();
+            }
         }
         wake
     }

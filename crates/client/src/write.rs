@@ -87,6 +87,13 @@ pub enum Outcome {
     Unknown(Reason),
 }
 
+impl Outcome {
+    /// Whether it is [`Saved`](Self::Saved).
+    pub fn is_saved(&self) -> bool {
+        matches!(self, Self::Saved { .. })
+    }
+}
+
 /// Why a record is not known to be saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]

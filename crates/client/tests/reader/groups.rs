@@ -60,7 +60,10 @@ impl Worker {
                 self.fences.set(from.range, fence);
                 sink.place.iter().for_each(|place| self.member.start_from(place).unwrap());
             }
-            GroupEvent::Lost(range) => self.fences.set(range, 0),
+            GroupEvent::Lost(range) => {
+                self.fences.set(range, 0);
+                self.member.commit();
+            }
             GroupEvent::Expelled => sink.expulsions += 1,
         }
     }
@@ -262,7 +265,10 @@ fn storm(seed: u64, deaths: bool) {
                 let (eager, auto_commit) = world.random.random();
                 group.join_with(GroupOptions { eager, auto_commit, ..Default::default() });
             }
-            (6..10, Some(someone)) => world.app(someone).member.leave(),
+            (6..10, Some(someone)) => {
+                world.app(someone).member.commit();
+                world.app(someone).member.leave();
+            }
             (10..30, Some(someone)) => world.app(someone).busy = world.random.random_bool(0.3),
             (30, _) => world.cluster.elect(world.now),
             (31, Some(someone)) if deaths => drop(world.kill(someone)),

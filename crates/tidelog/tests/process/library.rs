@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_client::{Client, ClientOptions, Outcome, PoolOptions, ReaderOptions, Routing, Write};
+use futures_util::future::{Either, join_all};
+use tidelog_client::{Client, ClientOptions, Error, Outcome, PoolOptions, ReaderOptions, Routing, Write};
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Offset, PartitionId};
 
@@ -90,11 +91,32 @@ async fn siblings_share_a_small_buffer_and_flush_waits_for_it() {
             for n in numbers {
                 drop(producer.send(Write::new(&(n / 100).to_le_bytes(), &n.to_le_bytes())).await);
             }
-            producer.flush().await;
+            producer.flush().await.unwrap();
         })
     });
     for task in tasks.collect::<Vec<_>>() {
         task.await.unwrap();
     }
     assert_eq!(read_back(&client).await.len(), 2000);
+}
+
+#[tokio::test]
+async fn flushes_among_concurrent_sends_reorder_nothing_and_report_what_failed() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let client = client_of(&cluster, PoolOptions::default());
+    let producer = &client.producer("s").await.unwrap();
+    let (called, flush) = (&std::cell::Cell::new(0u64), async || producer.flush().await.unwrap());
+    let send = async |turns| {
+        for _ in 0..turns {
+            tokio::task::yield_now().await;
+        }
+        let number = called.replace(called.get() + 1).to_le_bytes();
+        assert!(producer.send(Write::new("van", &number)).await.await.is_saved());
+    };
+    join_all((0..600).map(|n| if n % 100 == 50 { Either::Left(flush()) } else { Either::Right(send(n)) }))
+        .await;
+    assert_eq!(read_back(&client).await.len() as u64, called.get());
+
+    drop(producer.send(Write::new(&[0; 2000], "the key is too long")).await);
+    assert!(matches!(producer.flush().await, Err(Error::NotSaved { refused: 1, unknown: 0, .. })));
 }

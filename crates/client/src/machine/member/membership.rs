@@ -76,12 +76,11 @@ impl Membership {
         now < self.lease_until
     }
 
-    /// Where to take up `range`. Hashes that came back before they were let go of have been read
-    /// beyond their commit, up to `handed_out`.
-    pub fn starting_offsets(&self, range: HashRange, handed_out: &RangeMap<Offset>) -> RangeMap<Offset> {
+    /// Where to take up `range`. Hashes that came back before they were let go of may have been
+    /// `processed` beyond the group's commit.
+    pub fn starting_offsets(&self, range: HashRange, processed: &RangeMap<Offset>) -> RangeMap<Offset> {
         let committed = self.assignment.iter().flat_map(|assignment| assignment.ranges.iter().copied());
-        let read =
-            self.read.ranges().flat_map(|read| handed_out.within(read)).map(|(run, next)| (run, *next));
+        let read = self.read.ranges().flat_map(|read| processed.within(read)).map(|(run, next)| (run, *next));
         let mut offsets = RangeMap::default();
         for (run, next) in committed.chain(read) {
             run.intersection(range).into_iter().for_each(|run| offsets.raise(run, next));
@@ -144,6 +143,7 @@ impl Membership {
         let assignment = match answer? {
             Response::Group(GroupResponse::Assigned(assignment)) => assignment,
             Response::Group(GroupResponse::Dismissed { cleanly }) => {
+                self.lease_until = Instant(0);
                 return Ok(Some(News::Dismissed { cleanly }));
             }
             Response::Group(GroupResponse::Missing) => return Ok(Some(News::NoSuchGroup)),

@@ -4,6 +4,7 @@ mod creation;
 mod finish;
 mod membership;
 mod options;
+mod progress;
 mod session;
 
 use std::task::Poll;
@@ -57,12 +58,23 @@ impl Member {
     /// [`until_end`](GroupOptions::until_end). Calling this says that the last event has been dealt with.
     /// An error is final.
     pub fn poll(&mut self, now: Instant) -> Poll<Result<Option<GroupEvent>, Error>> {
+        self.peek(now).map_ok(|event| event.is_some()).map_ok(|is_some| is_some.then(|| self.take())?)
+    }
+
+    /// As [`poll`](Self::poll), but the event is not handed out until [`take`](Self::take). Until then no
+    /// commit or checkpoint covers it.
+    pub fn peek(&mut self, now: Instant) -> Poll<Result<Option<&GroupEvent>, Error>> {
         self.check()?;
         match &mut self.session {
-            Some(session) => session.poll(now, &mut self.entry_node).map(Ok),
+            Some(session) => session.peek(now, &mut self.entry_node).map(Ok),
             None if self.left_unopened => Poll::Ready(Ok(None)),
             None => Poll::Pending,
         }
+    }
+
+    /// Hands out the event that [`peek`](Self::peek) last showed.
+    pub fn take(&mut self) -> Option<GroupEvent> {
+        self.session.as_mut()?.take(&mut self.entry_node)
     }
 
     /// Whether [`poll`](Self::poll) has left work that should not wait for the next frame or timer.
@@ -71,6 +83,7 @@ impl Member {
     }
 
     /// Right after [`GroupEvent::Gained`]: starts those hashes from `place`, wherever it speaks for them.
+    /// Where several places overlap, the furthest counts.
     pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
         self.session.as_mut().map_or(Ok(()), |session| session.start_from(place))
     }
@@ -80,7 +93,7 @@ impl Member {
         self.session.iter_mut().for_each(Session::commit);
     }
 
-    /// Commits every record that has been handed out, and leaves the group.
+    /// Leaves the group. With [`auto_commit`](GroupOptions::auto_commit), it commits what has been handed out.
     /// [`committed`](Self::committed) says when it has.
     pub fn leave(&mut self) {
         match &mut self.session {
@@ -95,7 +108,7 @@ impl Member {
         self.session.as_ref().map_or(Poll::Ready(Ok(())), Session::committed)
     }
 
-    /// For each range that it reads, what has been handed out.
+    /// For each range that the application has been told it owns, what has been handed out.
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
         self.session.iter().flat_map(Session::checkpoints).collect()
     }
@@ -112,10 +125,7 @@ impl Member {
 
     /// Whether it reads just the share that is meant for it, as far as it has heard.
     pub fn is_settled(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| {
-            let share = session.membership.assignment().map(|assignment| assignment.share);
-            share.is_some() && session.reading.ranges().eq(share)
-        })
+        self.session.as_ref().is_some_and(Session::is_settled)
     }
 
     /// What is holding it up, if anything but a lack of new records is.

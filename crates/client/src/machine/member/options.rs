@@ -11,10 +11,11 @@ use crate::machine::{ReaderOptions, Records, Start};
 pub struct GroupOptions {
     /// Where the group begins, if this member is the one that makes it.
     pub start: Start,
-    /// Stop once the group has committed everything that was saved before this member joined.
+    /// Stop once the group has committed everything that was saved before this member joined. A member
+    /// that has records to commit stops at the end of its own share, so that it can commit them.
     pub until_end: bool,
-    /// Asking for the next event says that all records so far are processed, and may be committed.
-    /// Without this, only committing, leaving and asking again after [`GroupEvent::Lost`] say so.
+    /// Asking for the next event, or leaving, says that all records so far are processed, and may be
+    /// committed. Without this, nothing but [`commit`](crate::GroupMember::commit) says so.
     pub auto_commit: bool,
     /// A member that is not asked for its next event for this long lets itself be replaced.
     pub longest_processing: Duration,
@@ -48,7 +49,7 @@ pub enum GroupEvent {
         fence: u64,
     },
     /// These hashes are going to another member, and no more of their records will come. When it is next
-    /// asked, it commits those that did come and lets go, so finish with them first.
+    /// asked, it lets go. Those of their records that are not committed by then go to the new owner again.
     Lost(HashRange),
     /// The group took it for dead, and has handed on all its hashes from their last commit. Records
     /// since then are delivered again. It joins again by itself.

@@ -1,7 +1,7 @@
 //! A member whose stream is known: it brings what it reads into line with what it is assigned.
 //!
 //! The application is told of each change, and its next call is its consent. Only then does the member
-//! start on hashes that it has gained, or commit and let go of those that it has lost.
+//! start on hashes that it has gained, or let go of those that it has lost.
 
 use std::task::Poll;
 
@@ -12,23 +12,21 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream,
 use super::creation::Creation;
 use super::finish::Finish;
 use super::membership::{Membership, News};
+use super::progress::{OwnerChange, Progress};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
 use crate::machine::EntryNode;
 use crate::machine::read::{Bounds, Walk};
 
-/// A change that the application has been told of, and has yet to consent to.
-#[derive(Debug)]
-enum Told {
-    Gained(Checkpoint),
-    Lost(HashRange),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stay {
     Staying,
+    /// The group has taken it for dead. It joins again once the application knows.
+    Expelled,
     Leaving,
-    Left { cleanly: bool },
+    Left {
+        cleanly: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -36,16 +34,13 @@ pub(super) struct Session {
     pub stream: Stream,
     pub walk: Walk,
     pub membership: Membership,
-    /// The hashes that the application has been told are its own.
-    pub reading: RangeMap<bool>,
     /// All that the group has said that it has committed for this member. It outlives an expulsion.
     pub confirmed: RangeMap<Offset>,
     key: GroupKey,
     options: GroupOptions,
-    told: Option<Told>,
-    /// It has been expelled, and the application does not know yet.
-    expelled: bool,
-    processed: RangeMap<Offset>,
+    progress: Progress,
+    /// The event that the application has been shown and has yet to take.
+    offered: Option<GroupEvent>,
     /// The heartbeat that carries the last commit that the application asked for.
     commit_seq: u64,
     last_polled: Instant,
@@ -65,12 +60,10 @@ impl Session {
         Self {
             walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes),
             membership: Membership::new(&options.label, entry_node),
-            reading: RangeMap::default(),
             confirmed: RangeMap::default(),
             key: GroupKey { stream: bounds.stream.id, name: group.into() },
-            told: None,
-            expelled: false,
-            processed: RangeMap::default(),
+            progress: Progress::default(),
+            offered: None,
             commit_seq: 0,
             last_polled: now,
             stay: Stay::Staying,
@@ -81,48 +74,75 @@ impl Session {
         }
     }
 
-    pub fn poll(&mut self, now: Instant, entry_node: &mut EntryNode) -> Poll<Option<GroupEvent>> {
-        if self.stay != Stay::Staying {
-            return Poll::Ready(None);
-        }
+    pub fn peek(&mut self, now: Instant, entry_node: &mut EntryNode) -> Poll<Option<&GroupEvent>> {
         self.last_polled = now;
-        self.take_consent(entry_node);
-        if self.finish.as_ref().is_some_and(|finish| finish.is_reached) {
-            return Poll::Ready(None);
+        match self.stay {
+            Stay::Leaving | Stay::Left { .. } => return Poll::Ready(None),
+            Stay::Expelled => self.offered = Some(GroupEvent::Expelled),
+            Stay::Staying if matches!(self.offered, Some(GroupEvent::Records(_))) => {
+                if !self.membership.has_lease(now) {
+                    return Poll::Pending;
+                }
+            }
+            Stay::Staying => {
+                self.take_consent(entry_node);
+                self.offered = self.next_event(now);
+            }
         }
-        self.next_event(now, entry_node).map_or(Poll::Pending, |event| Poll::Ready(Some(event)))
+        if self.offered.is_some() {
+            return Poll::Ready(self.offered.as_ref());
+        }
+        self.progress.on_nothing_before(self.walk.next());
+        if self.is_at_end() { Poll::Ready(None) } else { Poll::Pending }
     }
 
-    /// Changes where the hashes that have just been gained start, as far as `place` speaks for them.
+    pub fn take(&mut self, entry_node: &mut EntryNode) -> Option<GroupEvent> {
+        let event = self.offered.take()?;
+        match &event {
+            GroupEvent::Records(_) => self.progress.on_records(self.walk.next()),
+            GroupEvent::Gained { from, .. } => {
+                self.progress.on_gained(from);
+                self.membership.on_reading(from.range);
+            }
+            GroupEvent::Lost(range) => {
+                self.progress.on_lost(*range);
+                self.walk.abandon(*range, entry_node);
+            }
+            GroupEvent::Expelled => {
+                (self.membership, self.commit_seq) = (Membership::new(&self.options.label, entry_node), 0);
+                (self.progress, self.stay) = (Progress::default(), Stay::Staying);
+            }
+        }
+        Some(event)
+    }
+
     pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
         if place.stream != self.key.stream {
             return Err(Error::OtherStream(self.stream.name.clone()));
         }
-        if let Some(Told::Gained(from)) = &mut self.told
-            && let Some(range) = from.range.intersection(place.range)
-        {
-            from.next.copy(range, &place.next);
-        }
+        self.progress.start_from(place);
         Ok(())
     }
 
     pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
-        let mut next = self.walk.next().clone();
-        if let Some(Told::Gained(from)) = &self.told {
-            next.copy(from.range, &from.next);
-        }
-        self.reading.ranges().map(move |range| Checkpoint::of(self.key.stream, range, &next))
+        self.progress.checkpoints(self.key.stream)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        let share = self.membership.assignment().map(|assignment| assignment.share);
+        self.stay != Stay::Expelled && share.is_some() && self.progress.owned().ranges().eq(share)
     }
 
     pub fn commit(&mut self) {
-        self.processed.clone_from(self.walk.next());
-        self.commit_seq = self.membership.heartbeat_soon();
+        if self.stay == Stay::Staying {
+            self.progress.commit();
+            self.commit_seq = self.membership.heartbeat_soon();
+        }
     }
 
     pub fn committed(&self) -> Poll<Result<(), Error>> {
         match self.stay {
-            _ if self.expelled => Poll::Ready(Err(Error::Expelled)),
-            Stay::Left { cleanly: false } => Poll::Ready(Err(Error::Expelled)),
+            Stay::Expelled | Stay::Left { cleanly: false } => Poll::Ready(Err(Error::Expelled)),
             Stay::Left { cleanly: true } => Poll::Ready(Ok(())),
             Stay::Staying if self.membership.is_answered(self.commit_seq) => Poll::Ready(Ok(())),
             Stay::Staying | Stay::Leaving => Poll::Pending,
@@ -130,10 +150,16 @@ impl Session {
     }
 
     pub fn leave(&mut self, entry_node: &mut EntryNode) {
-        if self.stay == Stay::Staying {
-            self.stay = Stay::Leaving;
-            self.commit();
-            self.walk.abandon(HashRange::ALL, entry_node);
+        self.offered = None;
+        match self.stay {
+            Stay::Staying => {
+                self.commit_if_automatic();
+                self.membership.heartbeat_soon();
+                self.walk.abandon(HashRange::ALL, entry_node);
+                self.stay = Stay::Leaving;
+            }
+            Stay::Expelled => self.stay = Stay::Left { cleanly: false },
+            Stay::Leaving | Stay::Left { .. } => {}
         }
     }
 
@@ -166,9 +192,13 @@ impl Session {
             self.membership.heartbeat_soon();
         }
         if self.heartbeat_due(now) <= now {
-            let lost = if let Some(Told::Lost(range)) = self.told { Some(range) } else { None };
-            let (in_use, is_leaving) = (self.reading.ranges().chain(lost), self.stay == Stay::Leaving);
-            self.membership.send_heartbeat(now, &self.key, in_use, &self.processed, is_leaving, entry_node);
+            let gaining = match &self.offered {
+                Some(GroupEvent::Gained { from, .. }) => Some(from.range),
+                _ => None,
+            };
+            let in_use = self.progress.owned().ranges().chain(gaining);
+            let (processed, is_leaving) = (self.progress.processed(), self.stay == Stay::Leaving);
+            self.membership.send_heartbeat(now, &self.key, in_use, processed, is_leaving, entry_node);
         }
         if let Some(finish) = &mut self.finish
             && self.membership.assignment().is_some()
@@ -183,61 +213,59 @@ impl Session {
         let is_stuck = self.stay == Stay::Staying
             && now - self.last_polled > self.options.longest_processing
             && self.membership.is_answered(self.commit_seq);
-        let is_silent = is_stuck || self.creation.is_some() || matches!(self.stay, Stay::Left { .. });
-        if is_silent { Instant::NEVER } else { self.membership.due() }
+        let is_out = matches!(self.stay, Stay::Expelled | Stay::Left { .. });
+        if is_stuck || is_out || self.creation.is_some() { Instant::NEVER } else { self.membership.due() }
+    }
+
+    fn commit_if_automatic(&mut self) {
+        if self.options.auto_commit && self.progress.has_uncommitted() {
+            self.progress.commit();
+        }
     }
 
     fn take_consent(&mut self, entry_node: &mut EntryNode) {
-        let told = self.told.take();
-        if let Some(Told::Gained(from)) = &told {
-            self.walk.adopt(from.range, &from.next, entry_node);
-            self.membership.on_reading(from.range);
-        }
-        let is_at_end = self.finish.as_ref().is_some_and(|finish| self.walk.has_reached(&finish.end));
-        if self.options.auto_commit || is_at_end {
-            self.processed.clone_from(self.walk.next());
-        } else if let Some(Told::Gained(Checkpoint { range, .. }) | Told::Lost(range)) = &told {
-            self.processed.copy(*range, self.walk.next());
-        }
-        if let Some(Told::Lost(_)) = told {
-            self.membership.heartbeat_soon();
+        self.commit_if_automatic();
+        match self.progress.complete_change() {
+            Some(OwnerChange::Gained { range, .. }) => {
+                self.walk.adopt(range, self.progress.handed_out(), entry_node)
+            }
+            Some(OwnerChange::Lost(_)) => _ = self.membership.heartbeat_soon(),
+            None => {}
         }
     }
 
-    fn next_event(&mut self, now: Instant, entry_node: &mut EntryNode) -> Option<GroupEvent> {
-        if std::mem::take(&mut self.expelled) {
-            return Some(GroupEvent::Expelled);
-        }
-        let lost = self.reading.without(self.membership.assigned()).next();
-        if let Some(range) = lost {
-            self.reading.set(range, false);
-            self.walk.abandon(range, entry_node);
-            self.told = Some(Told::Lost(range));
+    fn next_event(&mut self, now: Instant) -> Option<GroupEvent> {
+        if let Some(range) = self.progress.owned().without(self.membership.assigned()).next() {
             return Some(GroupEvent::Lost(range));
         }
         let fence = self.membership.assignment().filter(|_| self.membership.has_lease(now))?.fence;
-        let gained = self.membership.assigned().without(&self.reading).next();
-        if let Some(range) = gained {
-            let next = self.membership.starting_offsets(range, self.walk.next());
-            let from = Checkpoint { stream: self.key.stream, range, next };
-            self.reading.set(range, true);
-            self.told = Some(Told::Gained(from.clone()));
-            return Some(GroupEvent::Gained { from, fence });
+        if let Some(range) = self.membership.assigned().without(self.progress.owned()).next() {
+            let next = self.membership.starting_offsets(range, self.progress.processed());
+            return Some(GroupEvent::Gained {
+                from: Checkpoint { stream: self.key.stream, range, next },
+                fence,
+            });
         }
-        self.walk.poll().map(GroupEvent::Records)
+        if self.is_at_end() { None } else { self.walk.poll().map(GroupEvent::Records) }
+    }
+
+    /// The group cannot get to the end while this member has records to commit, so then its own share is
+    /// enough.
+    fn is_at_end(&self) -> bool {
+        self.finish.as_ref().is_some_and(|finish| {
+            let is_waited_for = self.progress.has_uncommitted() && self.is_settled();
+            (finish.is_reached || is_waited_for) && self.walk.has_reached(&finish.end)
+        })
     }
 
     fn on_dismissed(&mut self, cleanly: bool, entry_node: &mut EntryNode) {
-        let had_joined = self.membership.assignment().is_some();
         self.walk.abandon(HashRange::ALL, entry_node);
-        (self.reading, self.told) = (RangeMap::default(), None);
-        if self.stay == Stay::Staying {
+        self.stay = if self.stay == Stay::Staying {
             marks::reached("member was expelled");
             tracing::info!(group = self.key.name, "taken for dead by the group, so joining it again");
-            (self.membership, self.commit_seq) = (Membership::new(&self.options.label, entry_node), 0);
-            self.expelled = true;
+            Stay::Expelled
         } else {
-            self.stay = Stay::Left { cleanly: cleanly || !had_joined };
-        }
+            Stay::Left { cleanly: cleanly || self.membership.assignment().is_none() }
+        };
     }
 }

@@ -75,12 +75,17 @@ fn parse(line: &[u8], syntax: Syntax) -> Line {
 
 fn parse_json(line: &[u8]) -> Line {
     #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
     struct Fields {
         key: Option<String>,
         value: Option<String>,
         key_base64: Option<String>,
         value_base64: Option<String>,
         key_seq: Option<u64>,
+        // `consume` prints these three, and its output can be piped here to copy a stream.
+        partition: Option<u64>,
+        offset: Option<u64>,
+        saved_at_ms: Option<u64>,
     }
     let bytes = |name, text: Option<String>, base64: Option<String>| match (base64, text) {
         (Some(base64), _) => STANDARD.decode(base64).map_err(|_| format!("`{name}_base64` is not base64")),
@@ -89,6 +94,10 @@ fn parse_json(line: &[u8]) -> Line {
     };
     let fields: Fields =
         serde_json::from_slice(line).map_err(|error| format!("the line is not a record: {error}"))?;
+    let origin = [fields.partition, fields.offset, fields.saved_at_ms];
+    if origin.iter().any(Option::is_some) && origin.contains(&None) {
+        return Err("a line cannot choose its `partition`, `offset` or `saved_at_ms`: leave them out".into());
+    }
     Ok(Record {
         key: bytes("key", fields.key, fields.key_base64)?,
         value: bytes("value", fields.value, fields.value_base64)?,
@@ -120,7 +129,7 @@ mod tests {
     #[test]
     fn each_bad_line_is_one_line_and_the_rest_go_on() {
         let endless = vec![b'x'; 3 * MAX_LINE_BYTES];
-        let bad: [&[u8]; 8] = [
+        let bad: [&[u8]; 10] = [
             b"",
             b"not json",
             br#"["key", "value"]"#,
@@ -128,6 +137,8 @@ mod tests {
             br#"{"key": 7, "value": "v"}"#,
             br#"{"key": "a", "value": "v", "key_seq": -1}"#,
             b"{\"key\": \"a\", \"value\": \"\xff\"}",
+            br#"{"key": "a", "value": "v", "keyseq": 1}"#,
+            br#"{"key": "a", "value": "v", "partition": 1}"#,
             &endless,
         ];
         let input = [&bad.join(&b'\n')[..], br#"{"key": "a", "value_base64": "/w=="}"#].join(&b'\n');
@@ -135,6 +146,12 @@ mod tests {
         assert_eq!(lines.pop(), Some(record(b"a", b"\xff")));
         assert_eq!(lines.len(), bad.len());
         assert!(lines.iter().all(Result::is_err));
+    }
+
+    #[test]
+    fn a_line_that_consume_printed_is_a_record() {
+        let line = br#"{"key": "a", "value": "v", "partition": 1, "offset": 2, "saved_at_ms": 3}"#;
+        assert_eq!(lines(line, Syntax::Json), [record(b"a", b"v")]);
     }
 
     #[test]

@@ -1,0 +1,149 @@
+"""Signals, time-outs, cancellation and concurrent callers lose, double and reorder nothing."""
+
+import asyncio
+import contextlib
+import random
+import signal
+import threading
+
+import pytest
+
+import tidelog
+from tidelog import aio
+
+TOO_BIG = bytes(2**20 + 1)
+
+
+def stored(client, stream):
+    with client.reader(stream, until_end=True) as reader:
+        return [record.value for records in reader for record in records]
+
+
+class Interrupt(BaseException):
+    pass
+
+
+@contextlib.contextmanager
+def interrupts():
+    """Raises `Interrupt` from a signal at random moments, whenever the package's own code is running."""
+
+    def strike(_, frame):
+        if frame.f_globals["__name__"].startswith("tidelog."):
+            raise Interrupt
+
+    def aim():
+        while not done.wait(random.uniform(0, 0.002)):
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    done, aimer = threading.Event(), threading.Thread(target=aim)
+    signal.signal(signal.SIGUSR1, strike)
+    aimer.start()
+    try:
+        yield
+    finally:
+        done.set()
+        aimer.join()
+
+
+@contextlib.contextmanager
+def trickle(client, stream, count):
+    def write():
+        with client.producer(stream) as producer:
+            for n in range(count):
+                producer.send("van", str(n)).result()
+            producer.send("van", "end")
+
+    writer = threading.Thread(target=write)
+    writer.start()
+    yield
+    writer.join()
+
+
+@pytest.mark.parametrize("in_group", [False, True], ids=["alone", "in a group"])
+def test_an_interrupted_read_takes_no_records(client, stream, in_group):
+    values, start, struck = [], "earliest", 0
+    with trickle(client, stream, 300):
+        while b"end" not in values:
+            with client.join(stream, "g") if in_group else client.reader(stream, start=start) as reader:
+                batches = iter(reader)
+                with interrupts():
+                    for _ in range(30):
+                        try:
+                            for records in batches:
+                                values += [record.value for record in records]
+                        except Interrupt:
+                            struck += 1
+                start = None if in_group else reader.checkpoint()
+    assert values == [str(n).encode() for n in range(300)] + [b"end"] and struck
+
+
+def test_flushes_among_concurrent_sends_reorder_nothing(client, stream):
+    async def main():
+        async with await aio.Client().producer(stream) as producer:
+            tasks = []
+            for n in range(5000):
+                tasks.append(asyncio.create_task(producer.send("van", str(n))))
+                if n % 100 == 0:
+                    tasks.append(asyncio.create_task(producer.flush()))
+                await asyncio.sleep(0)
+            await asyncio.gather(*tasks)
+
+    asyncio.run(main())
+    assert stored(client, stream) == [str(n).encode() for n in range(5000)]
+
+
+def test_a_close_that_timed_out_can_be_waited_for_again(cluster, client, stream):
+    with client.producer(stream) as producer:
+        with cluster.paused():
+            for _ in range(10_000):
+                producer.send("van", bytes(1000))
+            for _ in range(2):
+                with pytest.raises(tidelog.Timeout):
+                    producer.close(timeout=0.1)
+            with pytest.raises(tidelog.Closed):
+                producer.send("van", "x")
+    assert len(stored(client, stream)) == 10_000
+
+
+def test_a_close_that_was_cancelled_can_be_waited_for_again(cluster, client, stream):
+    async def main():
+        producer = await aio.Client().producer(stream)
+        with cluster.paused():
+            await producer.send("van", "x")
+            for _ in range(2):
+                with pytest.raises(asyncio.TimeoutError):
+                    await asyncio.wait_for(producer.close(), 0.1)
+        await producer.close()
+
+    asyncio.run(main())
+    assert stored(client, stream) == [b"x"]
+
+
+def test_flush_and_close_raise_the_failures_that_nobody_has_seen(client, stream):
+    with pytest.raises(tidelog.RecordRefused, match="1 refused"), client.producer(stream) as producer:
+        producer.send("van", TOO_BIG)
+        with pytest.raises(tidelog.RecordRefused, match="1 MiB"):
+            producer.flush()
+        with pytest.raises(tidelog.RecordRefused):
+            producer.send("van", TOO_BIG).result()
+        producer.flush()
+        producer.send("van", TOO_BIG)
+    with pytest.raises(tidelog.RecordRefused):
+        producer.close()
+
+
+def test_closing_an_abandoned_producer_is_no_success(cluster, client, stream):
+    with client.producer(stream) as producer, cluster.paused():
+        producer.send("van", "x")
+        producer.abandon()
+    with pytest.raises(tidelog.OutcomeUnknown):
+        producer.close()
+
+
+def test_a_leave_that_timed_out_can_be_waited_for_again(cluster, stream):
+    member = tidelog.Client(timeout=3).join(stream, "g")
+    with cluster.paused():
+        for _ in range(2):
+            with pytest.raises(tidelog.Timeout):
+                member.leave()
+    member.abandon()
