@@ -25,7 +25,7 @@ mod workload;
 use tidelog_client::{Client, ClientOptions, Credentials};
 
 pub use nodes::proxy;
-pub use plan::{Plan, Route};
+pub use plan::Plan;
 pub use report::Report;
 pub use worker::join;
 pub use workload::Workload;

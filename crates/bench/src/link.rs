@@ -42,7 +42,6 @@ pub struct Share {
     pub shard: Shard,
     pub cluster: String,
     pub stream: String,
-    pub dial_leaders: bool,
     /// What the worker's own clock said when the run began.
     pub epoch_ns: i64,
 }

@@ -33,9 +33,6 @@ pub struct Plan {
     /// Give each node so many cores of its own, and keep the generator off them
     #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
     pub pin: Option<u16>,
-    /// How records reach their partitions' leaders
-    #[arg(long, value_enum, default_value_t)]
-    pub routing: Route,
     /// More flags for each node
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
     pub node_flags: Option<String>,
@@ -51,16 +48,6 @@ pub struct Plan {
     /// Wait here for that many workers to --join from other machines, instead of starting any
     #[arg(long, value_name = "HOST:PORT", requires = "workers")]
     pub listen: Option<String>,
-}
-
-/// How records reach their partitions' leaders.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Route {
-    /// Each client has one connection, and its node passes records on
-    #[default]
-    Relay,
-    /// Each client dials the leaders itself
-    Direct,
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {
@@ -101,9 +88,8 @@ impl Plan {
                 }
                 None => None,
             };
-            let (program, dial_leaders) = (std::env::current_exe()?, self.routing == Route::Direct);
-            let options =
-                Options { program, hosting, workers: self.workers, listener, dial_leaders, show_progress };
+            let program = std::env::current_exe()?;
+            let options = Options { program, hosting, workers: self.workers, listener, show_progress };
             let scale = self.rate_scale.unwrap_or(1.0);
             match self.find_max_rate {
                 Some(limit_ms) => run::find_max_rate(workload, &options, scale, limit_ms).await,

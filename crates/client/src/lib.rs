@@ -29,8 +29,8 @@ pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
 pub use machine::{
-    Full, GroupEvent, GroupOptions, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, Routing,
-    Start, Waiting,
+    Full, GroupEvent, GroupOptions, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, Start,
+    Waiting,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;

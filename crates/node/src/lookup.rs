@@ -17,10 +17,6 @@ pub(crate) enum Lookup {
 pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
     let or_missing = |found: Option<Response>, refusal| found.map_or(Lookup::Missing(refusal), Lookup::Found);
     match request {
-        Request::Locate(node) => or_missing(
-            map.member(*node).cloned().map(Response::Locate),
-            Refusal::NotFound(format!("there is no node {node}")),
-        ),
         Request::Resolve(name) | Request::ResolveAfresh(name) => {
             let stream = map.stream_named(name);
             let resolved =

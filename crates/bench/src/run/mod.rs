@@ -36,7 +36,7 @@ pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Res
         listeners.spawn(stage::listen(stage.clone(), worker, inbox));
     }
     let played = async {
-        prepare(&stage, options).await?;
+        prepare(&stage).await?;
         stage.start().await?;
         watchers.spawn(watch::lineage(stage.clone()));
         watchers.spawn(watch::accounts(stage.clone()));
@@ -66,13 +66,13 @@ async fn unless_one_fails<T>(tasks: &mut Tasks, story: impl Future<Output = Resu
 }
 
 /// Makes the stream and its history, and gets producers and readers into place.
-async fn prepare(stage: &Arc<Stage>, options: &Options) -> Result<()> {
+async fn prepare(stage: &Arc<Stage>) -> Result<()> {
     let Stage { workload, admin, stream, crew, .. } = &**stage;
     // The history is built by hand, and autoscaling would fight that.
     let settings = stage.settings(workload.history.is_none());
     admin.create_stream(stream, workload.stream.partitions, HashFunction::Xxh3, settings).await?;
     stage.say(format_args!("connecting {} producers", workload.fleet.producers));
-    let briefed = tokio::time::timeout(SET_UP_PATIENCE, crew.brief(stage.share(options)?));
+    let briefed = tokio::time::timeout(SET_UP_PATIENCE, crew.brief(stage.share()?));
     briefed.await.context("the producers could not connect")??;
     if let Some(history) = workload.history {
         history::build(stage, history).await?;

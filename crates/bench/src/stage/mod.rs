@@ -44,7 +44,6 @@ pub struct Options {
     pub workers: Option<u32>,
     /// Where workers on other machines join. Without it they are started here.
     pub listener: Option<TcpListener>,
-    pub dial_leaders: bool,
     pub show_progress: bool,
 }
 
@@ -121,14 +120,13 @@ impl Stage {
     }
 
     /// What all the workers' shares have in common.
-    pub fn share(&self, options: &Options) -> Result<Share> {
+    pub fn share(&self) -> Result<Share> {
         Ok(Share {
             workload: serde_json::to_string(&self.workload)?,
             role: Role::Producers,
             shard: Shard { index: 0, of: 1 },
             cluster: self.nodes.seeds.clone(),
             stream: self.stream.clone(),
-            dial_leaders: options.dial_leaders,
             epoch_ns: self.clock.epoch_ns,
         })
     }

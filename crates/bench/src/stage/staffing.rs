@@ -26,16 +26,15 @@ struct Need {
 }
 
 impl Need {
-    fn of_producers(workload: &Workload, options: &Options) -> Self {
-        let Workload { fleet, cluster, events, .. } = workload;
+    fn of_producers(workload: &Workload) -> Self {
+        let Workload { fleet, events, .. } = workload;
         let clients = fleet.clients.min(fleet.producers);
-        let connections_each = if options.dial_leaders { 1 + cluster.nodes as u32 } else { 1 };
         // A key that has two producers, or moves between them, needs both in one worker.
         let pairs = fleet.shared_keys > 0 || events.iter().any(|e| e.action == Action::RestartProducers);
         let effort = if clients >= MANY_CLIENTS { 2.0 } else { 1.0 };
         Self {
             wanted: effort * heaviest_rate(workload) / SENDS_PER_WORKER,
-            least: clients.saturating_mul(connections_each).div_ceil(CONNECTIONS_PER_WORKER),
+            least: clients.div_ceil(CONNECTIONS_PER_WORKER),
             most: clients.min(if pairs { fleet.producers / 2 } else { clients }).max(1),
         }
     }
@@ -60,7 +59,7 @@ impl Need {
 /// Enough workers for the load if there are the cores, and always enough for the connections.
 pub(super) fn places(workload: &Workload, options: &Options) -> Result<Vec<(Role, Shard)>> {
     let needs = [
-        (Role::Producers, Need::of_producers(workload, options)),
+        (Role::Producers, Need::of_producers(workload)),
         (Role::Readers, Need::of_readers(workload, Role::Readers)),
         (Role::HistoryReaders, Need::of_readers(workload, Role::HistoryReaders)),
     ];

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidelog_client::{Client, ClientOptions, PoolOptions, Routing};
+use tidelog_client::{Client, ClientOptions, PoolOptions};
 use tokio::net::TcpStream;
 use tokio::task::LocalSet;
 
@@ -87,7 +87,6 @@ impl Worker {
     fn new(share: &Share) -> Result<Self> {
         let workload: Workload = serde_json::from_str(&share.workload)?;
         let pool = PoolOptions {
-            routing: if share.dial_leaders { Routing::Direct } else { Routing::Relay },
             buffer_bytes: buffer_bytes(workload.fleet.clients, PoolOptions::default().buffer_bytes),
             linger: Duration::from_millis(workload.fleet.linger_ms),
         };

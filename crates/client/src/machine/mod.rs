@@ -20,5 +20,5 @@ pub use calls::Answer;
 pub use entry_node::EntryNode;
 pub use link::{Link, Silent};
 pub use member::{GroupEvent, GroupOptions, Member};
-pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle, Routing};
+pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Reader, ReaderOptions, Records, Start, Waiting};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Routing, Write};
+use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Write};
 use tidelog_protocol::wire::{Ack, AckStatus, ClientFrame, NodeFrame, Refusal, Request};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, marks};
 
@@ -276,21 +276,6 @@ fn an_idle_pool_says_nothing() {
 }
 
 #[test]
-fn direct_routing_dials_the_leader_and_falls_back_to_the_entry_node() {
-    let (mut world, producer) =
-        start_with(1, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
-    for _ in 0..2 {
-        world.submit(producer, Write::new("van", "x"));
-        world.run_ms(10);
-    }
-    assert_eq!(world.batches().map(|(node, _)| node.as_str()).collect::<Vec<_>>(), NODES[..2]);
-    world.paused.insert(NODES[1].into());
-    let relayed = world.submit(producer, Write::new("van", "x"));
-    world.run_ms(400);
-    assert!(is_saved(&world, relayed));
-}
-
-#[test]
 fn a_closed_producer_finishes_and_a_reset_one_does_not() {
     let (mut world, closed) = start(1);
     let reset = world.pool.open(STREAM);
@@ -307,19 +292,21 @@ fn a_closed_producer_finishes_and_a_reset_one_does_not() {
 /// On one connection a second attempt cannot overtake the first, so this takes two.
 #[test]
 fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
-    let (mut world, scout) =
-        start_with(4, PoolOptions { routing: Routing::Direct, ..PoolOptions::default() });
+    let (mut world, referred) = start(4);
     let producer = world.pool.open(STREAM);
-    let at = |hash, value| Write::new("", value).hash(KeyHash(hash));
-    world.submit(scout, at(0, "dials the leader of the first and last partitions"));
+    let last = |value| Write { may_split_key: true, ..Write::new("van", value).hash(KeyHash(u64::MAX)) };
+    world.cut_off.insert(NODES[0].into());
+    world.submit(referred, last("draws a referral, which takes the partition to another node"));
     world.run_ms(10);
-    world.submit(scout, at(u64::MAX, "learns that it leads the last"));
-    world.run_ms(1);
+    let session = world.batches().last().unwrap().1.session;
+    world.cut_off.clear();
     world.paused.insert(NODES[0].into());
-    world.submit(producer, at(u64::MAX, "stuck at the entry node"));
+    world.submit(producer, last("stuck at the entry node"));
     world.run_ms(3);
-    world.submit(producer, at(u64::MAX, "goes direct, draws a gap, and both are sent again"));
-    world.run_ms(3);
+    world.tell(&NodeFrame::Ack(Ack { session, status: AckStatus::Referral(NODES[1].into()) }));
+    while !world.batches().any(|(_, batch)| batch.session != session && !batch.records.is_empty()) {
+        world.run_ms(1);
+    }
     world.weather.loss = 1.0;
     world.run_ms(1);
     world.weather.loss = 0.0;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use tidelog_client::{Outcome, PoolOptions, Reason, Routing, Write};
+use tidelog_client::{Outcome, PoolOptions, Reason, Write};
 use tidelog_protocol::marks;
 
 use crate::model::STREAM;
@@ -21,10 +21,8 @@ struct Sent {
 
 /// Keys with an even number carry a `key_seq`, and now and then skip one.
 fn storm(seed: u64) -> Result<(), String> {
-    let routing = if seed.is_multiple_of(4) { Routing::Direct } else { Routing::Relay };
     let linger = Duration::from_millis(if seed.is_multiple_of(5) { 50 } else { 0 });
-    let mut world =
-        World::new(seed, 1 + seed as u32 % 3, PoolOptions { routing, linger, ..PoolOptions::default() });
+    let mut world = World::new(seed, 1 + seed as u32 % 3, PoolOptions { linger, ..PoolOptions::default() });
     let mut up_to =
         |most: f64| if world.random.random() { world.random.random_range(0.0..most) } else { 0.0 };
     let (loss, doubling, delay, busy) = (up_to(0.3), up_to(0.3), up_to(0.5), up_to(0.2));

@@ -172,7 +172,6 @@ impl World {
                             contacts: (0..NODES.len()).map(contact).collect(),
                         }))
                     }
-                    Request::Locate(node) => Ok(Response::Locate(member(node.0 as usize - 1))),
                     Request::Resolve(name) => self.model.resolve(&name),
                     other => panic!("a pool has no business with {other:?}"),
                 },

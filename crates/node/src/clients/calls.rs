@@ -41,7 +41,7 @@ impl Node {
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 return self.ask_controller(0, ControllerRequest::Call(call, request));
             }
-            Request::Locate(_) | Request::Resolve(_) | Request::Partition(..) => {
+            Request::Resolve(_) | Request::Partition(..) => {
                 return self.answer_from_own_map(call, request);
             }
             Request::Lineage { .. } | Request::History { .. } => {

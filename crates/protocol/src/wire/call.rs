@@ -41,8 +41,6 @@ pub enum Request {
     /// Some of the nodes, for a client to spread its connections over, and to turn to if its entry node fails. It
     /// is answered again whenever nodes have come or gone, for as long as the connection lasts.
     Members,
-    /// Where one node is.
-    Locate(NodeId),
     /// The stream with this name, and all its routes. The node answers from its own map, and troubles
     /// the metadata group only before it says that there is no such stream.
     Resolve(String),
@@ -111,8 +109,6 @@ pub struct Contact {
 pub enum Response {
     /// The nodes.
     Members(Members),
-    /// The node.
-    Locate(Member),
     /// The stream and its routes.
     Resolve(Stream, Routes),
     /// A page of lineage.

@@ -55,7 +55,7 @@ impl<'a> Bearer<'a> {
 
     fn may_ask(&self, request: &Request) -> Result<(), Refusal> {
         match request {
-            Request::Members | Request::Locate(_) | Request::Identify => Ok(()),
+            Request::Members | Request::Identify => Ok(()),
             Request::Admin(AdminRequest::Status) => self.credential().map(drop),
             Request::LastKeySeq { stream, .. }
             | Request::Resolve(stream)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidelog_client::machine::{PoolOptions, Routing};
+use tidelog_client::machine::PoolOptions;
 use tidelog_client::{GroupOptions, ReaderOptions, Start};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Request, Reshard};
 use tidelog_protocol::{
@@ -174,7 +174,6 @@ impl Workload {
     fn add_gateway(&mut self, world: &mut World) {
         let streams: Vec<_> = (0..self.random.random_range(1..=3)).map(|_| self.stream()).collect();
         let options = PoolOptions {
-            routing: self.random.one_of([Routing::Relay, Routing::Relay, Routing::Direct]),
             buffer_bytes: self.random.magnitude(8 << 10, 1 << 20) as usize,
             ..PoolOptions::default()
         };

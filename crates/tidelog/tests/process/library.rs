@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::{Either, join_all};
-use tidelog_client::{Client, ClientOptions, Error, Outcome, PoolOptions, ReaderOptions, Routing, Write};
+use tidelog_client::{Client, ClientOptions, Error, Outcome, PoolOptions, ReaderOptions, Write};
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Offset, PartitionId};
 
@@ -32,9 +32,9 @@ async fn read_back(client: &Client) -> BTreeMap<u64, (PartitionId, Offset)> {
     places
 }
 
-async fn fleet_rides_out_faults(routing: Routing) {
+async fn fleet_rides_out_faults() {
     let mut cluster = TestCluster::with_stream(3, 4);
-    let client = client_of(&cluster, PoolOptions { routing, ..PoolOptions::default() });
+    let client = client_of(&cluster, PoolOptions::default());
     let (pool, admin, mut outcomes) = (client.pool(), client.admin(), Vec::new());
     let gateways: Vec<_> = (0..500).map(|_| pool.open("s")).collect();
     for round in 0..ROUNDS {
@@ -71,12 +71,7 @@ async fn fleet_rides_out_faults(routing: Routing) {
 
 #[tokio::test]
 async fn a_relayed_fleet_rides_out_faults() {
-    tokio::time::timeout(PATIENCE, fleet_rides_out_faults(Routing::Relay)).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_fleet_that_dials_leaders_rides_out_faults() {
-    tokio::time::timeout(PATIENCE, fleet_rides_out_faults(Routing::Direct)).await.unwrap();
+    tokio::time::timeout(PATIENCE, fleet_rides_out_faults()).await.unwrap();
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ impl<T> Pool<T> {
         let Some(queue) = self.queues.find(session) else { return };
         let (slot, owner, superseded) = (session.tag, queue.owner, queue.superseded);
         match status {
-            AckStatus::Committed { first_seq, next_seq, first_offset, skipped, leader, is_overloaded } => {
+            AckStatus::Committed { first_seq, next_seq, first_offset, skipped, is_overloaded, .. } => {
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 queue.decide(now, next_seq, &placement, &mut self.buffer);
@@ -40,7 +40,6 @@ impl<T> Pool<T> {
                     let acked = bytes.saturating_sub(queue.flowing_bytes());
                     self.flow.on_ack(now, waited, is_overloaded, acked, in_flight);
                 }
-                self.direct.hear_of(now, session.partition, leader, &mut self.entry_node);
                 if queue.is_empty() {
                     self.producers[owner].rest(slot, &mut self.queues);
                 }
@@ -93,7 +92,6 @@ impl<T> Pool<T> {
                 self.queues.open_breaker(slot);
             }
             AckStatus::Unavailable => {
-                self.direct.forget_leader(session.partition);
                 queue.on_refused(now, false, self.entry_node.random());
                 self.entry_node.complain(now, queue.stalled_since(), net);
                 self.queues.open_breaker(slot);

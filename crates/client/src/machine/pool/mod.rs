@@ -10,7 +10,6 @@
 mod acks;
 mod breakers;
 mod bypasses;
-mod direct;
 mod flow;
 mod pending;
 mod producer;
@@ -31,7 +30,6 @@ use tidelog_protocol::{HashFunction, Instant, Now, codec};
 use super::{Answer, EntryNode};
 use crate::{Outcome, Reason, Write};
 use bypasses::Bypasses;
-use direct::Direct;
 use flow::Flow;
 use pending::Buffer;
 use producer::Standing;
@@ -40,21 +38,9 @@ use producers::Producers;
 use queues::Queues;
 use routes::{RouteMap, Target};
 
-/// How records reach a partition's leader.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Routing {
-    /// Through the one node that the pool is connected to.
-    #[default]
-    Relay,
-    /// Over a connection to each leader, once an ack has named it. It saves a hop.
-    Direct,
-}
-
 /// How a pool of producers behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct PoolOptions {
-    /// How records reach leaders.
-    pub routing: Routing,
     /// The memory for records without an outcome, and outcomes not yet taken. Beyond it, callers wait.
     pub buffer_bytes: usize,
     /// The least time between two sends. It adds up to this much to a record's wait, and spares the
@@ -64,7 +50,7 @@ pub struct PoolOptions {
 
 impl Default for PoolOptions {
     fn default() -> Self {
-        Self { routing: Routing::default(), buffer_bytes: 32 << 20, linger: Duration::ZERO }
+        Self { buffer_bytes: 32 << 20, linger: Duration::ZERO }
     }
 }
 
@@ -92,7 +78,6 @@ pub struct Pool<T = u64> {
     linger: Duration,
     /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the entry node.
     send_at: Instant,
-    direct: Direct,
     bypasses: Bypasses,
     producers: Producers<T>,
     queues: Queues<T>,
@@ -114,7 +99,6 @@ impl<T> Pool<T> {
             sent_on: None,
             linger: options.linger,
             send_at: Instant(0),
-            direct: Direct::new(options.routing),
             bypasses: Bypasses::default(),
             producers: Producers::new(),
             queues: Queues::new(),
@@ -282,16 +266,15 @@ impl<T> Endpoint for Pool<T> {
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.entry_node.on_closed(now, conn, net);
-        if self.direct.quarantine(now.instant, conn, net) || self.bypasses.on_closed(conn) {
+        if self.bypasses.on_closed(conn) {
             self.queues.probe_all();
         }
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
         while let Some((call, answer)) = self.entry_node.next_answer() {
-            match self.producers.end_lookup(call) {
-                Some(waiting) => self.on_resolved(waiting, answer),
-                None => self.direct.on_answer(now, call, answer, net),
+            if let Some(waiting) = self.producers.end_lookup(call) {
+                self.on_resolved(waiting, answer);
             }
         }
         if self.sweep_due() <= now {

@@ -63,8 +63,7 @@ impl<T> Pool<T> {
         while has_room && let Some(slot) = self.queues.next_ready(self.flow.window_bytes()) {
             let batch = self.next_batch(now, slot, &mut scratch);
             let partition = batch.session.partition;
-            let conn =
-                self.direct.conn(partition).or_else(|| self.bypasses.conn(partition)).unwrap_or(entry_node);
+            let conn = self.bypasses.conn(partition).unwrap_or(entry_node);
             let frame = frames.entry(conn).or_default();
             frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
             frame.batches.push(batch);
@@ -106,9 +105,6 @@ impl<T> Pool<T> {
             }
             if queue.time_out(self.entry_node.random()) {
                 self.stats.timeouts += 1;
-                if let Some(conn) = self.direct.conn(queue.partition) {
-                    self.direct.quarantine(now, conn, net);
-                }
             }
             self.send_at = now;
             self.bypasses.complain(now, queue.partition, queue.stalled_since());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::ReaderOptions;
-use tidelog_client::machine::{PoolOptions, Routing};
+use tidelog_client::machine::PoolOptions;
 use tidelog_protocol::Instant;
 use tidelog_sim::{Answer, Checked, Host, Producer, Reading, Van, World, WriteId, require};
 
@@ -23,7 +23,7 @@ const ECHO_ROUNDS: u64 = 3 * VANS;
 /// Plain readings, numbered readings, and the numbered ones again through another gateway.
 pub(super) struct Traffic {
     relayed: Producer,
-    direct: Producer,
+    echoing: Producer,
     round: u64,
     next_at: Instant,
     writes: Vec<WriteId>,
@@ -31,11 +31,10 @@ pub(super) struct Traffic {
 
 impl Traffic {
     pub fn start(world: &mut World) -> Self {
-        let mut add =
-            |routing| world.add_gateway(&[STREAM], PoolOptions { routing, ..Default::default() }, None)[0];
-        let (relayed, direct) = (add(Routing::Relay), add(Routing::Direct));
+        let mut add = || world.add_gateway(&[STREAM], PoolOptions::default(), None)[0];
+        let (relayed, echoing) = (add(), add());
         world.add_consumer(STREAM, ReaderOptions::default(), Duration::ZERO, None);
-        Self { relayed, direct, round: 0, next_at: world.now(), writes: Vec::new() }
+        Self { relayed, echoing, round: 0, next_at: world.now(), writes: Vec::new() }
     }
 
     pub fn relayed_gateway(&self) -> Host {
@@ -59,7 +58,7 @@ impl Traffic {
             |round| Reading { key_seq: Some(round / VANS), ..van(FIRST_NUMBERED_VAN, round).into() };
         let fresh =
             [van(FIRST_PLAIN_VAN, self.round).into(), numbered(self.round)].map(|it| (self.relayed, it));
-        let echo = self.round.checked_sub(ECHO_ROUNDS).map(|round| (self.direct, numbered(round)));
+        let echo = self.round.checked_sub(ECHO_ROUNDS).map(|round| (self.echoing, numbered(round)));
         for (producer, reading) in fresh.into_iter().chain(echo) {
             self.writes.push(world.write(producer, reading, None).expect("few enough are unanswered"));
         }
