@@ -12,7 +12,7 @@ use tidelog_protocol::{
 use tidelog_security::{Proof, Secret};
 
 use crate::client::fresh_random;
-use crate::machine::{EntryNode, bootstrap_for};
+use crate::machine::{Endpoints, bootstrap_for};
 use crate::{Client, Driver, Error};
 
 /// Asks things of the cluster. Each call is retried, through any node, until the client's
@@ -33,7 +33,7 @@ use crate::{Client, Driver, Error};
 #[derive(Clone, Debug)]
 pub struct Admin {
     pub(crate) client: Client,
-    driver: Driver<EntryNode>,
+    driver: Driver<Endpoints>,
 }
 
 impl Client {
@@ -42,7 +42,7 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn admin(&self) -> Admin {
-        Admin { client: self.clone(), driver: Driver::spawn(self, self.entry_node()) }
+        Admin { client: self.clone(), driver: Driver::spawn(self, self.endpoints()) }
     }
 }
 
@@ -69,7 +69,7 @@ impl Admin {
     pub fn only(&self, address: &Address) -> Self {
         Self {
             client: self.client.clone(),
-            driver: Driver::spawn(&self.client, EntryNode::pinned(address.clone(), fresh_random())),
+            driver: Driver::spawn(&self.client, Endpoints::pinned(address.clone(), fresh_random())),
         }
     }
 
@@ -224,15 +224,15 @@ impl Admin {
     /// Asks any question.
     pub async fn call(&self, request: Request) -> Result<Response, Error> {
         let call =
-            OpenCall { driver: &self.driver, id: self.driver.with(|entry_node, _| entry_node.call(request)) };
+            OpenCall { driver: &self.driver, id: self.driver.with(|endpoints, _| endpoints.call(request)) };
         let waited = self.client.options().call_timeout;
-        match tokio::time::timeout(waited, self.driver.wait(|entry_node, _| entry_node.take_answer(call.id)))
+        match tokio::time::timeout(waited, self.driver.wait(|endpoints, _| endpoints.take_answer(call.id)))
             .await
         {
             Ok(answer) => Ok(answer?),
             Err(_) => Err(Error::TimedOut {
                 waited,
-                trouble: self.driver.peek(|entry_node| entry_node.trouble().into()),
+                trouble: self.driver.peek(|endpoints| endpoints.trouble().into()),
             }),
         }
     }
@@ -247,14 +247,14 @@ impl Admin {
 
 /// Stops the retries once nobody waits for the answer.
 struct OpenCall<'a> {
-    driver: &'a Driver<EntryNode>,
+    driver: &'a Driver<Endpoints>,
     id: CallId,
 }
 
 impl Drop for OpenCall<'_> {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            self.driver.with(|entry_node, _| entry_node.cancel(self.id));
+            self.driver.with(|endpoints, _| endpoints.cancel(self.id));
         }
     }
 }

@@ -8,7 +8,7 @@ use tidelog_protocol::{Address, Random};
 use tidelog_security::Credentials;
 
 use crate::Error;
-use crate::machine::{EntryNode, PoolOptions};
+use crate::machine::{Endpoints, PoolOptions};
 
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
@@ -63,8 +63,8 @@ impl Client {
     }
 
     /// A new entry node connection, for a state machine to be built on.
-    pub fn entry_node(&self) -> EntryNode {
-        EntryNode::new(self.seeds.clone(), fresh_random())
+    pub fn endpoints(&self) -> Endpoints {
+        Endpoints::new(self.seeds.clone(), fresh_random())
     }
 }
 

@@ -39,7 +39,7 @@ pub struct GroupMember {
 impl Client {
     /// Joins `group`, and makes it if need be. The member has connections of its own.
     pub async fn join(&self, stream: &str, group: &str, options: GroupOptions) -> Result<GroupMember, Error> {
-        let driver = Driver::spawn(self, Member::new(self.entry_node(), stream, group, options));
+        let driver = Driver::spawn(self, Member::new(self.endpoints(), stream, group, options));
         let stream = driver.poll(|member, _| member.joined().map_ok(Stream::clone), |_, _| false).await?;
         Ok(GroupMember { driver, stream, call_timeout: self.options().call_timeout, has_left: false })
     }

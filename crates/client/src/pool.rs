@@ -36,7 +36,7 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn pool<T: Send + 'static>(&self) -> ProducerPool<T> {
-        ProducerPool { driver: Driver::spawn(self, Pool::new(self.entry_node(), self.options().pool)) }
+        ProducerPool { driver: Driver::spawn(self, Pool::new(self.endpoints(), self.options().pool)) }
     }
 }
 

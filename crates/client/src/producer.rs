@@ -57,7 +57,7 @@ pub struct Delivery {
 impl Client {
     /// A producer with a connection of its own. It fails if there is no such stream.
     pub async fn producer(&self, stream: &str) -> Result<Producer, Error> {
-        let driver = Driver::spawn(self, Dispatcher(Pool::new(self.entry_node(), self.options().pool)));
+        let driver = Driver::spawn(self, Dispatcher(Pool::new(self.endpoints(), self.options().pool)));
         let shared = Shared { driver, line: Mutex::new(()), call_timeout: self.options().call_timeout };
         Producer::open(Arc::new(shared), stream).await
     }

@@ -38,7 +38,7 @@ impl Client {
     /// A reader with connections of its own. Once this returns, its start and end are fixed: one that
     /// starts at [`Start::Latest`](crate::Start::Latest) gets every record that is written from then on.
     pub async fn reader(&self, stream: &str, options: ReaderOptions) -> Result<Reader, Error> {
-        let driver = Driver::spawn(self, machine::Reader::new(self.entry_node(), stream, options));
+        let driver = Driver::spawn(self, machine::Reader::new(self.endpoints(), stream, options));
         let stream = driver.poll(|reader, _| reader.opened().map_ok(Stream::clone), |_, _| false).await?;
         Ok(Reader { driver, stream })
     }

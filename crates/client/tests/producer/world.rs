@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use tidelog_client::machine::{EntryNode, Pool};
+use tidelog_client::machine::{Endpoints, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
@@ -67,10 +67,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, partitions: u32, options: PoolOptions) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let entry_node = EntryNode::new([Address::from(NODES[0])], Random::from_rng(&mut random));
+        let endpoints = Endpoints::new([Address::from(NODES[0])], Random::from_rng(&mut random));
         let (weather, net, paused, cut_off, unreachable, outcomes, heard, now, wake, events) =
             Default::default();
-        let (pool, model) = (Pool::new(entry_node, options), Model::new(partitions));
+        let (pool, model) = (Pool::new(endpoints, options), Model::new(partitions));
         Self {
             pool,
             model,

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use tidelog_client::machine::{EntryNode, Reader};
+use tidelog_client::machine::{Endpoints, Reader};
 use tidelog_client::{Error, ReaderOptions, Records};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{Greeting, NodeFrame};
@@ -64,9 +64,9 @@ impl<A: App> World<A> {
         }
     }
 
-    pub fn start(&mut self, app: impl FnOnce(EntryNode) -> A) -> usize {
+    pub fn start(&mut self, app: impl FnOnce(Endpoints) -> A) -> usize {
         let seeds: Vec<_> = (1..=NODES).map(|node| member(NodeId(node)).address).collect();
-        let app = app(EntryNode::new(seeds, Random::from_rng(&mut self.random)));
+        let app = app(Endpoints::new(seeds, Random::from_rng(&mut self.random)));
         self.started += 1;
         self.clients.insert(self.started, Client { app, paused: false, inbox: Vec::new(), wake: self.now });
         self.started
@@ -233,9 +233,9 @@ impl App for Reading {
 
 impl World<Reading> {
     pub fn read(&mut self, options: ReaderOptions) -> usize {
-        let reader = |entry_node| Reader::new(entry_node, "readings", options);
-        self.start(|entry_node| Reading {
-            reader: reader(entry_node),
+        let reader = |endpoints| Reader::new(endpoints, "readings", options);
+        self.start(|endpoints| Reading {
+            reader: reader(endpoints),
             output: Output::default(),
             appetite: usize::MAX,
             ended: None,

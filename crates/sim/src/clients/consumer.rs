@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidelog_client::machine::{EntryNode, Reader};
+use tidelog_client::machine::{Endpoints, Reader};
 use tidelog_client::{Error, ReaderOptions, Start};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::Refusal;
@@ -48,7 +48,7 @@ pub(crate) struct Consumer {
 impl Consumer {
     pub fn start(
         host: Host,
-        entry_node: EntryNode,
+        endpoints: Endpoints,
         stream: &str,
         options: ReaderOptions,
         now: Instant,
@@ -56,7 +56,7 @@ impl Consumer {
         Self {
             host,
             stream: stream.into(),
-            reader: Reader::new(entry_node, stream, options.clone()),
+            reader: Reader::new(endpoints, stream, options.clone()),
             options,
             progress: Progress::Reading,
             sink: None,
@@ -68,13 +68,7 @@ impl Consumer {
     }
 
     /// Starts again from one of its last few transactions, by way of the checkpoint's printed form.
-    pub fn restart(
-        &mut self,
-        now: Instant,
-        entry_node: EntryNode,
-        lost: usize,
-        checker: &Checker,
-    ) -> Checked {
+    pub fn restart(&mut self, now: Instant, endpoints: Endpoints, lost: usize, checker: &Checker) -> Checked {
         self.check_nothing_is_skipped(checker)?;
         let mut options = self.options.clone();
         self.stored.truncate(self.stored.len().saturating_sub(lost).max(1));
@@ -83,7 +77,7 @@ impl Consumer {
             options.start =
                 Start::Checkpoint(sink.checkpoint.to_string().parse().expect("it was just printed"));
         }
-        self.reader = Reader::new(entry_node, &self.stream, options);
+        self.reader = Reader::new(endpoints, &self.stream, options);
         (self.progress, self.born_at) = (Progress::Reading, now);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_client::machine::{EntryNode, Pool, PoolOptions, PoolStats, ProducerHandle};
+use tidelog_client::machine::{Endpoints, Pool, PoolOptions, PoolStats, ProducerHandle};
 use tidelog_client::{Outcome, Reason, Write};
 use tidelog_protocol::FastSet;
 use tidelog_protocol::Instant;
@@ -32,21 +32,21 @@ struct Producer {
 impl Gateway {
     /// Starts one producer for each entry of `streams`.
     pub fn start(
-        entry_node: EntryNode,
+        endpoints: Endpoints,
         options: PoolOptions,
         streams: Vec<String>,
         history: &mut History,
     ) -> Self {
-        let mut pool = Pool::new(entry_node, options);
+        let mut pool = Pool::new(endpoints, options);
         let open =
             |stream: String| Producer { handle: pool.open(&stream), stream, name: history.new_producer() };
         Self { producers: streams.into_iter().map(open).collect(), pool, options, unanswered: Vec::new() }
     }
 
     /// The same program, remembering nothing.
-    pub fn restart(&mut self, entry_node: EntryNode, history: &mut History) {
+    pub fn restart(&mut self, endpoints: Endpoints, history: &mut History) {
         let streams = self.producers.drain(..).map(|producer| producer.stream).collect();
-        *self = Self::start(entry_node, self.options, streams, history);
+        *self = Self::start(endpoints, self.options, streams, history);
     }
 
     pub fn stats(&self) -> PoolStats {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_client::machine::{Answer, EntryNode};
+use tidelog_client::machine::{Answer, Endpoints};
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::{AdminResponse, CallId, Request, ReshardOutcome, Response};
@@ -12,18 +12,18 @@ use crate::check::{Checked, Checker, Fate, check_listing};
 use crate::require;
 
 pub(crate) struct Operator {
-    entry_node: EntryNode,
+    endpoints: Endpoints,
     pub open: BTreeMap<CallId, (Instant, Request)>,
     pub answers: BTreeMap<CallId, Answer>,
 }
 
 impl Operator {
-    pub fn start(entry_node: EntryNode) -> Self {
-        Self { entry_node, open: BTreeMap::new(), answers: BTreeMap::new() }
+    pub fn start(endpoints: Endpoints) -> Self {
+        Self { endpoints, open: BTreeMap::new(), answers: BTreeMap::new() }
     }
 
     pub fn call(&mut self, now: Instant, request: Request) -> CallId {
-        let call = self.entry_node.call(request.clone());
+        let call = self.endpoints.call(request.clone());
         tracing::debug!("{call:?}: {request:?}");
         self.open.insert(call, (now, request));
         call
@@ -32,11 +32,11 @@ impl Operator {
 
 impl Client for Operator {
     fn endpoint(&mut self) -> &mut dyn Endpoint {
-        &mut self.entry_node
+        &mut self.endpoints
     }
 
     fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
-        while let Some((call, answer)) = self.entry_node.next_answer() {
+        while let Some((call, answer)) = self.endpoints.next_answer() {
             tracing::debug!("{call:?}: {answer:?}");
             let Some((asked_at, request)) = self.open.remove(&call) else { continue };
             match &answer {
@@ -59,6 +59,6 @@ impl Client for Operator {
             }
             self.answers.insert(call, answer);
         }
-        Ok(self.entry_node.turn(moment.local, net))
+        Ok(self.endpoints.turn(moment.local, net))
     }
 }

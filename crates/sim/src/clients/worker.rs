@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use tidelog_client::machine::{EntryNode, Member};
+use tidelog_client::machine::{Endpoints, Member};
 use tidelog_client::{Error, GroupEvent, GroupOptions, Records};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, StreamId};
@@ -32,8 +32,8 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn start(host: Host, entry_node: EntryNode, stream: String, options: GroupOptions) -> Self {
-        let member = Member::new(entry_node, &stream, GROUP, options.clone());
+    pub fn start(host: Host, endpoints: Endpoints, stream: String, options: GroupOptions) -> Self {
+        let member = Member::new(endpoints, &stream, GROUP, options.clone());
         let (stream_id, fences, next, committing, is_leaving, has_stopped) = Default::default();
         Self { host, stream, options, member, stream_id, fences, next, committing, is_leaving, has_stopped }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::ReaderOptions;
-use tidelog_client::machine::{Answer as CallAnswer, EntryNode, PoolOptions, PoolStats};
+use tidelog_client::machine::{Answer as CallAnswer, Endpoints, PoolOptions, PoolStats};
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::World;
@@ -27,13 +27,13 @@ pub struct Producer {
 
 impl World {
     /// A connection to any node, or to one alone.
-    pub(super) fn entry_node(&mut self, pinned: Option<usize>) -> EntryNode {
+    pub(super) fn endpoints(&mut self, pinned: Option<usize>) -> Endpoints {
         let is_seed =
             |node: &usize| self.setup.client_seeds.is_empty() || self.setup.client_seeds.contains(node);
         let seeds: Vec<_> = self.nodes().filter(is_seed).map(|node| Host::Node(node).address()).collect();
         match pinned {
-            Some(node) => EntryNode::pinned(Host::Node(node).address(), self.random.fork()),
-            None => EntryNode::new(seeds, self.random.fork()),
+            Some(node) => Endpoints::pinned(Host::Node(node).address(), self.random.fork()),
+            None => Endpoints::new(seeds, self.random.fork()),
         }
     }
 
@@ -44,9 +44,9 @@ impl World {
         options: PoolOptions,
         pinned: Option<usize>,
     ) -> Vec<Producer> {
-        let (gateway, entry_node) = (self.gateways.len(), self.entry_node(pinned));
+        let (gateway, endpoints) = (self.gateways.len(), self.endpoints(pinned));
         let names = streams.iter().map(|name| name.to_string()).collect();
-        self.gateways.push(Gateway::start(entry_node, options, names, &mut self.checker.history));
+        self.gateways.push(Gateway::start(endpoints, options, names, &mut self.checker.history));
         self.begin_process(Host::Gateway(gateway));
         (0..streams.len()).map(|index| Producer { gateway, index }).collect()
     }
@@ -55,8 +55,8 @@ impl World {
     pub fn restart_gateway(&mut self, gateway: usize) {
         tracing::info!("gateway{gateway} restarts");
         self.net.process_ended(Host::Gateway(gateway));
-        let entry_node = self.entry_node(None);
-        self.gateways[gateway].restart(entry_node, &mut self.checker.history);
+        let endpoints = self.endpoints(None);
+        self.gateways[gateway].restart(endpoints, &mut self.checker.history);
         self.begin_process(Host::Gateway(gateway));
     }
 
@@ -118,9 +118,9 @@ impl World {
         slowness: Duration,
         pinned: Option<usize>,
     ) -> usize {
-        let (index, entry_node) = (self.consumers.len(), self.entry_node(pinned));
+        let (index, endpoints) = (self.consumers.len(), self.endpoints(pinned));
         tracing::info!("consumer{index} starts on {stream}: {options:?}");
-        let mut consumer = Consumer::start(Host::Consumer(index), entry_node, stream, options, self.now);
+        let mut consumer = Consumer::start(Host::Consumer(index), endpoints, stream, options, self.now);
         consumer.slowness = slowness;
         self.consumers.push(consumer);
         self.begin_process(Host::Consumer(index));
@@ -131,8 +131,8 @@ impl World {
     pub fn restart_consumer(&mut self, index: usize, lost: usize) -> Checked {
         tracing::info!("consumer{index} restarts");
         self.net.process_ended(Host::Consumer(index));
-        let entry_node = self.entry_node(None);
-        self.consumers[index].restart(self.now, entry_node, lost, &self.checker)?;
+        let endpoints = self.endpoints(None);
+        self.consumers[index].restart(self.now, endpoints, lost, &self.checker)?;
         self.begin_process(Host::Consumer(index));
         Ok(())
     }
@@ -183,7 +183,7 @@ impl World {
     /// Replaces the operator by one who talks to any node, or to one alone. Open calls are dropped.
     pub fn connect_operator(&mut self, pinned: Option<usize>) {
         self.net.process_ended(Host::Operator);
-        self.operator = Some(Operator::start(self.entry_node(pinned)));
+        self.operator = Some(Operator::start(self.endpoints(pinned)));
         self.begin_process(Host::Operator);
     }
 

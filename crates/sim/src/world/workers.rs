@@ -9,9 +9,9 @@ use crate::clients::Worker;
 impl World {
     /// Starts a member of `stream`'s one group.
     pub fn add_worker(&mut self, stream: &str, options: GroupOptions) -> usize {
-        let (index, entry_node) = (self.workers.len(), self.entry_node(None));
+        let (index, endpoints) = (self.workers.len(), self.endpoints(None));
         tracing::info!("worker{index} starts on {stream}");
-        self.workers.push(Worker::start(Host::Worker(index), entry_node, stream.into(), options));
+        self.workers.push(Worker::start(Host::Worker(index), endpoints, stream.into(), options));
         self.begin_process(Host::Worker(index));
         index
     }
@@ -19,9 +19,9 @@ impl World {
     /// Kills a worker, and starts a new member in its place.
     pub fn restart_worker(&mut self, index: usize) {
         tracing::info!("worker{index} restarts");
-        let (host, entry_node) = (Host::Worker(index), self.entry_node(None));
+        let (host, endpoints) = (Host::Worker(index), self.endpoints(None));
         let Worker { stream, options, .. } = &self.workers[index];
-        self.workers[index] = Worker::start(host, entry_node, stream.clone(), options.clone());
+        self.workers[index] = Worker::start(host, endpoints, stream.clone(), options.clone());
         self.net.process_ended(host);
         self.begin_process(host);
     }

@@ -5,7 +5,7 @@ use tidelog_protocol::{HashRange, Instant};
 
 use crate::Error;
 use crate::machine::read::Opening;
-use crate::machine::{EntryNode, Start};
+use crate::machine::{Endpoints, Start};
 
 /// Makes a group that does not exist. Of members that race to, the first chooses where it starts.
 #[derive(Debug)]
@@ -29,14 +29,14 @@ impl Creation {
         &mut self,
         now: Instant,
         key: &GroupKey,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
     ) -> Result<Option<Instant>, Error> {
         if let Some(call) = self.call {
-            return entry_node
+            return endpoints
                 .take_answer(call)
                 .map_or(Ok(Some(Instant::NEVER)), |answer| Ok(answer.map(|_| None)?));
         }
-        let opened = self.opening.advance(now, entry_node).map_err(|error| match error {
+        let opened = self.opening.advance(now, endpoints).map_err(|error| match error {
             Error::Refused(Refusal::UnknownStream(_)) => Error::StreamDeleted(self.stream.clone()),
             other => other,
         });
@@ -45,7 +45,7 @@ impl Creation {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
             let create = GroupRequest::Change(key.clone(), GroupChange::Create(bounds.start));
-            self.call = Some(entry_node.call(Request::Group(create)));
+            self.call = Some(endpoints.call(Request::Group(create)));
         }
         Ok(Some(self.opening.due()))
     }

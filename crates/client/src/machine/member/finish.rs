@@ -6,7 +6,7 @@ use tidelog_protocol::wire::{CallId, GroupKey, GroupRequest, GroupResponse, Requ
 use tidelog_protocol::{Instant, Offset, RangeMap};
 
 use crate::Error;
-use crate::machine::EntryNode;
+use crate::machine::Endpoints;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
@@ -30,9 +30,9 @@ impl Finish {
         &mut self,
         now: Instant,
         key: &GroupKey,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
     ) -> Result<Instant, Error> {
-        if let Some(answer) = self.call.and_then(|call| entry_node.take_answer(call)) {
+        if let Some(answer) = self.call.and_then(|call| endpoints.take_answer(call)) {
             let Response::Group(GroupResponse::Description(group)) = answer? else {
                 return Err(Error::Protocol);
             };
@@ -41,7 +41,7 @@ impl Finish {
             self.call = None;
         }
         if self.look_at <= now {
-            self.call = Some(entry_node.call(Request::Group(GroupRequest::Describe(key.clone()))));
+            self.call = Some(endpoints.call(Request::Group(GroupRequest::Describe(key.clone()))));
             self.look_at = Instant::NEVER;
         }
         Ok(self.look_at)

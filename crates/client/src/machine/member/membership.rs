@@ -11,7 +11,7 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap};
 
 use crate::Error;
-use crate::machine::EntryNode;
+use crate::machine::Endpoints;
 
 /// An answer that the rest of the member must act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,9 +49,9 @@ struct Sent {
 }
 
 impl Membership {
-    pub fn new(label: &str, entry_node: &mut EntryNode) -> Self {
+    pub fn new(label: &str, endpoints: &mut Endpoints) -> Self {
         Self {
-            id: MemberId::random(entry_node.random()),
+            id: MemberId::random(endpoints.random()),
             tenure: Tenure::Joining(label.into()),
             last_sent: 0,
             last_answered: 0,
@@ -115,7 +115,7 @@ impl Membership {
         in_use: impl Iterator<Item = HashRange>,
         processed: &RangeMap<Offset>,
         leaving: bool,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
     ) {
         let holding: RangeMap<bool> = self.assigned.ranges().chain(in_use).collect();
         let runs = self.read.ranges().flat_map(|range| processed.within(range));
@@ -129,14 +129,14 @@ impl Membership {
             holding: holding.clone(),
             leaving,
         };
-        let call = entry_node
+        let call = endpoints
             .call(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Heartbeat(heartbeat))));
         (self.out, self.heartbeat_at) = (Some(Sent { call, at: now, holding, progress }), Instant::NEVER);
     }
 
     /// Takes the answer to its heartbeat, if that has come.
-    pub fn listen(&mut self, entry_node: &mut EntryNode) -> Result<Option<News>, Error> {
-        let answer = self.out.as_ref().and_then(|sent| entry_node.take_answer(sent.call));
+    pub fn listen(&mut self, endpoints: &mut Endpoints) -> Result<Option<News>, Error> {
+        let answer = self.out.as_ref().and_then(|sent| endpoints.take_answer(sent.call));
         let (Some(sent), Some(answer)) = (self.out.take_if(|_| answer.is_some()), answer) else {
             return Ok(None);
         };

@@ -16,14 +16,14 @@ pub use options::{GroupEvent, GroupOptions};
 use session::Session;
 
 use super::read::{Opening, dispatch};
-use super::{EntryNode, Waiting};
+use super::{Endpoints, Waiting};
 use crate::Error;
 
 /// The state machine of a [`GroupMember`](crate::GroupMember). Poll it after each turn, and give it a
 /// turn after any call that changes it.
 #[derive(Debug)]
 pub struct Member {
-    entry_node: EntryNode,
+    endpoints: Endpoints,
     group: String,
     options: GroupOptions,
     opening: Opening,
@@ -34,10 +34,10 @@ pub struct Member {
 
 impl Member {
     /// A member of `group`, which reads the stream named `stream`. It makes the group if need be.
-    pub fn new(entry_node: EntryNode, stream: &str, group: &str, options: GroupOptions) -> Self {
+    pub fn new(endpoints: Endpoints, stream: &str, group: &str, options: GroupOptions) -> Self {
         let opening = Opening::new(stream, HashRange::ALL, None, options.until_end);
         Self {
-            entry_node,
+            endpoints,
             group: group.into(),
             options,
             opening,
@@ -66,7 +66,7 @@ impl Member {
     pub fn peek(&mut self, now: Instant) -> Poll<Result<Option<&GroupEvent>, Error>> {
         self.check()?;
         match &mut self.session {
-            Some(session) => session.peek(now, &mut self.entry_node).map(Ok),
+            Some(session) => session.peek(now, &mut self.endpoints).map(Ok),
             None if self.left_unopened => Poll::Ready(Ok(None)),
             None => Poll::Pending,
         }
@@ -74,7 +74,7 @@ impl Member {
 
     /// Hands out the event that [`peek`](Self::peek) last showed.
     pub fn take(&mut self) -> Option<GroupEvent> {
-        self.session.as_mut()?.take(&mut self.entry_node)
+        self.session.as_mut()?.take(&mut self.endpoints)
     }
 
     /// Whether [`poll`](Self::poll) has left work that should not wait for the next frame or timer.
@@ -97,7 +97,7 @@ impl Member {
     /// [`committed`](Self::committed) says when it has.
     pub fn leave(&mut self) {
         match &mut self.session {
-            Some(session) => session.leave(&mut self.entry_node),
+            Some(session) => session.leave(&mut self.endpoints),
             None => self.left_unopened = true,
         }
     }
@@ -131,14 +131,14 @@ impl Member {
     /// What is holding it up, if anything but a lack of new records is.
     pub fn waiting_for(&self, now: Instant) -> Option<Waiting> {
         match &self.session {
-            Some(session) if session.membership.has_lease(now) => session.walk.waiting_for(&self.entry_node),
+            Some(session) if session.membership.has_lease(now) => session.walk.waiting_for(&self.endpoints),
             _ => Some(Waiting::Cluster(self.trouble().into())),
         }
     }
 
     /// The last thing that went wrong with a call, in words for a person.
     pub fn trouble(&self) -> &str {
-        self.entry_node.trouble()
+        self.endpoints.trouble()
     }
 
     fn check(&self) -> Result<(), Error> {
@@ -147,27 +147,27 @@ impl Member {
 
     fn advance(&mut self, now: Instant, net: &mut dyn Network) -> Result<Instant, Error> {
         if self.session.is_none()
-            && let Some(bounds) = self.opening.advance(now, &mut self.entry_node)?
+            && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
             self.session =
-                Some(Session::new(now, bounds, &self.group, self.options.clone(), &mut self.entry_node));
+                Some(Session::new(now, bounds, &self.group, self.options.clone(), &mut self.endpoints));
         }
         let due = match &mut self.session {
-            Some(session) => session.turn(now, &mut self.entry_node, net)?,
+            Some(session) => session.turn(now, &mut self.endpoints, net)?,
             None => self.opening.due(),
         };
-        Ok(due.min(self.entry_node.tend(now, false, net)))
+        Ok(due.min(self.endpoints.tend(now, false, net)))
     }
 }
 
 impl Endpoint for Member {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let walk = self.session.as_mut().map(|session| &mut session.walk);
-        dispatch(now, conn, body, &mut self.entry_node, walk, net);
+        dispatch(now, conn, body, &mut self.endpoints, walk, net);
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.entry_node.on_closed(now, conn, net);
+        self.endpoints.on_closed(now, conn, net);
         if let Some(session) = &mut self.session {
             session.walk.on_closed(now.instant, conn);
         }

@@ -15,7 +15,7 @@ use super::membership::{Membership, News};
 use super::progress::{OwnerChange, Progress};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
-use crate::machine::EntryNode;
+use crate::machine::Endpoints;
 use crate::machine::read::{Bounds, Walk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,11 +55,11 @@ impl Session {
         bounds: Bounds,
         group: &str,
         options: GroupOptions,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
     ) -> Self {
         Self {
             walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes),
-            membership: Membership::new(&options.label, entry_node),
+            membership: Membership::new(&options.label, endpoints),
             confirmed: RangeMap::default(),
             key: GroupKey { stream: bounds.stream.id, name: group.into() },
             progress: Progress::default(),
@@ -74,7 +74,7 @@ impl Session {
         }
     }
 
-    pub fn peek(&mut self, now: Instant, entry_node: &mut EntryNode) -> Poll<Option<&GroupEvent>> {
+    pub fn peek(&mut self, now: Instant, endpoints: &mut Endpoints) -> Poll<Option<&GroupEvent>> {
         self.last_polled = now;
         match self.stay {
             Stay::Leaving | Stay::Left { .. } => return Poll::Ready(None),
@@ -85,7 +85,7 @@ impl Session {
                 }
             }
             Stay::Staying => {
-                self.take_consent(entry_node);
+                self.take_consent(endpoints);
                 self.offered = self.next_event(now);
             }
         }
@@ -96,7 +96,7 @@ impl Session {
         if self.is_at_end() { Poll::Ready(None) } else { Poll::Pending }
     }
 
-    pub fn take(&mut self, entry_node: &mut EntryNode) -> Option<GroupEvent> {
+    pub fn take(&mut self, endpoints: &mut Endpoints) -> Option<GroupEvent> {
         let event = self.offered.take()?;
         match &event {
             GroupEvent::Records(_) => self.progress.on_records(self.walk.next()),
@@ -106,10 +106,10 @@ impl Session {
             }
             GroupEvent::Lost(range) => {
                 self.progress.on_lost(*range);
-                self.walk.abandon(*range, entry_node);
+                self.walk.abandon(*range, endpoints);
             }
             GroupEvent::Expelled => {
-                (self.membership, self.commit_seq) = (Membership::new(&self.options.label, entry_node), 0);
+                (self.membership, self.commit_seq) = (Membership::new(&self.options.label, endpoints), 0);
                 (self.progress, self.stay) = (Progress::default(), Stay::Staying);
             }
         }
@@ -149,13 +149,13 @@ impl Session {
         }
     }
 
-    pub fn leave(&mut self, entry_node: &mut EntryNode) {
+    pub fn leave(&mut self, endpoints: &mut Endpoints) {
         self.offered = None;
         match self.stay {
             Stay::Staying => {
                 self.commit_if_automatic();
                 self.membership.heartbeat_soon();
-                self.walk.abandon(HashRange::ALL, entry_node);
+                self.walk.abandon(HashRange::ALL, endpoints);
                 self.stay = Stay::Leaving;
             }
             Stay::Expelled => self.stay = Stay::Left { cleanly: false },
@@ -170,22 +170,22 @@ impl Session {
     pub fn turn(
         &mut self,
         now: Instant,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Instant, Error> {
-        match self.membership.listen(entry_node)? {
+        match self.membership.listen(endpoints)? {
             Some(News::Accepted(progress)) => {
                 progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next))
             }
             Some(News::NoSuchGroup) => {
                 self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone()))
             }
-            Some(News::Dismissed { cleanly }) => self.on_dismissed(cleanly, entry_node),
+            Some(News::Dismissed { cleanly }) => self.on_dismissed(cleanly, endpoints),
             None => {}
         }
-        let mut wake = self.walk.turn(now, entry_node, net)?;
+        let mut wake = self.walk.turn(now, endpoints, net)?;
         if let Some(creation) = &mut self.creation {
-            match creation.advance(now, &self.key, entry_node)? {
+            match creation.advance(now, &self.key, endpoints)? {
                 Some(due) => return Ok(wake.min(due)),
                 None => self.creation = None,
             }
@@ -198,13 +198,13 @@ impl Session {
             };
             let in_use = self.progress.owned().ranges().chain(gaining);
             let (processed, is_leaving) = (self.progress.processed(), self.stay == Stay::Leaving);
-            self.membership.send_heartbeat(now, &self.key, in_use, processed, is_leaving, entry_node);
+            self.membership.send_heartbeat(now, &self.key, in_use, processed, is_leaving, endpoints);
         }
         if let Some(finish) = &mut self.finish
             && self.membership.assignment().is_some()
             && self.walk.has_reached(&finish.end)
         {
-            wake = wake.min(finish.watch(now, &self.key, entry_node)?);
+            wake = wake.min(finish.watch(now, &self.key, endpoints)?);
         }
         Ok(wake.min(self.heartbeat_due(now)))
     }
@@ -223,11 +223,11 @@ impl Session {
         }
     }
 
-    fn take_consent(&mut self, entry_node: &mut EntryNode) {
+    fn take_consent(&mut self, endpoints: &mut Endpoints) {
         self.commit_if_automatic();
         match self.progress.complete_change() {
             Some(OwnerChange::Gained { range, .. }) => {
-                self.walk.adopt(range, self.progress.handed_out(), entry_node)
+                self.walk.adopt(range, self.progress.handed_out(), endpoints)
             }
             Some(OwnerChange::Lost(_)) => _ = self.membership.heartbeat_soon(),
             None => {}
@@ -258,8 +258,8 @@ impl Session {
         })
     }
 
-    fn on_dismissed(&mut self, cleanly: bool, entry_node: &mut EntryNode) {
-        self.walk.abandon(HashRange::ALL, entry_node);
+    fn on_dismissed(&mut self, cleanly: bool, endpoints: &mut Endpoints) {
+        self.walk.abandon(HashRange::ALL, endpoints);
         self.stay = if self.stay == Stay::Staying {
             marks::reached("member was expelled");
             tracing::info!(group = self.key.name, "taken for dead by the group, so joining it again");

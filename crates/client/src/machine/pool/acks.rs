@@ -48,7 +48,7 @@ impl<T> Pool<T> {
                 }
             }
             AckStatus::Pending => queue.on_pending(now),
-            AckStatus::Referral(address) if self.entry_node.may_roam() => {
+            AckStatus::Referral(address) if self.endpoints.may_roam() => {
                 let before = self.bypasses.conn(session.partition);
                 self.bypasses.on_referral(now, (session.partition, conn), &address, net);
                 // Back at the entry node it waits as usual, or a partition that nobody reaches would go round for ever.
@@ -88,12 +88,12 @@ impl<T> Pool<T> {
                 if queue.flowing_bytes() > 0 {
                     self.flow.on_congestion(queue.flowing_bytes(), in_flight);
                 }
-                queue.on_refused(now, true, self.entry_node.random());
+                queue.on_refused(now, true, self.endpoints.random());
                 self.queues.open_breaker(slot);
             }
             AckStatus::Unavailable => {
-                queue.on_refused(now, false, self.entry_node.random());
-                self.entry_node.complain(now, queue.stalled_since(), net);
+                queue.on_refused(now, false, self.endpoints.random());
+                self.endpoints.complain(now, queue.stalled_since(), net);
                 self.queues.open_breaker(slot);
             }
             AckStatus::StreamDeleted => {
@@ -120,7 +120,7 @@ impl<T> Pool<T> {
         let leads_back = |hash| producer.target().is_some_and(|target| target.route(hash) == queue.partition);
         if queue.records().any(|record| !record.is_answered() && leads_back(record.hash)) {
             marks::reached("redirect led nowhere new");
-            queue.pause(now, self.entry_node.random());
+            queue.pause(now, self.endpoints.random());
         } else {
             producer.withdraw(slot, &mut self.queues);
         }

@@ -27,7 +27,7 @@ use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
 use tidelog_protocol::{HashFunction, Instant, Now, codec};
 
-use super::{Answer, EntryNode};
+use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
 use bypasses::Bypasses;
 use flow::Flow;
@@ -72,7 +72,7 @@ pub struct Full<T>(pub T);
 /// Producers and their connection. `T` is the caller's token, which comes back with each outcome.
 #[derive(Debug)]
 pub struct Pool<T = u64> {
-    entry_node: EntryNode,
+    endpoints: Endpoints,
     /// The entry node connection that batches were last sent on.
     sent_on: Option<ConnId>,
     linger: Duration,
@@ -93,9 +93,9 @@ pub struct Pool<T = u64> {
 
 impl<T> Pool<T> {
     /// A pool with no producers yet.
-    pub fn new(entry_node: EntryNode, options: PoolOptions) -> Self {
+    pub fn new(endpoints: Endpoints, options: PoolOptions) -> Self {
         Self {
-            entry_node,
+            endpoints,
             sent_on: None,
             linger: options.linger,
             send_at: Instant(0),
@@ -113,7 +113,7 @@ impl<T> Pool<T> {
 
     /// Starts a producer on the stream with this name. It can be given records at once.
     pub fn open(&mut self, stream: &str) -> ProducerHandle {
-        self.producers.open(stream, &mut self.entry_node)
+        self.producers.open(stream, &mut self.endpoints)
     }
 
     /// Whether the producer has found its stream, or `None` while it is still asking.
@@ -146,13 +146,13 @@ impl<T> Pool<T> {
             return Ok(());
         }
         if let Standing::Unresolved(_) = self.producers[producer].standing {
-            self.producers.look_up(producer, &mut self.entry_node);
+            self.producers.look_up(producer, &mut self.endpoints);
         }
         let producer = &mut self.producers[producer];
         let function = producer.target().map(|target| target.hash).unwrap_or_default();
         let record = self.buffer.admit(now, token, write, function);
         self.next_deadline = self.next_deadline.min(record.deadline);
-        producer.place(now, record, &mut self.queues, self.entry_node.random());
+        producer.place(now, record, &mut self.queues, self.endpoints.random());
         Ok(())
     }
 
@@ -176,7 +176,7 @@ impl<T> Pool<T> {
     pub fn reset(&mut self, producer: ProducerHandle) {
         self.producers[producer].abandon(&Reason::Stopped, &mut self.queues, &mut self.buffer);
         if self.resolution(producer).is_some() {
-            self.producers.look_up(producer, &mut self.entry_node);
+            self.producers.look_up(producer, &mut self.endpoints);
         }
     }
 
@@ -193,7 +193,7 @@ impl<T> Pool<T> {
 
     /// The last thing that went wrong with the connection, in words for a person.
     pub fn trouble(&self) -> &str {
-        self.entry_node.trouble()
+        self.endpoints.trouble()
     }
 
     fn on_resolved(&mut self, waiting: Vec<ProducerHandle>, answer: Answer) {
@@ -205,7 +205,7 @@ impl<T> Pool<T> {
             match target.clone() {
                 // Records sent there could be called saved, and could pass those that it has given up on.
                 Ok(target) if Some(target.stream) <= self.producers[producer].deleted => {
-                    self.producers.look_up_afresh(producer, &mut self.entry_node)
+                    self.producers.look_up_afresh(producer, &mut self.endpoints)
                 }
                 Ok(target) => self.producers[producer].resolve(target),
                 Err(refusal) => self.refuse(producer, refusal),
@@ -259,20 +259,20 @@ impl<T> Endpoint for Pool<T> {
         if self.bypasses.heard(conn) {
             self.queues.probe_all();
         }
-        if let Some(NodeFrame::Ack(ack)) = self.entry_node.receive(now.instant, conn, frame, net) {
+        if let Some(NodeFrame::Ack(ack)) = self.endpoints.receive(now.instant, conn, frame, net) {
             self.on_ack(now.instant, conn, ack, net);
         }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.entry_node.on_closed(now, conn, net);
+        self.endpoints.on_closed(now, conn, net);
         if self.bypasses.on_closed(conn) {
             self.queues.probe_all();
         }
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
-        while let Some((call, answer)) = self.entry_node.next_answer() {
+        while let Some((call, answer)) = self.endpoints.next_answer() {
             if let Some(waiting) = self.producers.end_lookup(call) {
                 self.on_resolved(waiting, answer);
             }
@@ -281,7 +281,7 @@ impl<T> Endpoint for Pool<T> {
             self.sweep(now, net);
         }
         while let Some(producer) = self.producers.next_to_reroute() {
-            self.producers[producer].reroute(now, &mut self.queues, self.entry_node.random());
+            self.producers[producer].reroute(now, &mut self.queues, self.endpoints.random());
             self.producers.remove_if_finished(producer);
         }
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
@@ -291,8 +291,8 @@ impl<T> Endpoint for Pool<T> {
         if has_lost_one {
             self.queues.probe_all();
         }
-        let mut wake = self.entry_node.tend(now, is_waiting, net).min(bypasses_due);
-        if let Some(conn) = self.entry_node.proven_conn() {
+        let mut wake = self.endpoints.tend(now, is_waiting, net).min(bypasses_due);
+        if let Some(conn) = self.endpoints.proven_conn() {
             if self.sent_on.replace(conn) != Some(conn) {
                 self.queues.probe_all();
                 self.send_at = now;

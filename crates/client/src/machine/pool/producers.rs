@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::producer::{Producer, Standing};
-use crate::machine::EntryNode;
+use crate::machine::Endpoints;
 
 /// Names one producer of one pool, until it is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,32 +32,32 @@ impl<T> Producers<T> {
         Self { slots: Vec::new(), free: Vec::new(), to_reroute: Vec::new(), lookups: Vec::new() }
     }
 
-    pub fn open(&mut self, name: &str, entry_node: &mut EntryNode) -> ProducerHandle {
+    pub fn open(&mut self, name: &str, endpoints: &mut Endpoints) -> ProducerHandle {
         let handle = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
             ProducerHandle(self.slots.len() as u32 - 1)
         });
         self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into()));
-        self.look_up(handle, entry_node);
+        self.look_up(handle, endpoints);
         handle
     }
 
     /// Finds out which stream has the producer's name now.
-    pub fn look_up(&mut self, handle: ProducerHandle, entry_node: &mut EntryNode) {
-        self.ask(handle, Request::Resolve(self[handle].name.to_string()), entry_node);
+    pub fn look_up(&mut self, handle: ProducerHandle, endpoints: &mut Endpoints) {
+        self.ask(handle, Request::Resolve(self[handle].name.to_string()), endpoints);
     }
 
     /// The same, of the metadata group.
-    pub fn look_up_afresh(&mut self, handle: ProducerHandle, entry_node: &mut EntryNode) {
-        self.ask(handle, Request::ResolveAfresh(self[handle].name.to_string()), entry_node);
+    pub fn look_up_afresh(&mut self, handle: ProducerHandle, endpoints: &mut Endpoints) {
+        self.ask(handle, Request::ResolveAfresh(self[handle].name.to_string()), endpoints);
     }
 
-    fn ask(&mut self, handle: ProducerHandle, request: Request, entry_node: &mut EntryNode) {
+    fn ask(&mut self, handle: ProducerHandle, request: Request, endpoints: &mut Endpoints) {
         self[handle].standing = Standing::Resolving;
         match self.lookups.iter_mut().find(|lookup| lookup.request == request) {
             Some(lookup) => lookup.waiting.push(handle),
             None => {
-                let call = entry_node.call(request.clone());
+                let call = endpoints.call(request.clone());
                 self.lookups.push(Lookup { call, request, waiting: vec![handle] });
             }
         }

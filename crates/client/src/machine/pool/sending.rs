@@ -36,7 +36,7 @@ impl<T> Pool<T> {
     pub(super) fn send_when_due(
         &mut self,
         now: Instant,
-        entry_node: ConnId,
+        endpoints: ConnId,
         net: &mut dyn Network,
     ) -> Instant {
         if !self.queues.any_ready() {
@@ -45,7 +45,7 @@ impl<T> Pool<T> {
         if now < self.send_at {
             return self.send_at;
         }
-        if !self.send_ready(now, entry_node, net) {
+        if !self.send_ready(now, endpoints, net) {
             return now + POLL;
         }
         // Any that are left wait for the window, which opens only with an ack or a timeout.
@@ -56,14 +56,14 @@ impl<T> Pool<T> {
     }
 
     /// Says whether the connections had room for all that could be sent.
-    fn send_ready(&mut self, now: Instant, entry_node: ConnId, net: &mut dyn Network) -> bool {
+    fn send_ready(&mut self, now: Instant, endpoints: ConnId, net: &mut dyn Network) -> bool {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
-        let mut has_room = net.backlog(entry_node) < MAX_BACKLOG_BYTES;
+        let mut has_room = net.backlog(endpoints) < MAX_BACKLOG_BYTES;
         while has_room && let Some(slot) = self.queues.next_ready(self.flow.window_bytes()) {
             let batch = self.next_batch(now, slot, &mut scratch);
             let partition = batch.session.partition;
-            let conn = self.bypasses.conn(partition).unwrap_or(entry_node);
+            let conn = self.bypasses.conn(partition).unwrap_or(endpoints);
             let frame = frames.entry(conn).or_default();
             frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
             frame.batches.push(batch);
@@ -88,7 +88,7 @@ impl<T> Pool<T> {
         let queue = &mut self.queues[slot];
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let session = Session { tag: slot, partition: queue.partition, producer: queue.id };
-        let Cargo { first_seq, fresh, records } = queue.next_batch(now, scratch, self.entry_node.random());
+        let Cargo { first_seq, fresh, records } = queue.next_batch(now, scratch, self.endpoints.random());
         let batch = Batch { session, stream: target.stream, epoch: target.epoch, first_seq, fresh, records };
         self.queues.schedule(slot);
         batch
@@ -103,12 +103,12 @@ impl<T> Pool<T> {
                 self.queues.schedule(slot);
                 continue;
             }
-            if queue.time_out(self.entry_node.random()) {
+            if queue.time_out(self.endpoints.random()) {
                 self.stats.timeouts += 1;
             }
             self.send_at = now;
             self.bypasses.complain(now, queue.partition, queue.stalled_since());
-            self.entry_node.complain(now, queue.stalled_since(), net);
+            self.endpoints.complain(now, queue.stalled_since(), net);
             self.queues.open_breaker(slot);
             self.queues.schedule(slot);
         }

@@ -6,7 +6,7 @@ use tidelog_protocol::wire::{CallId, Request};
 use tidelog_protocol::{HashRange, Instant, PartitionId};
 
 use super::position::Position;
-use crate::machine::{Answer, EntryNode};
+use crate::machine::{Answer, Endpoints};
 
 const MAX_OPEN: usize = 4;
 /// A node whose map is behind cannot list what is missing, and is not to be asked in a tight loop.
@@ -23,14 +23,14 @@ pub(super) struct Lookups {
 
 impl Lookups {
     /// Asks where the hashes of `range` are. It gives false if that has to wait.
-    pub fn place(&mut self, range: HashRange, position: &Position, entry_node: &mut EntryNode) -> bool {
+    pub fn place(&mut self, range: HashRange, position: &Position, endpoints: &mut Endpoints) -> bool {
         if self.open.iter().any(|(_, asked)| asked.is_some_and(|asked| asked.covers(range))) {
             return true;
         }
         let has_room = self.open.len() < MAX_OPEN;
         if has_room {
             let request = Request::Lineage { from: position.checkpoint(range), after: PartitionId(0) };
-            self.open.push((entry_node.call(request), Some(range)));
+            self.open.push((endpoints.call(request), Some(range)));
         }
         has_room
     }
@@ -41,7 +41,7 @@ impl Lookups {
         now: Instant,
         first: PartitionId,
         position: &Position,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
     ) -> Instant {
         let is_asked = self.open.iter().any(|(_, places)| places.is_none());
         let Some(range) = position.hull().filter(|_| !is_asked && position.known_count() < MAX_KNOWN) else {
@@ -52,20 +52,20 @@ impl Lookups {
         }
         self.look_ahead_from = now + BETWEEN_LOOKS_AHEAD;
         let after = PartitionId(first.0.saturating_sub(1));
-        self.open.push((entry_node.call(Request::Lineage { from: position.checkpoint(range), after }), None));
+        self.open.push((endpoints.call(Request::Lineage { from: position.checkpoint(range), after }), None));
         Instant::NEVER
     }
 
     /// An answer that has come, and the range that it places.
-    pub fn take_answer(&mut self, entry_node: &mut EntryNode) -> Option<(Answer, Option<HashRange>)> {
+    pub fn take_answer(&mut self, endpoints: &mut Endpoints) -> Option<(Answer, Option<HashRange>)> {
         let mut calls = self.open.iter().enumerate();
         let (index, answer) =
-            calls.find_map(|(index, (call, _))| Some((index, entry_node.take_answer(*call)?)))?;
+            calls.find_map(|(index, (call, _))| Some((index, endpoints.take_answer(*call)?)))?;
         Some((answer, self.open.remove(index).1))
     }
 
     /// An answer holds only for the offsets that it was asked with, or higher ones.
-    pub fn cancel_all(&mut self, entry_node: &mut EntryNode) {
-        self.open.drain(..).for_each(|(call, _)| entry_node.cancel(call));
+    pub fn cancel_all(&mut self, endpoints: &mut Endpoints) {
+        self.open.drain(..).for_each(|(call, _)| endpoints.cancel(call));
     }
 }

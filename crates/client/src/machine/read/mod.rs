@@ -26,13 +26,13 @@ pub use options::{ReaderOptions, Start, Waiting};
 pub use records::Records;
 pub(crate) use walk::{Walk, dispatch};
 
-use super::EntryNode;
+use super::Endpoints;
 use crate::Error;
 
 /// The state machine of a [`Reader`](crate::Reader). Give it a turn after [`poll`](Self::poll).
 #[derive(Debug)]
 pub struct Reader {
-    entry_node: EntryNode,
+    endpoints: Endpoints,
     options: ReaderOptions,
     opening: Opening,
     open: Option<(Bounds, Walk)>,
@@ -41,9 +41,9 @@ pub struct Reader {
 
 impl Reader {
     /// A reader of the stream named `stream`.
-    pub fn new(entry_node: EntryNode, stream: &str, options: ReaderOptions) -> Self {
+    pub fn new(endpoints: Endpoints, stream: &str, options: ReaderOptions) -> Self {
         let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
-        Self { entry_node: entry_node.hasty(), options, opening, open: None, failure: None }
+        Self { endpoints: endpoints.hasty(), options, opening, open: None, failure: None }
     }
 
     /// The stream, once the place to start from is fixed.
@@ -80,8 +80,8 @@ impl Reader {
     /// What is holding it up, if anything but a lack of new records is.
     pub fn waiting_for(&self) -> Option<Waiting> {
         match &self.open {
-            Some((_, walk)) => walk.waiting_for(&self.entry_node),
-            None => Some(Waiting::Cluster(self.entry_node.trouble().into())),
+            Some((_, walk)) => walk.waiting_for(&self.endpoints),
+            None => Some(Waiting::Cluster(self.endpoints.trouble().into())),
         }
     }
 
@@ -92,30 +92,30 @@ impl Reader {
 
     fn advance(&mut self, now: Instant, net: &mut dyn Network) -> Result<Instant, Error> {
         if self.open.is_none()
-            && let Some(bounds) = self.opening.advance(now, &mut self.entry_node)?
+            && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
             let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes);
-            walk.adopt(self.options.range, &bounds.start, &mut self.entry_node);
+            walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
             if self.options.start == Start::Earliest {
                 walk.follow_floor();
             }
             self.open = Some((bounds, walk));
         }
         let due = match &mut self.open {
-            Some((_, walk)) => walk.turn(now, &mut self.entry_node, net)?,
+            Some((_, walk)) => walk.turn(now, &mut self.endpoints, net)?,
             None => self.opening.due(),
         };
-        Ok(due.min(self.entry_node.tend(now, false, net)))
+        Ok(due.min(self.endpoints.tend(now, false, net)))
     }
 }
 
 impl Endpoint for Reader {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        dispatch(now, conn, body, &mut self.entry_node, self.open.as_mut().map(|(_, walk)| walk), net);
+        dispatch(now, conn, body, &mut self.endpoints, self.open.as_mut().map(|(_, walk)| walk), net);
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.entry_node.on_closed(now, conn, net);
+        self.endpoints.on_closed(now, conn, net);
         if let Some((_, walk)) = &mut self.open {
             walk.on_closed(now.instant, conn);
         }

@@ -8,7 +8,7 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, Rang
 
 use super::Start;
 use crate::Error;
-use crate::machine::{Answer, EntryNode};
+use crate::machine::{Answer, Endpoints};
 
 const MAX_OPEN_CALLS: usize = 64;
 /// Gives a node whose map is behind some time to catch up.
@@ -68,22 +68,22 @@ impl Opening {
     }
 
     /// Takes its answers and asks its next questions. It gives the bounds once, when all are answered.
-    pub fn advance(&mut self, now: Instant, entry_node: &mut EntryNode) -> Result<Option<Bounds>, Error> {
+    pub fn advance(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Option<Bounds>, Error> {
         for (call, question) in std::mem::take(&mut self.open) {
-            match entry_node.take_answer(call) {
-                Some(answer) => self.on_answer(now, question, answer, entry_node)?,
+            match endpoints.take_answer(call) {
+                Some(answer) => self.on_answer(now, question, answer, endpoints)?,
                 None => self.open.push((call, question)),
             }
         }
         if self.resolve_at <= now {
             self.resolve_at = Instant::NEVER;
-            self.open.push((entry_node.call(Request::Resolve(self.name.clone())), Question::Stream));
+            self.open.push((endpoints.call(Request::Resolve(self.name.clone())), Question::Stream));
         }
         while self.open.len() < MAX_OPEN_CALLS
             && let Some((partition, range)) = self.to_ask.pop_first()
         {
             self.asked.insert(partition);
-            self.open.push((entry_node.call(Request::End(partition)), Question::EndOf(range)));
+            self.open.push((endpoints.call(Request::End(partition)), Question::EndOf(range)));
         }
         let is_done = self.open.is_empty() && self.resolve_at == Instant::NEVER;
         let mut bounds = self.bounds.take_if(|_| is_done);
@@ -98,7 +98,7 @@ impl Opening {
         now: Instant,
         question: Question,
         answer: Answer,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
     ) -> Result<(), Error> {
         let is_stale =
             matches!(&answer, Ok(Response::Resolve(stream, _)) if self.knows_of_newer_than(stream));
@@ -106,12 +106,12 @@ impl Opening {
             (Question::Stream, ..) if is_stale => {
                 marks::reached("reader doubted a stale name");
                 self.open.push((
-                    entry_node.call(Request::ResolveAfresh(self.name.clone())),
+                    endpoints.call(Request::ResolveAfresh(self.name.clone())),
                     Question::StreamAfresh,
                 ));
             }
             (Question::Stream | Question::StreamAfresh, Ok(Response::Resolve(stream, routes)), _) => {
-                self.on_stream(stream, entry_node)?;
+                self.on_stream(stream, endpoints)?;
                 routes.partitions.into_iter().for_each(|(range, partition)| self.want_end(partition, range));
             }
             (Question::Floor, Ok(Response::Lineage(page)), Some(bounds)) => bounds.start = page.floor,
@@ -140,7 +140,7 @@ impl Opening {
         by_checkpoint || self.bounds.as_ref().is_some_and(|bounds| bounds.stream.id > stream.id)
     }
 
-    fn on_stream(&mut self, stream: Stream, entry_node: &mut EntryNode) -> Result<(), Error> {
+    fn on_stream(&mut self, stream: Stream, endpoints: &mut Endpoints) -> Result<(), Error> {
         if let Some(bounds) = &self.bounds {
             let is_same = bounds.stream.id == stream.id;
             return if is_same { Ok(()) } else { Err(Error::StreamDeleted(stream.name)) };
@@ -150,7 +150,7 @@ impl Opening {
             Some(Start::Checkpoint(checkpoint)) => start = offsets_of(checkpoint, &stream, self.range)?,
             Some(Start::Earliest) => {
                 let (from, after) = (Checkpoint::origin(stream.id, self.range), PartitionId(u64::MAX - 1));
-                self.open.push((entry_node.call(Request::Lineage { from, after }), Question::Floor));
+                self.open.push((endpoints.call(Request::Lineage { from, after }), Question::Floor));
             }
             Some(Start::Latest) | None => {}
         }

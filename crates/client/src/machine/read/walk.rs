@@ -17,7 +17,7 @@ use super::lookups::Lookups;
 use super::position::{Leg, Position};
 use super::{Records, Waiting};
 use crate::Error;
-use crate::machine::EntryNode;
+use crate::machine::Endpoints;
 
 /// How many sealed partitions are read at once. Open ones all are, or their keys would wait for ever.
 const MAX_HISTORY_FEEDS: usize = 16;
@@ -72,15 +72,15 @@ impl Walk {
     }
 
     /// Starts reading `range` from `next`.
-    pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>, entry_node: &mut EntryNode) {
+    pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>, endpoints: &mut Endpoints) {
         self.position.adopt(range, next);
-        self.start_afresh(range, entry_node);
+        self.start_afresh(range, endpoints);
     }
 
     /// Stops reading `range`. Its offsets stay in [`next`](Self::next).
-    pub fn abandon(&mut self, range: HashRange, entry_node: &mut EntryNode) {
+    pub fn abandon(&mut self, range: HashRange, endpoints: &mut Endpoints) {
         self.position.abandon(range);
-        self.start_afresh(range, entry_node);
+        self.start_afresh(range, endpoints);
     }
 
     /// For each hash, the offset below which everything has been handed out.
@@ -105,10 +105,10 @@ impl Walk {
         self.must_replan || self.sweep_at == AT_ONCE
     }
 
-    pub fn waiting_for(&self, entry_node: &EntryNode) -> Option<Waiting> {
+    pub fn waiting_for(&self, endpoints: &Endpoints) -> Option<Waiting> {
         let failing = self.feeds.iter().find(|(_, feed)| feed.ready && feed.failing_since().is_some());
         let Some((&Leg { partition, range }, _)) = failing else {
-            return self.position.unplaced().next().map(|_| Waiting::Cluster(entry_node.trouble().into()));
+            return self.position.unplaced().next().map(|_| Waiting::Cluster(endpoints.trouble().into()));
         };
         let holders = self.position.known(partition)?.holders.iter().map(|holder| holder.address.clone());
         Some(Waiting::Partition { partition, range, holders: holders.collect() })
@@ -171,10 +171,10 @@ impl Walk {
     pub fn turn(
         &mut self,
         now: Instant,
-        entry_node: &mut EntryNode,
+        endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Instant, Error> {
-        while let Some((answer, places)) = self.lookups.take_answer(entry_node) {
+        while let Some((answer, places)) = self.lookups.take_answer(endpoints) {
             match answer {
                 Ok(Response::Lineage(page)) => self.position.on_lineage(page, places)?,
                 Err(Refusal::UnknownStream(_)) => return Err(Error::StreamDeleted(self.stream_name.clone())),
@@ -187,14 +187,14 @@ impl Walk {
             self.replan();
         }
         if self.sweep_at <= now {
-            self.sweep_at = self.sweep(now, entry_node, net);
+            self.sweep_at = self.sweep(now, endpoints, net);
         }
         let (wake, silent) = self.holders.tend(now, net);
         if silent.is_empty() {
             return Ok(wake.min(self.sweep_at));
         }
         silent.into_iter().for_each(|conn| self.on_closed(now, conn));
-        self.turn(now, entry_node, net)
+        self.turn(now, endpoints, net)
     }
 
     fn on_push(&mut self, now: Instant, id: SubscriptionId, push: Push) -> Result<(), Malformed> {
@@ -263,29 +263,29 @@ impl Walk {
         self.ready_feeds = self.feeds.values().filter(|feed| feed.ready).count();
     }
 
-    fn sweep(&mut self, now: Instant, entry_node: &mut EntryNode, net: &mut dyn Network) -> Instant {
+    fn sweep(&mut self, now: Instant, endpoints: &mut Endpoints, net: &mut dyn Network) -> Instant {
         let (has_room, mut wake) = (!self.is_full(), Instant::NEVER);
         let (ready_window, ahead_window) = (self.window_bytes(true), self.window_bytes(false));
         for (leg, feed) in &mut self.feeds {
             let Some(known) = self.position.known(leg.partition) else { continue };
-            let (holders, random) = (&mut self.holders, entry_node.random());
+            let (holders, random) = (&mut self.holders, endpoints.random());
             let window = if feed.ready { ready_window } else { ahead_window };
             wake = wake.min(feed.tend(known, &mut Supplies { now, holders, random, net, window, has_room }));
-            if feed.ready && feed.needs_lookup && self.lookups.place(leg.range, &self.position, entry_node) {
+            if feed.ready && feed.needs_lookup && self.lookups.place(leg.range, &self.position, endpoints) {
                 feed.needs_lookup = false;
                 // The entry node's own map may be what is out of date.
-                entry_node.complain(now, feed.failing_since().unwrap_or(now), net);
+                endpoints.complain(now, feed.failing_since().unwrap_or(now), net);
             }
         }
         for range in self.position.unplaced() {
-            self.lookups.place(range, &self.position, entry_node);
+            self.lookups.place(range, &self.position, endpoints);
         }
         self.unlisted
-            .map_or(wake, |first| wake.min(self.lookups.look_ahead(now, first, &self.position, entry_node)))
+            .map_or(wake, |first| wake.min(self.lookups.look_ahead(now, first, &self.position, endpoints)))
     }
 
-    fn start_afresh(&mut self, range: HashRange, entry_node: &mut EntryNode) {
-        self.lookups.cancel_all(entry_node);
+    fn start_afresh(&mut self, range: HashRange, endpoints: &mut Endpoints) {
+        self.lookups.cancel_all(endpoints);
         self.drop_feeds(|leg, _| leg.range.overlaps(range));
         self.replan();
     }
@@ -325,17 +325,17 @@ fn enqueue(queue: &mut VecDeque<Leg>, leg: Leg, feed: &mut Feed) {
     }
 }
 
-/// Hands a frame to whichever of `entry_node` and `walk` it is for.
+/// Hands a frame to whichever of `endpoints` and `walk` it is for.
 pub(crate) fn dispatch(
     now: Now,
     conn: ConnId,
     body: &[u8],
-    entry_node: &mut EntryNode,
+    endpoints: &mut Endpoints,
     walk: Option<&mut Walk>,
     net: &mut dyn Network,
 ) {
     let frame = codec::decode(body).unwrap_or_else(|_| NodeFrame::Goodbye("bytes that make no sense".into()));
-    if let (Some(frame), Some(walk)) = (entry_node.receive(now.instant, conn, frame, net), walk) {
+    if let (Some(frame), Some(walk)) = (endpoints.receive(now.instant, conn, frame, net), walk) {
         walk.on_frame(now.instant, conn, frame, net);
     }
 }

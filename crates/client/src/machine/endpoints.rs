@@ -50,7 +50,7 @@ const MAX_LAP: usize = 6;
 /// A machine built on it hands it every frame and closing, and calls [`tend`](Self::tend) in every
 /// turn. By itself it is an [`Endpoint`] that only makes calls.
 #[derive(Debug)]
-pub struct EntryNode {
+pub struct Endpoints {
     directory: Directory,
     link: Option<Link>,
     latecomers: Latecomers,
@@ -92,7 +92,7 @@ enum Discovery {
     Remember,
 }
 
-impl EntryNode {
+impl Endpoints {
     /// Finds the cluster through `seeds`. It connects only once there is something to wait for.
     ///
     /// # Panics
@@ -395,7 +395,7 @@ impl EntryNode {
     }
 }
 
-impl Endpoint for EntryNode {
+impl Endpoint for Endpoints {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         match codec::decode(body) {
             Ok(frame) => drop(self.receive(now.instant, conn, frame, net)),
