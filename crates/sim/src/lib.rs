@@ -10,7 +10,6 @@ mod check;
 mod clients;
 mod dice;
 mod glimpse;
-mod history;
 mod host;
 mod net;
 pub mod random;
@@ -18,12 +17,16 @@ mod run;
 pub mod trace;
 mod world;
 
-pub use check::{Checked, Promise, Violation};
 pub use clients::Progress;
 pub use dice::{ms, secs};
 pub use glimpse::Glimpse;
-pub use history::{Answer, Place, Reading, Van, WriteId};
 pub use host::Host;
 pub use net::{Catch, Letter, Trap, Weather};
 pub use run::{Marks, Run, watched};
+pub use tidelog_check::{Checked, Place, Promise, Reading, Van, Violation, WriteId, broken, require};
 pub use world::{Damage, DiskSpeed, Producer, Restoration, Setup, World};
+
+/// What a producer said of a write.
+pub type Answer = tidelog_check::Answer<tidelog_client::Reason>;
+type History = tidelog_check::History<tidelog_client::Reason>;
+type Write = tidelog_check::Write<tidelog_client::Reason>;

@@ -7,7 +7,6 @@
 
 mod audit;
 mod lanes;
-mod placement;
 mod repeats;
 #[cfg(test)]
 mod tests;
@@ -18,7 +17,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 pub use audit::{Audit, Written};
-pub use placement::{Extent, Extents};
+pub use tidelog_check::{Extent, Extents};
 pub use trail::{Findings, Run, Trail};
 
 /// What must never happen. A record counts once for each group or reader that it went wrong for.
@@ -34,7 +33,7 @@ pub struct Errors {
     pub corrupt: u64,
     /// Never sent, or not for this reader.
     pub phantom: u64,
-    /// Placed outside its partition's offsets or hashes.
+    /// Placed outside its partition's offsets or hashes. A lineage that is unsound counts once.
     pub past_seal: u64,
     /// Sent, and never acknowledged as saved.
     pub unanswered: u64,

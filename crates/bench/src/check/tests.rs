@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use tidelog_protocol::{
-    Ending, HashRange, KeyHash, Partition, PartitionId, RangeMap, Record, SavedRecord, Timestamp,
-};
+use tidelog_protocol::{HashRange, KeyHash, RangeMap, Record, SavedRecord, Timestamp};
 
 use super::*;
 use crate::fleet::{Lane, Reading, Stamp};
@@ -221,18 +219,4 @@ fn a_reader_from_the_end_owes_all_that_was_sent_once_it_had_begun() {
     assert_eq!(from_end().reads(0, 3..10).errors(), Errors::default());
     assert_eq!(from_end().reads(0, 6..10).errors(), only!(lost: 1));
     assert_eq!(from_end().reads(0, 2..3).reads(0, 4..10).errors(), only!(lost: 1));
-}
-
-#[test]
-fn a_record_outside_its_partition_is_past_the_seal() {
-    let (position, digest, last_saved_at, stream, parents, children, replicas) = Default::default();
-    let ending = Some(Ending { offset: 20, position, digest, bytes: 0, last_saved_at });
-    let (id, range) = (PartitionId(1), HashRange::only(KeyHash(7)));
-    let partition = Partition { id, stream, range, parents, children, replicas, start: 10, ending };
-    for (hash, offset, trespasses) in [(7, 19, 0), (7, 20, 1), (7, 9, 1), (8, 15, 1)] {
-        let mut extents = Extents::default();
-        extents.add(id, Extent::of(KeyHash(7), 10));
-        extents.add(id, Extent::of(KeyHash(hash), offset));
-        assert_eq!(extents.trespasses(&partition), trespasses);
-    }
 }

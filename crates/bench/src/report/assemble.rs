@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use tidelog_check::check_lineage;
 use tidelog_protocol::wire::Description;
 use tidelog_protocol::{FastMap, PartitionId};
 
@@ -39,8 +40,9 @@ impl Report {
         let (workload, tally, redelivered) =
             (&stage.workload, &*stage.tally(), stage.evidence().redelivered());
         let run = Gathered { stage, tally, statements };
-        errors.past_seal =
-            lineage.partitions.iter().map(|status| tally.extents.trespasses(&status.partition)).sum();
+        let partitions = || lineage.partitions.iter().map(|status| &status.partition);
+        errors.past_seal = partitions().map(|partition| tally.extents.trespasses(partition)).sum();
+        errors.past_seal += u64::from(check_lineage(partitions()).is_err());
         let mut total = PhaseCounts::default();
         tally.phases[..workload.phases.len()].iter().for_each(|phase| total.merge(phase));
         let usage = run.usage(stage.timetable().start()..stage.timetable().end());

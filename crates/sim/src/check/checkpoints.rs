@@ -3,8 +3,7 @@
 use tidelog_protocol::{Checkpoint, FastMap, FastSet, KeyHash, Offset, PartitionId, SavedRecord};
 
 use super::{Checked, Checker};
-use crate::history::{Van, WriteId};
-use crate::{Host, broken, require};
+use crate::{Host, Van, WriteId, broken, require};
 
 /// A consumer's output and its checkpoint, which it stores together. A copy is a transaction to go
 /// back to, so across any number of restarts the output must hold each record once.

@@ -3,8 +3,7 @@
 use tidelog_protocol::{Checkpoint, FastSet, Offset, RangeMap, StreamId};
 
 use super::{Checked, Checker};
-use crate::history::WriteId;
-use crate::{Host, require};
+use crate::{Host, WriteId, require};
 
 /// What the members of one stream's group have done.
 #[derive(Default)]

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::wire::Description;
-use tidelog_protocol::{FastMap, HashRange, Instant, KeyHash, NodeId, Partition, PartitionId, StreamId};
+use tidelog_protocol::{FastMap, Instant, KeyHash, NodeId, Partition, PartitionId, StreamId};
 
 use super::Checked;
 use crate::require;
@@ -162,26 +161,4 @@ impl Lineage {
     pub fn is_fully_read(&self, stream: StreamId) -> bool {
         self.fully_read.contains(&stream) && !self.has_lost_history(stream)
     }
-}
-
-/// Even in mid-reshard, open partitions tile the hash space, and only sealed ones have children.
-pub(crate) fn check_listing(listing: &Description) -> Checked {
-    let partitions = || listing.partitions.iter().map(|status| &status.partition);
-    for partition in partitions() {
-        let is_consistent = partition.ending.is_some() != partition.children.is_empty();
-        require!(Sealed, is_consistent, "a listing shows {partition:?}");
-        for child in &partition.children {
-            let child = partitions().find(|listed| listed.id == *child);
-            let follows =
-                child.is_some_and(|child| partition.ending.is_some_and(|end| end.offset <= child.start));
-            require!(Sealed, follows, "a listing shows {partition:?} with the child {child:?}");
-        }
-    }
-    let mut open: Vec<_> = partitions().filter(|it| it.ending.is_none()).map(|it| it.range).collect();
-    open.sort();
-    let covered = open
-        .split_first()
-        .and_then(|(first, rest)| rest.iter().try_fold(*first, |left, right| left.join(*right)));
-    require!(Sealed, covered == Some(HashRange::ALL), "a listing's open partitions do not tile: {open:?}");
-    Ok(())
 }

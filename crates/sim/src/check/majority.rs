@@ -3,8 +3,7 @@
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 
 use super::{Checked, Checker};
-use crate::history::WriteId;
-use crate::require;
+use crate::{WriteId, require};
 
 /// Until when each incarnation's process last ran.
 #[derive(Default)]

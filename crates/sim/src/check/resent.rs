@@ -3,13 +3,12 @@
 use tidelog_protocol::{Instant, StreamId};
 
 use super::{Checked, Checker};
-use crate::history::Write;
-use crate::require;
+use crate::{Write, require};
 
 impl Checker {
     /// Each van's stored numbers run on by one. Where records may have gone unseen, they at least rise.
     pub(super) fn check_key_seqs(&self) -> Checked {
-        for ((stream, van), log) in self.logs_by_van() {
+        for ((stream, van), log) in self.history.logs_by_van(|id| self.lineage.stream_of(id)) {
             let is_whole = stream.is_some_and(|stream| self.lineage.is_fully_read(stream));
             let writes = log.iter().map(|(place, id)| (place, &self.history[*id]));
             let numbered = writes.filter_map(|(place, write)| Some((place, write.reading.key_seq?, write)));
@@ -30,7 +29,7 @@ impl Checker {
     /// The cluster has said which is a key's last number. That must have been sent, and must be no lower
     /// than any that was saved before the question. Each numbered van keeps to one stream.
     pub fn check_last_key_seq(&self, key: &[u8], asked_at: Instant, last: Option<u64>) -> Checked {
-        let numbered = self.history.writes.iter().filter(|write| write.reading.key_seq.is_some());
+        let numbered = self.history.writes().iter().filter(|write| write.reading.key_seq.is_some());
         let own: Vec<_> = numbered.filter(|write| write.reading.van.key() == key).collect();
         let saved = own.iter().filter(|write| write.saved_in().is_some() && write.answered_at < asked_at);
         let saved = saved.filter_map(|write| write.reading.key_seq).max();

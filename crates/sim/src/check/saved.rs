@@ -2,22 +2,15 @@
 
 use tidelog_protocol::{Instant, PartitionId, SavedRecord, StreamId};
 
-use super::{Checked, Checker};
-use crate::history::{Answer, Place, WriteId};
-use crate::{broken, require};
+use super::{Checked, Checker, Fate};
+use crate::{Answer, Place, WriteId, broken, require};
 
 impl Checker {
     /// A producer has answered a write.
     pub fn on_answer(&mut self, now: Instant, id: WriteId, answer: Answer) -> Checked {
-        let next_id = self.history.next_id();
-        let write = &mut self.history.writes[id.0];
-        require!(Saved, write.answer.is_none(), "{id} was answered {:?} and then {answer:?}", write.answer);
-        (write.answer, write.answered_at, write.answered_before) = (Some(answer.clone()), now, next_id);
-        if let Answer::Saved(partition, Some(offset)) = answer {
-            self.on_placed(id, Place { partition, offset })?;
-            self.check_had_majority(id, partition)?;
-        }
-        self.check_answer_is_true(id)
+        let saved_in = if let Answer::Saved(partition, Some(_)) = answer { Some(partition) } else { None };
+        self.history.on_answer(now, id, answer)?;
+        saved_in.map_or(Ok(()), |partition| self.check_had_majority(id, partition))
     }
 
     /// A reader has delivered a record. Returns the write that it came from.
@@ -32,51 +25,22 @@ impl Checker {
             && record.key_seq == sent.key_seq
             && record.value == id.value(sent.padding_bytes);
         require!(Saved, is_intact, "{id} was delivered from {place} with other bytes than were sent");
-        self.on_placed(id, place)?;
-        self.check_answer_is_true(id)?;
+        self.history.on_delivery(id, place)?;
         Ok(id)
-    }
-
-    fn on_placed(&mut self, id: WriteId, place: Place) -> Checked {
-        let first_place = *self.history.writes[id.0].place.get_or_insert(place);
-        require!(Saved, first_place == place, "{id} is at {first_place} and also at {place}");
-        let first_write = *self.history.places.entry(place).or_insert(id);
-        require!(Saved, first_write == id, "{place} held {first_write}, and now holds {id}");
-        Ok(())
-    }
-
-    fn check_answer_is_true(&self, id: WriteId) -> Checked {
-        let write = &self.history[id];
-        match (&write.answer, write.place) {
-            (Some(Answer::Refused(why)), Some(place)) => {
-                broken!(Saved, "{id} was refused ({why}), but is at {place}");
-            }
-            (Some(Answer::Saved(said, _)), Some(place)) if write.reading.key_seq.is_none() => {
-                require!(Saved, *said == place.partition, "{id} was saved in p{said}, but is at {place}");
-            }
-            _ => {}
-        }
-        Ok(())
     }
 
     /// Call this once a reader has read all of `stream`, and nothing more is being written.
     pub fn check_nothing_is_lost(&self, stream: StreamId) -> Checked {
-        for (id, write) in self.history.iter() {
-            let Some(partition) = write.saved_in().filter(|it| self.lineage.stream_of(*it) == Some(stream))
-            else {
-                continue;
-            };
-            let is_accounted_for = match write.reading.key_seq {
-                None => write.place.is_some() || self.lineage.has_expired(partition),
-                Some(_) => self.has_copy_of(stream, write) || self.lineage.has_lost_history(stream),
-            };
-            require!(
-                Saved,
-                is_accounted_for,
-                "{id} of {} was saved in p{partition}, and is lost",
-                write.reading.van
-            );
+        let lineage = &self.lineage;
+        self.history.check_nothing_is_lost(|id, partition| match &self.history[id] {
+            _ if lineage.stream_of(partition) != Some(stream) => true,
+            write if write.reading.key_seq.is_none() => lineage.has_expired(partition),
+            write => self.has_copy_of(stream, write) || lineage.has_lost_history(stream),
+        })?;
+        if lineage.has_lost_history(stream) || lineage.is_force_allowed {
+            return Ok(());
         }
-        Ok(())
+        let opened = lineage.iter().filter(|it| it.partition.stream == stream && it.fate == Fate::Opened);
+        self.history.check_offsets_are_dense(opened.map(|it| &it.partition))
     }
 }

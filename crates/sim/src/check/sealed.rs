@@ -4,7 +4,7 @@ use tidelog_node::Phase;
 use tidelog_protocol::{Ending, FastMap, FastSet, IntentId, LogId, Partition, PartitionId};
 
 use super::{Checked, Checker, Fate};
-use crate::{Glimpse, broken, require};
+use crate::{Glimpse, require};
 
 /// The seals that some replica has applied. The map hears of them only later.
 #[derive(Default)]
@@ -87,21 +87,6 @@ impl Checker {
         for child in partition.children.iter().filter_map(|child| self.lineage.get(*child)) {
             let Partition { id: child, start, .. } = child.partition;
             require!(Sealed, start >= used, "p{child} starts at {start}, though p{id} got to {used}");
-        }
-        Ok(())
-    }
-
-    pub(super) fn check_places_are_in_bounds(&self) -> Checked {
-        for (id, write, place) in self.history.stored() {
-            let Some(known) = self.lineage.get(place.partition).filter(|known| known.fate != Fate::Aborted)
-            else {
-                broken!(Sealed, "{id} is at {place}, a partition that never opened");
-            };
-            let partition = &known.partition;
-            let end = partition.ending.map_or(u64::MAX, |ending| ending.offset);
-            let is_inside = partition.range.contains(write.reading.van.hash())
-                && (partition.start..end).contains(&place.offset);
-            require!(Sealed, is_inside, "{id} is at {place}, outside {partition:?}");
         }
         Ok(())
     }

@@ -11,9 +11,8 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{Checkpoint, Instant, StreamId};
 
 use super::{Client, Moment};
-use crate::check::{Checked, Checker, Sink};
-use crate::history::WriteId;
-use crate::{Host, broken, require};
+use crate::check::{Checker, Sink};
+use crate::{Checked, Host, WriteId, broken, require};
 
 /// How many stored transactions a restart may choose from.
 const KEPT_TRANSACTIONS: usize = 4;

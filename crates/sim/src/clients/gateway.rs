@@ -10,9 +10,8 @@ use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::Refusal;
 
 use super::{Client, Moment};
-use crate::check::{Checked, Checker};
-use crate::history::{Answer, History, Reading, WriteId};
-use crate::require;
+use crate::check::Checker;
+use crate::{Answer, Checked, History, Reading, WriteId, require};
 
 pub(crate) struct Gateway {
     pool: Pool<WriteId>,

@@ -13,7 +13,8 @@ pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::operator::Operator;
 pub(crate) use self::worker::Worker;
-use crate::check::{Checked, Checker};
+use crate::Checked;
+use crate::check::Checker;
 
 pub(crate) trait Client {
     fn endpoint(&mut self) -> &mut dyn Endpoint;

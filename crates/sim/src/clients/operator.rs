@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use tidelog_check::check_lineage;
 use tidelog_client::machine::{Answer, Endpoints};
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::{AdminResponse, CallId, Request, ReshardOutcome, Response};
 
 use super::{Client, Moment};
-use crate::check::{Checked, Checker, Fate, check_listing};
-use crate::require;
+use crate::check::{Checker, Fate};
+use crate::{Checked, require};
 
 pub(crate) struct Operator {
     endpoints: Endpoints,
@@ -43,7 +44,9 @@ impl Client for Operator {
                 Ok(Response::LastKeySeq(last)) if let Request::LastKeySeq { key, .. } = &request => {
                     checker.check_last_key_seq(key, asked_at, *last)?;
                 }
-                Ok(Response::Admin(AdminResponse::Description(listing))) => check_listing(listing)?,
+                Ok(Response::Admin(AdminResponse::Description(listing))) => {
+                    check_lineage(listing.partitions.iter().map(|status| &status.partition))?;
+                }
                 Ok(Response::Admin(AdminResponse::Resharded(ReshardOutcome::Done(children)))) => {
                     for child in children {
                         let fate = checker.lineage.get(*child).map(|known| known.fate);

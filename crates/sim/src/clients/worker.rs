@@ -9,8 +9,8 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, StreamI
 
 use super::consumer::has_cause;
 use super::{Client, Moment};
-use crate::check::{Checked, Checker};
-use crate::{Host, broken, require};
+use crate::check::Checker;
+use crate::{Checked, Host, broken, require};
 
 /// Every stream has one group, of this name.
 const GROUP: &str = "billing";

@@ -80,7 +80,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
 
     Ok(Summary {
         fingerprint: world.fingerprint(),
-        writes: world.checker.history.writes.len() as u64,
+        writes: world.checker.history.writes().len() as u64,
         partitions: world.checker.lineage.iter().count() as u64,
         faults: nemesis.faults,
     })

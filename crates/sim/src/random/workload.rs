@@ -205,8 +205,12 @@ impl Workload {
     fn write_numbered(&mut self, world: &mut World) {
         let (van, random) = (self.numbered_van(), &mut self.random);
         let Some(&producer) = random.any_of(&self.numbering) else { return };
-        let saved =
-            world.checker.history.writes.iter().filter(|it| it.reading.van == van && it.saved_in().is_some());
+        let saved = world
+            .checker
+            .history
+            .writes()
+            .iter()
+            .filter(|it| it.reading.van == van && it.saved_in().is_some());
         let last = saved.filter_map(|write| write.reading.key_seq).max().unwrap_or(10);
         let first = (last + random.one_of([0, 1, 2, 2, 2, 2, 3])).saturating_sub(1);
         for key_seq in first..first + random.random_range(1..=4) {

@@ -7,11 +7,9 @@ use tidelog_client::machine::{Answer as CallAnswer, Endpoints, PoolOptions, Pool
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::World;
-use crate::check::Checked;
 use crate::clients::{Consumer, Gateway, Operator, Progress};
 use crate::dice::{Dice, secs};
-use crate::history::{Answer, Place, Reading, WriteId};
-use crate::{Host, broken};
+use crate::{Answer, Checked, Host, Place, Reading, WriteId, broken};
 
 /// How long [`World::ask`] waits.
 const ANSWER_WITHIN: Duration = secs(20);

@@ -13,10 +13,9 @@ use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, StreamSettings};
 
 use super::World;
 use super::server::Server;
-use crate::check::Checked;
 use crate::clients::Progress;
 use crate::dice::{ms, secs};
-use crate::{Glimpse, Host, broken, require};
+use crate::{Checked, Glimpse, Host, broken, require};
 
 /// How long a cluster without faults has to answer, deliver and repair everything.
 const RECOVERY_TIME: Duration = secs(30);

@@ -25,12 +25,12 @@ pub use self::faults::{Damage, Restoration};
 use self::server::Server;
 pub use self::setup::{DiskSpeed, Setup};
 use crate::agenda::Agenda;
-use crate::check::{Checked, Checker};
+use crate::check::Checker;
 use crate::clients::{Client, Consumer, Gateway, Operator, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
 use crate::net::{Arrival, Net, Sockets};
-use crate::{Host, require, trace};
+use crate::{Checked, Host, require, trace};
 
 /// A process that asks for this many turns at once, with nothing new to look at, would burn a core.
 const MAX_IDLE_SPINS: u32 = 2000;

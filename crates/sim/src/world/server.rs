@@ -11,11 +11,10 @@ use tidelog_storage::{Fatal, Job, Lane, MemoryDisk};
 
 use super::{DiskSpeed, World, hand_over};
 use crate::agenda::Agenda;
-use crate::check::Checked;
 use crate::clients::Moment;
 use crate::dice::Dice;
 use crate::net::Arrival;
-use crate::{Glimpse, Host, require};
+use crate::{Checked, Glimpse, Host, require};
 
 /// The real shell reads less once its turns take about this long, and tells the node.
 const LONG_TURN: Duration = Duration::from_millis(50);

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 pub use self::disks::{Damage, Restoration};
 use super::World;
-use crate::Host;
-use crate::check::Checked;
+use crate::{Checked, Host};
 
 impl World {
     /// Ends every fault, and starts every node.

@@ -5,11 +5,10 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_node::Node;
 
-use crate::check::Checked;
 use crate::dice::Dice;
 use crate::world::World;
 use crate::world::server::Process;
-use crate::{Host, require};
+use crate::{Checked, Host, require};
 
 impl World {
     /// Starts a node, unless it is running or scrapped.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::history::{Answer, History, KEYS, Sent, key_of, value_of};
+use super::history::{self, KEYS, Sent, key_of, value_of};
 use super::run::parse;
 use super::{Running, TestCluster, eventually};
 
@@ -94,14 +94,14 @@ impl Load {
     /// Stops the load, and checks all that was sent, answered and read against the promises.
     pub fn check(mut self, cluster: &TestCluster) {
         self.stop.store(true, Ordering::Relaxed);
-        let sent = self.producers.drain(..).map(Producer::finish).collect();
+        let sent: Vec<_> = self.producers.drain(..).map(Producer::finish).collect();
         self.consumer.signal(Signal::KILL);
         let flags = self.keep_up_to_last_checkpoint();
         cluster.expect_healthy();
         let read = |flags: &str| cluster.tidelog(&format!("consume s --json --until-end {flags}")).lines();
         self.consumed.extend(read(&flags));
         let (log, lineage) = (read(""), cluster.tidelog("stream describe s --json --lineage").json());
-        History::new(sent, &log, &self.consumed, &lineage).check().unwrap();
+        history::check(&sent, &log, &self.consumed, &lineage).unwrap();
     }
 
     /// Takes in a dead consumer's output, and gives the flags that resume it.
@@ -137,7 +137,7 @@ impl Producer {
         let sent = |(&at, (answered_at, answer)): (_, &(_, _))| Sent {
             at,
             answered_at: *answered_at,
-            answer: Answer::from(answer),
+            answer: Value::clone(answer),
         };
         written.iter().zip(&self.answers).map(sent).collect()
     }

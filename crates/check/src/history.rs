@@ -1,10 +1,9 @@
-//! What clients sent and what they got back. The checks read nothing else of theirs.
+//! What clients sent and what they got back.
 
 use std::cell::RefCell;
 use std::fmt;
 use std::time::Duration;
 
-use tidelog_client::Reason;
 use tidelog_protocol::{FastMap, HashFunction, Instant, KeyHash, Offset, PartitionId, Record};
 
 /// A van, whose name is the key of its records.
@@ -12,7 +11,8 @@ use tidelog_protocol::{FastMap, HashFunction, Instant, KeyHash, Offset, Partitio
 pub struct Van(pub u32);
 
 impl Van {
-    pub(crate) fn key(self) -> Vec<u8> {
+    /// Its key.
+    pub fn key(self) -> Vec<u8> {
         self.to_string().into_bytes()
     }
 
@@ -32,17 +32,19 @@ impl fmt::Display for Van {
     }
 }
 
-/// Writes are numbered in the order in which they start. Each value begins with its write's number.
+/// Writes are numbered in the order in which they start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub(crate) usize);
 
 impl WriteId {
-    pub(crate) fn value(self, padding_bytes: usize) -> Vec<u8> {
+    /// The value that the simulator sends for it.
+    pub fn value(self, padding_bytes: usize) -> Vec<u8> {
         let padding = (0..padding_bytes).map(|at| (at * 31 + self.0) as u8);
         (self.0 as u32).to_le_bytes().into_iter().chain(padding).collect()
     }
 
-    pub(crate) fn of(record: &Record<'_>) -> Option<Self> {
+    /// The write that a record with such a value came from.
+    pub fn of(record: &Record<'_>) -> Option<Self> {
         record.value.first_chunk().map(|number| Self(u32::from_le_bytes(*number) as usize))
     }
 }
@@ -68,15 +70,15 @@ impl fmt::Display for Place {
     }
 }
 
-/// What a producer said of a write.
+/// What a producer said of a write, and `Why` if it failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum Answer<Why> {
     /// It is in this partition, or with a `key_seq`, some copy of it is in the stream.
     Saved(PartitionId, Option<Offset>),
     /// It is not stored, and never will be.
-    Refused(Reason),
+    Refused(Why),
     /// It may be stored or not.
-    Unknown(Reason),
+    Unknown(Why),
 }
 
 /// A record that a van hands to a producer.
@@ -98,20 +100,27 @@ impl From<Van> for Reading {
 
 /// One attempt to save a reading, and all that has been learned of it.
 #[derive(Clone, Debug)]
-pub(crate) struct Write {
+pub struct Write<Why> {
+    /// What was sent.
     pub reading: Reading,
     /// Unique to one life of one producer.
     pub producer: usize,
+    /// When the producer was handed it.
     pub sent_at: Instant,
+    /// How long the producer was to try.
     pub deadline: Option<Duration>,
-    pub answer: Option<Answer>,
+    /// What the producer has said.
+    pub answer: Option<Answer<Why>>,
+    /// When it said so.
     pub answered_at: Instant,
     /// Writes from this one on started after the answer.
-    pub answered_before: WriteId,
+    pub(crate) answered_before: WriteId,
+    /// Where the producer or a reader has said that it is.
     pub place: Option<Place>,
+    pub(crate) is_delivered: bool,
 }
 
-impl Write {
+impl<Why> Write<Why> {
     /// The partition that a producer said it is in.
     pub fn saved_in(&self) -> Option<PartitionId> {
         match self.answer {
@@ -121,24 +130,41 @@ impl Write {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct History {
-    pub writes: Vec<Write>,
-    pub places: FastMap<Place, WriteId>,
-    pub producers: usize,
+/// Every write, and all that has been learned of it.
+#[derive(Debug)]
+pub struct History<Why> {
+    pub(crate) writes: Vec<Write<Why>>,
+    pub(crate) places: FastMap<Place, WriteId>,
+    producers: usize,
 }
 
-impl History {
+impl<Why> Default for History<Why> {
+    fn default() -> Self {
+        Self { writes: Vec::new(), places: FastMap::default(), producers: 0 }
+    }
+}
+
+impl<Why> History<Why> {
+    /// A name for a producer that has just started.
     pub fn new_producer(&mut self) -> usize {
         self.producers += 1;
         self.producers
     }
 
+    /// The id that the next write will have.
     pub fn next_id(&self) -> WriteId {
         WriteId(self.writes.len())
     }
 
-    pub fn start(&mut self, now: Instant, producer: usize, reading: Reading, deadline: Option<Duration>) {
+    /// A producer has been handed a reading.
+    pub fn start(
+        &mut self,
+        now: Instant,
+        producer: usize,
+        reading: Reading,
+        deadline: Option<Duration>,
+    ) -> WriteId {
+        let id = self.next_id();
         self.writes.push(Write {
             reading,
             producer,
@@ -148,23 +174,31 @@ impl History {
             answered_at: Instant::NEVER,
             answered_before: WriteId(usize::MAX),
             place: None,
+            is_delivered: false,
         });
+        id
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (WriteId, &Write)> {
+    /// The writes, in the order in which they started.
+    pub fn writes(&self) -> &[Write<Why>] {
+        &self.writes
+    }
+
+    /// The same, with their ids.
+    pub fn iter(&self) -> impl Iterator<Item = (WriteId, &Write<Why>)> {
         self.writes.iter().enumerate().map(|(id, write)| (WriteId(id), write))
     }
 
     /// The writes that are known to be stored.
-    pub fn stored(&self) -> impl Iterator<Item = (WriteId, &Write, Place)> {
+    pub fn stored(&self) -> impl Iterator<Item = (WriteId, &Write<Why>, Place)> {
         self.iter().filter_map(|(id, write)| Some((id, write, write.place?)))
     }
 }
 
-impl std::ops::Index<WriteId> for History {
-    type Output = Write;
+impl<Why> std::ops::Index<WriteId> for History<Why> {
+    type Output = Write<Why>;
 
-    fn index(&self, id: WriteId) -> &Write {
+    fn index(&self, id: WriteId) -> &Write<Why> {
         &self.writes[id.0]
     }
 }

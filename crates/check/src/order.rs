@@ -1,34 +1,33 @@
 //! P2: a key's records have one order, and it agrees with the order of their writes.
 //!
-//! Every reader sees the same order because each record has one offset ([`super::saved`]) and each
-//! reader delivers each key's offsets rising and without gaps ([`super::checkpoints`]). What is left to
-//! check here is that offsets agree with what the writers saw.
+//! Every reader sees the same order if each record has one offset, and each reader delivers each key's offsets rising
+//! and without gaps. What is left to check here is that offsets agree with what the writers saw.
 
 use std::collections::BTreeMap;
 
-use tidelog_protocol::{FastMap, StreamId};
+use tidelog_protocol::{FastMap, PartitionId, StreamId};
 
-use super::{Checked, Checker};
-use crate::history::{Place, Van, WriteId};
-use crate::require;
+use crate::{Checked, History, Place, Van, WriteId, require};
 
 type VanLog = Vec<(Place, WriteId)>;
 
-impl Checker {
+impl<Why> History<Why> {
     /// Each van's stored writes in each stream, by offset.
-    pub(super) fn logs_by_van(&self) -> BTreeMap<(Option<StreamId>, Van), VanLog> {
+    pub fn logs_by_van(
+        &self,
+        stream_of: impl Fn(PartitionId) -> Option<StreamId>,
+    ) -> BTreeMap<(Option<StreamId>, Van), VanLog> {
         let mut logs = BTreeMap::<_, Vec<_>>::new();
-        for (id, write, place) in self.history.stored() {
-            logs.entry((self.lineage.stream_of(place.partition), write.reading.van))
-                .or_default()
-                .push((place, id));
+        for (id, write, place) in self.stored() {
+            logs.entry((stream_of(place.partition), write.reading.van)).or_default().push((place, id));
         }
         logs.values_mut().for_each(|log| log.sort_by_key(|(place, _)| place.offset));
         logs
     }
 
-    pub(super) fn check_order_of_writes(&self) -> Checked {
-        for ((_, van), log) in self.logs_by_van() {
+    /// Checks each van's writes in each stream. A history of one stream need not name it.
+    pub fn check_order(&self, stream_of: impl Fn(PartitionId) -> Option<StreamId>) -> Checked {
+        for ((_, van), log) in self.logs_by_van(stream_of) {
             for [(earlier, _), (later, _)] in log.array_windows() {
                 let rises = earlier.offset < later.offset && earlier.partition <= later.partition;
                 require!(Order, rises, "{van} has records at {earlier} and at {later}");
@@ -36,7 +35,7 @@ impl Checker {
             let mut youngest = WriteId(0);
             let mut last_of_producer = FastMap::default();
             for &(place, id) in &log {
-                let write = &self.history[id];
+                let write = &self[id];
                 require!(
                     Order,
                     write.saved_in().is_none() || youngest < write.answered_before,
