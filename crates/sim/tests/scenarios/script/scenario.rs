@@ -113,16 +113,23 @@ impl Scenario {
     #[track_caller]
     pub fn play(self, script: impl Fn(&mut Stage)) {
         let takes = std::env::var("TAKES").ok().and_then(|takes| takes.parse().ok()).unwrap_or(self.takes);
-        let (name, mut passed) = (&self.name, 0);
+        let (name, mut passed, mut misses) = (&self.name, 0, Vec::new());
         for (seed, run) in self.runs(&script).take(takes) {
-            if let Err(violation) = run.verdict {
-                panic!("{name}seed {seed} fails at {} µs: {violation}", run.ended_at.0);
+            let at = run.ended_at.0;
+            match run.verdict {
+                Err(violation) if violation.promise != Promise::Scenario => {
+                    panic!("{name}seed {seed} breaks a promise at {at} µs: {violation}");
+                }
+                // A later seed may break a promise, which is the better thing to report.
+                Err(violation) => misses.push(format!("seed {seed} fails at {at} µs: {violation}")),
+                Ok(_) => {
+                    let unreached = self.expected_marks.iter().filter(|mark| !run.marks.contains_key(*mark));
+                    misses.extend(unreached.map(|mark| format!("seed {seed} never reached `{mark}`")));
+                    passed += 1;
+                }
             }
-            for mark in &self.expected_marks {
-                assert!(run.marks.contains_key(mark), "{name}seed {seed} never reached `{mark}`");
-            }
-            passed += 1;
         }
+        assert!(misses.is_empty(), "{name}{}", misses.join("\n"));
         assert!(passed >= takes.min(self.takes), "{name}too few seeds suit the script");
     }
 
