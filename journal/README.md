@@ -135,6 +135,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 
 - [The simulator](simulator.md)
 - [Checking every record](checking-every-record.md)
+- [One history checker](one-history-checker.md)
+- [Mutants in place of switches](mutants.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
 - [An hour of faults](an-hour-of-faults.md)

@@ -1,0 +1,43 @@
+# Mutants in place of switches
+
+## The problem
+
+To prove that a rule was needed, we wrapped it in `marks::rule("…")`, which a test could turn off. That proof was worth having: a
+scenario that passes with and without its rule tests nothing. But there were 130 switches in 62 files, and every reader paid for them.
+About twenty came with a deliberately wrong branch beside the right one. Several functions took a parameter that only the wrong branch used:
+the reshard code was handed the leader's wall clock, under a comment saying that the leader's clock has no say. And a cargo feature was all
+that kept the switches out of the program.
+
+## The options
+
+| | one full run | what it shows | upkeep |
+|---|---|---|---|
+| keep the switches | part of every test run | that this scenario needs this rule | in the reader's way |
+| `cargo-mutants` | a build for each of thousands of mutants. Not tried | that some test notices some change | a list of survivors to excuse |
+| a patch for each rule, each built alone | a build for each. Not tried | the same as the switches | a patch stops applying when a line near it changes |
+| **a list of expressions, all built at once** | **one build: 3½ minutes in all from cold, on a busy machine** | the same as the switches | an entry stops applying when its own expression changes |
+
+`cargo-mutants` flips operators and empties functions. That cannot write "thaw after waiting long" or "take a new producer id", which are
+the mistakes that other systems made. Nor does it tell a broken promise from a slower election.
+
+## What we chose
+
+[`tests/mutants.toml`](../tests/mutants.toml) has 66 entries of about five lines. [`scripts/mutants`](../scripts/mutants) copies the source,
+and turns each quoted expression into `if chosen { mutated } else { original }`. So the switches still exist, but only in a generated copy.
+All 66 were killed in the first run. Each test is also run on that copy with no mutant chosen, and must pass.
+
+An entry names a crate and no file, and is matched without regard to white space, so moving or reformatting code does not disturb it.
+Renaming does: three entries needed mending within minutes, when the producer's types were renamed. So `scripts/test` checks in two
+seconds that every quotation is still there, and prints how to mend one that is not. It cannot tell that a replacement has stopped compiling, or
+that a mutant now survives. Only the full run does.
+
+## What was given up
+
+The other 64 switches guarded against stalls, or kept placement, balance and health reports sensible. Their scenarios still run, with the same
+seeds and limits, but nothing now shows that each would fail without its rule. Those rules are policy, and change often.
+Commit `f1b8aec` has every switch, and its scenarios say which rule each one needed.
+
+`tidelog-sim --without RULE` is gone. To search at random without a rule, run `scripts/mutants` once, and then
+`MUTANT='the rule' cargo run -p tidelog-sim` in `target/mutants/`.
+
+`marks::reached` stays. It is one line that counts a rare branch, and cannot change what the code does.
