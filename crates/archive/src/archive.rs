@@ -19,10 +19,12 @@ pub struct Options {
     pub check_bytes_per_s: u64,
     /// How much it then also reads of files that look untouched.
     pub spot_check_bytes: u64,
-    /// How fast it checks its files from then on.
+    /// How fast it checks its files from then on, at the least.
     pub scrub_bytes_per_s: u64,
     /// How much of that it may save up, and read faster.
     pub scrub_burst_bytes: u64,
+    /// It goes faster if a round of all its files would take longer than this.
+    pub scrub_round: Duration,
     /// The pause between one round of checking and the next.
     pub scrub_rest: Duration,
 }
@@ -35,6 +37,7 @@ impl Default for Options {
             spot_check_bytes: 512 << 20,
             scrub_bytes_per_s: 2 << 20,
             scrub_burst_bytes: 128 << 20,
+            scrub_round: Duration::from_hours(7 * 24),
             scrub_rest: Duration::from_secs(20),
         }
     }

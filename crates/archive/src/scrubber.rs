@@ -6,7 +6,10 @@
 //!   count as healthy until they have been read. On a small disk that is every file. On a large one it is
 //!   the open segments, the newest sealed files, and any that has lost its stamp. They give way to slow syncs.
 //! - *Fresh* files have just been sealed. A seal does not read the segment, so it keeps any damage.
-//! - The *round* is every file, again and again.
+//! - The *round* is every file, again and again, at a rate that gets through them all in a set time.
+//!
+//! Each pass begins with its newest file. Retention removes the oldest, on a busy node faster than they can be
+//! read, so a pass that began there would never get to a file that is going to be kept.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -31,15 +34,14 @@ pub struct Scrubber {
     ceiling: Pace,
     are_syncs_slow: bool,
     round_at: Instant,
-    rest: Duration,
-    spot_check_bytes: u64,
+    options: Options,
     /// The store is working for us, and is not given more.
     is_waiting: bool,
     /// Files that are as they should be, and are to be stamped so.
     sound: Vec<PartitionId>,
 }
 
-/// Files to read from end to end, in order.
+/// Files to read from end to end.
 struct Pass {
     files: BTreeSet<PartitionId>,
     /// The file that has been begun, and how much of it has been read.
@@ -67,8 +69,7 @@ impl Scrubber {
             ceiling: Pace::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
             are_syncs_slow: false,
             round_at: Instant::NEVER,
-            rest: options.scrub_rest,
-            spot_check_bytes: options.spot_check_bytes,
+            options: *options,
             is_waiting: true,
             sound: Vec::new(),
         }
@@ -82,13 +83,25 @@ impl Scrubber {
         self.are_syncs_slow = sync_time >= SLOW_SYNC;
     }
 
-    /// Clears the files that look untouched, but for as many of the newest as a start has time for.
+    /// The store glances at its files after a start, and then before each round.
     pub fn on_glances(&mut self, glances: &[Glance]) {
         self.is_waiting = false;
+        if self.round.files.is_empty() {
+            self.clear_untouched(glances);
+        }
+        let Options { scrub_bytes_per_s, scrub_round, .. } = self.options;
+        let bytes: u64 = glances.iter().map(|file| file.bytes + LEAST_BYTES_A_FILE).sum();
+        let bytes_per_s = scrub_bytes_per_s.max(bytes / scrub_round.as_secs().max(1));
+        self.round.pace.set_rate(bytes_per_s);
+        self.ceiling.set_rate(bytes_per_s * BURST_SPEED);
+    }
+
+    /// Clears the files that look untouched, but for as many of the newest as a start has time for.
+    fn clear_untouched(&mut self, glances: &[Glance]) {
         let mut bytes = 0;
         for untouched in glances.iter().rev().filter(|file| file.is_stamped) {
             bytes += untouched.bytes.max(LEAST_BYTES_A_FILE);
-            if bytes > self.spot_check_bytes {
+            if bytes > self.options.spot_check_bytes {
                 self.suspects.files.remove(&untouched.partition);
             }
         }
@@ -135,9 +148,12 @@ impl Scrubber {
         }
         if now >= self.round_at {
             (self.round.files, self.round_at) = (store.files().collect(), Instant::NEVER);
+            store.glance_at_sealed();
+            self.is_waiting = true;
+            return Instant::NEVER;
         }
         if self.round.files.is_empty() {
-            self.round_at = self.round_at.min(now + self.rest);
+            self.round_at = self.round_at.min(now + self.options.scrub_rest);
         }
         let allowed_at = self.ceiling.ready_at();
         let mut passes = [
@@ -160,12 +176,13 @@ impl Pass {
     }
 
     fn step(&mut self, store: &mut Store) {
-        self.place = self.place.or(self.files.first().map(|first| (*first, 0)));
+        self.place = self.place.or(self.files.last().map(|newest| (*newest, 0)));
         self.place.into_iter().for_each(|(partition, from)| store.scrub(partition, from));
     }
 
     fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
-        self.pace.spend(now, if step.from == 0 { step.bytes.max(LEAST_BYTES_A_FILE) } else { step.bytes });
+        let was_opened = step.from == 0 && !step.is_gone;
+        self.pace.spend(now, if was_opened { step.bytes.max(LEAST_BYTES_A_FILE) } else { step.bytes });
         self.place = step.next_at.map(|at| (partition, at));
         if self.place.is_none() {
             self.files.remove(&partition);

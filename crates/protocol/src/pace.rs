@@ -20,6 +20,11 @@ impl Pace {
         pace
     }
 
+    /// Changes the price of later work.
+    pub fn set_rate(&mut self, bytes_per_s: u64) {
+        self.bytes_per_s = bytes_per_s.max(1);
+    }
+
     /// When more work may start.
     pub fn ready_at(&self) -> Instant {
         Instant(self.paid_at.0.saturating_sub(self.burst.as_micros() as u64))

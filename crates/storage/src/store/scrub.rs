@@ -29,12 +29,13 @@ pub struct Scrubbed {
     pub bytes: u64,
     /// Where the next step starts, if the file goes on. A repair checks the rest of one that is damaged.
     pub next_at: Option<u64>,
+    /// The file has been removed, so there was nothing to read.
+    pub is_gone: bool,
     /// If so, [`Event::Damaged`] follows.
     pub is_damaged: bool,
 }
 
 /// The regions to check in one step.
-#[derive(Default)]
 struct Window {
     regions: Vec<Region>,
     /// Where the next step starts, if the file goes on.
@@ -75,7 +76,8 @@ impl Store {
     /// Checks a little of the partition's file, if there is one. [`Upkeep::Scrubbed`] answers.
     pub fn scrub(&mut self, partition: PartitionId, from: u64) {
         let Some(file) = self.file_of(partition) else {
-            return self.on_scrubbed(partition, from, Ok((Window::default(), None)));
+            let step = Scrubbed { from, is_gone: true, ..Scrubbed::default() };
+            return self.events.push_back(Event::Upkeep(Upkeep::Scrubbed(partition, step)));
         };
         let bytes = self.window_bytes().max(self.shared.options.least_scrub_bytes);
         let then = move |store: &mut Self, checked: Result<_, Fatal>| {
