@@ -80,6 +80,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [An old disk could forget that it had been found out](bugs/exposed-disk-forgot-that-it-was-exposed.md)
   - [A seal carried a flipped bit along, unseen](bugs/rot-carried-into-a-sealed-file.md)
   - [A node could not always start on a full disk](bugs/no-start-on-a-full-disk.md)
+  - [A file that could not be read was taken for a damaged one](bugs/unreadable-taken-for-damaged.md)
+  - [On a busy node the scrub checked nothing](bugs/scrub-read-only-what-was-expiring.md)
   - [Checking files held up a restart](bugs/checking-files-held-up-a-restart.md)
   - [Copying a file took two disk jobs for each step](bugs/copying-took-two-jobs-a-step.md)
 

@@ -272,10 +272,12 @@ impl Disk for RealDisk {
 
 /// Opens a folder, after durably making whatever of its path is missing.
 fn make_folder(path: &Path) -> io::Result<File> {
-    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(path)?;
-    for parent in path.ancestors().skip(1).take(missing) {
-        File::open(parent)?.sync_all()?;
+    if let Some(parent) = path.parent()
+        && !path.try_exists()?
+    {
+        let parent = make_folder(parent)?;
+        fs::create_dir_all(path)?;
+        parent.sync_all()?;
     }
     File::open(path)
 }

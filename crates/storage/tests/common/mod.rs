@@ -15,6 +15,9 @@ use tidelog_storage::{Disk, Entry, Event, Fatal, Options, Store, Unavailable};
 /// A record as a reader gets it: offset, time and value.
 pub type Seen = (Offset, Timestamp, Vec<u8>);
 
+/// The records, and where the reader ends up.
+pub type Read = Result<(Vec<Seen>, Offset), Unavailable>;
+
 pub fn seeded(seed: u64) -> Random {
     Random::seed_from_u64(seed)
 }
@@ -115,18 +118,32 @@ pub fn read_all(
     store: &mut Store,
     partition: PartitionId,
     range: HashRange,
+    from: Offset,
+    max_bytes: usize,
+) -> Read {
+    try_read_all(store, partition, range, from, max_bytes).unwrap()
+}
+
+/// The same, for a disk that may fail.
+pub fn try_read_all(
+    store: &mut Store,
+    partition: PartitionId,
+    range: HashRange,
     mut from: Offset,
     max_bytes: usize,
-) -> Result<(Vec<Seen>, Offset), Unavailable> {
+) -> Result<Read, Fatal> {
     let mut seen = Vec::new();
     loop {
         store.read(0, partition, range, from, max_bytes);
+        try_settle(store)?;
         let answer = |event| if let Event::Read { result, .. } = event { Some(result) } else { None };
-        let page = events(store).into_iter().find_map(answer).expect("every read is answered")?;
+        let Ok(page) = events(store).into_iter().find_map(answer).expect("every read is answered") else {
+            return Ok(Err(Unavailable));
+        };
         assert_eq!(page.from, from);
         seen.extend(page.iter().map(Result::unwrap).map(|r| (r.offset, r.saved_at, r.record.value.to_vec())));
         if page.next == from {
-            return Ok((seen, from));
+            return Ok(Ok((seen, from)));
         }
         from = page.next;
     }

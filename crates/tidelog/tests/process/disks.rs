@@ -21,7 +21,7 @@ fn copy_files(from: &Path, to: &Path) {
 }
 
 /// A cluster under load in which every node has the first partition's sealed file.
-fn with_history() -> (TestCluster, Load) {
+pub fn with_history() -> (TestCluster, Load) {
     let cluster = TestCluster::with_stream(3, 4);
     let mut load = Load::start(&cluster);
     load.wait_for_writes();

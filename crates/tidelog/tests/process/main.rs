@@ -5,6 +5,7 @@
 mod bad_input;
 mod bench;
 mod disks;
+mod failing_calls;
 mod faults;
 mod force_seal;
 mod groups;

@@ -1,0 +1,88 @@
+//! Each system call of a store's life fails in turn, on the real file system. Once the error is gone, nothing
+//! that was durable is missing, and nothing has been taken for damage.
+
+#![cfg(target_os = "linux")]
+
+#[path = "../common/mod.rs"]
+mod common;
+mod intercept;
+mod life;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::mpsc;
+
+use intercept::{Kind, Outcome, intercept};
+use life::Life;
+use tidelog_storage::{Disk, FileName, RealDisk, WriteError};
+
+/// Fails the first call of one of these `kinds`, then in a new folder the second, and so on to the last.
+fn fail_each_in_turn(error: i32, kinds: &'static [Kind]) {
+    let mut failed_kinds = BTreeSet::new();
+    for victim in 0.. {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut life, (failing, failed), mut calls) = (Life::new(folder.path()), mpsc::channel(), 0..);
+        let decide = move |kind| {
+            if kinds.contains(&kind) && calls.next() == Some(victim) {
+                failing.send(kind).unwrap();
+                return Outcome::Fail(error);
+            }
+            // The power stays on, so these would only take time.
+            if kind == Kind::Sync { Outcome::Skip } else { Outcome::Proceed }
+        };
+        let kind = intercept(folder.path().into(), decide, move || {
+            let result = life.run();
+            let kind = failed.try_recv().ok();
+            println!("call {victim}, {kind:?}: {result:?}");
+            if let Err(message) = result {
+                let names_cause = message.contains(&io::Error::from_raw_os_error(error).to_string())
+                    && message.contains(life.folder().to_str().unwrap());
+                assert!(names_cause || error == libc::ENOSPC && message.contains("the disk is full"));
+                life.run().expect("the error is gone");
+            }
+            kind
+        });
+        let Some(kind) = kind else { break };
+        failed_kinds.insert(kind);
+    }
+    assert_eq!(failed_kinds, kinds.iter().copied().collect(), "the life does not make every kind of call");
+}
+
+#[test]
+fn permission_is_denied() {
+    fail_each_in_turn(libc::EACCES, &[Kind::Open, Kind::Examine, Kind::Rename, Kind::Remove]);
+}
+
+#[test]
+fn descriptors_run_out() {
+    fail_each_in_turn(libc::EMFILE, &[Kind::Open]);
+}
+
+#[test]
+fn the_device_fails_in_reading() {
+    use Kind::*;
+    fail_each_in_turn(libc::EIO, &[Open, Examine, List, Lock, Read, Measure]);
+}
+
+#[test]
+fn the_device_fails_in_writing() {
+    use Kind::*;
+    fail_each_in_turn(libc::EIO, &[Write, Allocate, Truncate, Sync, Rename, Remove, Stamp]);
+}
+
+#[test]
+fn room_runs_out_part_of_the_way() {
+    use Kind::*;
+    fail_each_in_turn(libc::ENOSPC, &[Open, Write, Allocate, Truncate, Sync, Rename]);
+}
+
+#[test]
+fn a_file_that_cannot_grow_gives_back_what_it_got() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    disk.resize(FileName::Spare, 4096).unwrap();
+    let decide = |kind| if kind == Kind::Allocate { Outcome::Fail(libc::ENOSPC) } else { Outcome::Proceed };
+    let result = intercept(folder.path().into(), decide, || disk.resize(FileName::Spare, 1 << 20));
+    assert!(matches!(result, Err(WriteError::Full)));
+    assert_eq!(disk.size(FileName::Spare).unwrap(), 4096);
+}

@@ -1,0 +1,71 @@
+//! P1 and P6 under load, while the system refuses the nodes' calls on their files.
+
+#[path = "../../../storage/tests/failing_calls/intercept.rs"]
+mod intercept;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use self::intercept::{Kind, Outcome, intercept};
+use crate::disks::with_history;
+use crate::support::{TestCluster, eventually};
+
+/// Restarts a node, whose calls of this kind fail for as long as `is_failing` is set.
+fn restart_failing(
+    cluster: &mut TestCluster,
+    node: usize,
+    kind: Kind,
+    error: i32,
+    is_failing: &Arc<AtomicBool>,
+) {
+    let is_failing = is_failing.clone();
+    let decide = move |call| match call == kind && is_failing.load(Ordering::Relaxed) {
+        true => Outcome::Fail(error),
+        false => Outcome::Proceed,
+    };
+    cluster.kill(node).unwrap();
+    intercept(cluster.nodes()[node].dir.clone(), decide, || cluster.start(node).unwrap());
+}
+
+fn expect_stop(cluster: &mut TestCluster, node: usize, action: &str, error: i32) {
+    eventually("the node stops", || cluster.pid(node).is_none().then_some(()));
+    let (spec, reason) = (&cluster.nodes()[node], io::Error::from_raw_os_error(error).to_string());
+    let (last_words, file) = (spec.log_tail(3), format!("cannot {action} {}", spec.dir.display()));
+    assert!(last_words.contains(&file) && last_words.contains(&reason), "{last_words}");
+}
+
+#[test]
+fn a_node_whose_sync_fails_stops_and_acknowledges_nothing() {
+    let (mut cluster, mut load) = with_history();
+    let switches: [Arc<AtomicBool>; 3] = Default::default();
+    (0..3).for_each(|node| restart_failing(&mut cluster, node, Kind::Sync, libc::EIO, &switches[node]));
+    cluster.expect_healthy();
+    load.wait_for_writes();
+
+    switches[0].store(true, Ordering::Relaxed);
+    expect_stop(&mut cluster, 0, "sync", libc::EIO);
+    load.expect_writes_to_resume();
+
+    switches[1].store(true, Ordering::Relaxed);
+    load.expect_nothing_saved_for(Duration::from_secs(1));
+    expect_stop(&mut cluster, 1, "sync", libc::EIO);
+    cluster.up().unwrap();
+    load.expect_writes_to_resume();
+    load.check(&cluster);
+}
+
+#[test]
+fn a_start_at_which_no_node_can_read_loses_nothing() {
+    let (mut cluster, mut load) = with_history();
+    let is_failing = Arc::new(AtomicBool::new(true));
+    cluster.kill_all().unwrap();
+    for node in 0..3 {
+        restart_failing(&mut cluster, node, Kind::Read, libc::EIO, &is_failing);
+        expect_stop(&mut cluster, node, "read", libc::EIO);
+    }
+    cluster.up().unwrap();
+    load.expect_writes_to_resume();
+    load.check(&cluster);
+}
