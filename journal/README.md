@@ -69,6 +69,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [How a node lays out its disk](storage-layout.md)
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
 - [Old disks: ask after every start, and have peers remember](old-disks.md)
+- [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
 - [One loop for a node, or partitions spread over cores](cores.md)

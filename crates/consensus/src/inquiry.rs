@@ -15,6 +15,7 @@ use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 use tidelog_storage::Lost;
 
 use crate::Membership;
+use crate::message::Body;
 
 /// How long an unsuspected replica waits for every member before a majority will do. It is also the
 /// time that peers have to come forward with a sign of rollback.
@@ -37,6 +38,10 @@ pub enum Trust {
     Doubted,
 }
 
+/// Tells one boot's inquiries apart. It is the time at which each began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct InquiryId(u64);
+
 /// A member's answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
@@ -56,7 +61,9 @@ pub(crate) struct Inquiry {
     me: NodeId,
     doubted: bool,
     lost: Lost,
-    began: Instant,
+    pub id: InquiryId,
+    /// Counted from the first question, which a node that is checking its identity puts off.
+    patient_until: Instant,
     pub next_ask: Instant,
     /// The newest membership heard of. An old disk may not even know whom to ask.
     members: (LogPosition, Membership),
@@ -77,7 +84,8 @@ impl Inquiry {
             me,
             doubted,
             lost,
-            began: now,
+            id: InquiryId(now.0),
+            patient_until: Instant::NEVER,
             next_ask: now,
             members,
             answers: BTreeMap::new(),
@@ -91,7 +99,12 @@ impl Inquiry {
             return Vec::new();
         }
         self.next_ask = now + ASK_EVERY;
+        self.patient_until = self.patient_until.min(now + PATIENCE);
         self.members().filter(|member| *member != self.me).collect()
+    }
+
+    pub fn question(&self) -> Body {
+        Body::Inquire { demand: self.demand(), id: self.id }
     }
 
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
@@ -105,7 +118,7 @@ impl Inquiry {
     pub fn on_answer(&mut self, from: NodeId, standing: Standing) {
         if standing.members.0 > self.members.0 {
             self.members = standing.members.clone();
-            self.next_ask = self.began;
+            self.next_ask = Instant::default();
         }
         self.answers.insert(from, standing);
     }
@@ -120,7 +133,7 @@ impl Inquiry {
         // One that has no vote has no promises to forget.
         if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
             // A doubted replica must hear them all, however long that takes.
-            if self.doubted || now - self.began < PATIENCE {
+            if self.doubted || now < self.patient_until {
                 return None;
             }
             marks::reached("inquiry settled for a majority");

@@ -8,7 +8,7 @@ use raft::eraftpb::{self, MessageType as Kind};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, NodeId};
 
-use crate::inquiry::Standing;
+use crate::inquiry::{InquiryId, NOTHING_WILL_DO, Standing};
 use crate::log::Image;
 
 /// A message between two replicas of one group.
@@ -31,6 +31,11 @@ impl Message {
     /// What a node answers that has no replica of the group. The asker may still take it for the leader.
     pub fn answer_without_replica(&self) -> Option<Self> {
         matches!(self.0, Body::StillLeading).then_some(Self(Body::Resigned))
+    }
+
+    /// Whether it is a question from a replica that must hear every member before it does anything.
+    pub fn is_doubted_inquiry(&self) -> bool {
+        matches!(self.0, Body::Inquire { demand: NOTHING_WILL_DO, .. })
     }
 
     /// What it is for.
@@ -73,8 +78,9 @@ pub(crate) enum Body {
     Inquire {
         /// See [`Inquiry::demand`](crate::inquiry::Inquiry::demand).
         demand: LogPosition,
+        id: InquiryId,
     },
-    Standing(Box<Standing>),
+    Standing(InquiryId, Box<Standing>),
     /// The group has committed up to `index`, and the receiver is not part of it there.
     Dismissed {
         index: u64,

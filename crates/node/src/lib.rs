@@ -15,6 +15,7 @@ mod clients;
 mod commit_waits;
 mod config;
 mod coordinator_shards;
+mod identity;
 mod lateness;
 mod links;
 mod lookup;
@@ -33,6 +34,7 @@ mod tables;
 mod wiretap;
 
 pub use config::Config;
+pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
 pub use tidelog_consensus::{Group, Purpose};

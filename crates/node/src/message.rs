@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
 use tidelog_protocol::wire::{Bootstrap, Call, Caller, GroupRequest, NodeFrame, Request};
-use tidelog_protocol::{BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
+use tidelog_protocol::{Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
 
@@ -24,8 +24,19 @@ pub(crate) struct Hello {
     pub bootstrap: Option<Bootstrap>,
     /// Whom the sender believes it is talking to. It does not know who a seed is.
     pub to: Option<NodeId>,
-    /// The latest watermark that the sender holds of that node.
-    pub watermark: Option<Watermark>,
+    /// The last that the sender heard of that node.
+    pub watermark: Option<Sighting>,
+    /// How far the sender's map has got.
+    pub map_index: u64,
+    /// Whether the sender is itself looking for [a copy](crate::identity).
+    pub is_checking_identity: bool,
+}
+
+/// A node's latest watermark, and the address that it had then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    pub watermark: Watermark,
+    pub address: Address,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use tidelog_protocol::{LogId, NodeId, codec, marks};
 use crate::Node;
 use crate::links::LinkEvent;
 use crate::message::{Envelope, Hello, PeerMessage};
+use crate::suspicion::Exposed;
 
 impl Node {
     pub(crate) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
@@ -22,11 +23,19 @@ impl Node {
 
     fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let base = &mut self.base;
-        if let Some(watermark) = hello.watermark.filter(|_| hello.to == Some(base.me))
-            && base.suspicion.on_shown(watermark, &mut base.store)
+        if hello.member.id == base.me && !base.links.was_dialled(conn) {
+            net.send(
+                conn,
+                &Hello { is_checking_identity: !self.identity.has_passed(), ..base.links.hello(None) },
+            );
+            return base.links.close(conn, net);
+        }
+        if let Some(seen) = hello.watermark.as_ref().filter(|_| hello.to == Some(base.me))
+            && let Some(exposed) = base.suspicion.on_shown(seen.watermark, hello.map_index, &mut base.store)
         {
-            let now = base.now.instant;
-            self.for_each_group(|_| true, |group| group.demote(now));
+            self.identity.look_for(seen);
+            let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
+            self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));
         }
         self.consider_joining(conn, hello);
         self.base.links.on_hello(conn, hello, net);
@@ -51,6 +60,12 @@ impl Node {
         match message {
             PeerMessage::Raft(_, message) if message.carries_records() && !self.has_room_to_follow() => {
                 marks::reached("follower had no room for records");
+            }
+            PeerMessage::Raft(log, message)
+                if message.is_doubted_inquiry()
+                    && !self.base.suspicion.may_vouch(&mut self.base.links, &mut self.base.store) =>
+            {
+                self.base.suspicion.hold_inquiry(from, log, message)
             }
             PeerMessage::Raft(log @ (LogId::Metadata | LogId::CoordinatorShard(_)), message)
                 if let Some(answer) = message.answer_without_replica()

@@ -2,15 +2,21 @@
 //!
 //! Every envelope carries a *watermark*: the sender's boot, and the number of its last durable write. Peers save
 //! the latest, and show it when they next connect. A disk that has not made that write is an old one.
+//!
+//! They also keep two running copies of one folder from both counting. A peer talks to one boot of a node at a
+//! time, and shows the watermark of one to the other. That one then has to hear every member of each group that
+//! it shares with the peer, and by doing so it takes every member away from its rival.
 
 use std::collections::BTreeMap;
 
-use tidelog_consensus::Trust;
+use tidelog_consensus::{Message, Trust};
 use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
 use tidelog_storage::{Store, Watermark};
 
-use crate::Config;
+use crate::links::Links;
+use crate::message::Sighting;
+use crate::{Config, identity};
 
 /// Set while the node may be missing whole logs that it once had. It outlasts a restart.
 const SUSPECT_NOTE: &str = "suspect";
@@ -19,19 +25,36 @@ const WATERMARKS_NOTE: &str = "marks";
 const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
 
+#[derive(Default)]
 pub(crate) struct Suspicion {
     strict: bool,
     /// Every log has been demoted during this boot, so a further sign says nothing new.
     has_demoted_all: bool,
     /// The write that makes those demotions durable.
     demoting_write: u64,
+    /// Another copy of this node may have taken part in any group that was planned up to this index of the map.
+    contested_through: u64,
+    /// The index of the last registration of another copy's boot that has been acted on.
+    heeded_registration: u64,
+    /// The write that saves the latest boot of each peer.
+    witnessing_write: u64,
+    /// The questions that wait for that write.
+    held_inquiries: BTreeMap<(NodeId, LogId), Message>,
+}
+
+/// Which of the node's groups must catch up before they vote again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Exposed {
+    AllGroups,
+    /// Those of which the peer that has shown the watermark is a member.
+    SharedGroups,
 }
 
 impl Suspicion {
     pub fn at_start(config: &Config, store: &mut Store) -> Self {
-        let mut suspicion =
-            Self { strict: config.strict_recovery, has_demoted_all: false, demoting_write: 0 };
-        if config.suspect_disk {
+        let mut suspicion = Self { strict: config.strict_recovery, ..Self::default() };
+        // A copy that was made beneath the file system shows in nothing but its address.
+        if config.suspect_disk || identity::has_moved(&config.advertise, store) {
             suspicion.demote_all(store);
         } else if store.was_damaged() {
             store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
@@ -39,15 +62,47 @@ impl Suspicion {
         suspicion
     }
 
-    /// Checks a watermark that a peer holds of this node. Returns whether that has demoted every log.
-    pub fn on_shown(&mut self, watermark: Watermark, store: &mut Store) -> bool {
+    /// Checks a watermark of this node that is held by a peer whose map has got to `map_index`. Demote the groups that
+    /// it exposes, and then call [`on_demoted`](Self::on_demoted).
+    pub fn on_shown(&mut self, watermark: Watermark, map_index: u64, store: &mut Store) -> Option<Exposed> {
         if store.has_written(watermark) {
-            return false;
+            return None;
         }
+        self.contested_through = self.contested_through.max(map_index);
+        store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
+        Some(if self.on_lost_boot(watermark.boot, store) {
+            Exposed::AllGroups
+        } else {
+            Exposed::SharedGroups
+        })
+    }
+
+    /// The map remembers boots too. Only it can tell of a group that another copy began without hearing every member.
+    /// Returns whether it has demoted every log.
+    pub fn on_map(&mut self, map: &Map, store: &mut Store) -> bool {
+        let Some(me) = map.node(store.node()) else { return false };
+        let lost: Vec<_> =
+            me.boots().filter(|&boot| !store.has_written(Watermark { boot, write: 0 })).collect();
+        // A copy of a running node counts that node's boot among its own, and may yet be displaced by it.
+        let is_copy = self.has_demoted_all || store.was_damaged();
+        let is_displaced = is_copy && me.boot != store.boot() && me.boots().any(|boot| boot == store.boot());
+        let mut is_exposed =
+            (lost.contains(&me.boot) || is_displaced) && me.boot_since > self.heeded_registration;
+        if is_exposed {
+            marks::reached("the map exposed another copy");
+            self.heeded_registration = me.boot_since;
+            self.demote_all(store);
+        }
+        lost.into_iter().for_each(|boot| is_exposed |= self.on_lost_boot(boot, store));
+        is_exposed
+    }
+
+    /// Returns whether that has demoted every log.
+    fn on_lost_boot(&mut self, boot: BootId, store: &mut Store) -> bool {
         // A peer may show a watermark long after the rollback has been made good.
         let mut lost_boots: Vec<BootId> =
             store.note(LOST_BOOTS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default();
-        if lost_boots.contains(&watermark.boot) {
+        if lost_boots.contains(&boot) {
             return false;
         }
         let is_news = !self.has_demoted_all;
@@ -57,7 +112,7 @@ impl Suspicion {
             self.demote_all(store);
         }
         // This is written after the demotions, so no disk has it without them.
-        lost_boots.insert(0, watermark.boot);
+        lost_boots.insert(0, boot);
         lost_boots.truncate(MAX_LOST_BOOTS);
         store.set_note(LOST_BOOTS_NOTE, codec::encode(&lost_boots).into());
         is_news
@@ -69,7 +124,43 @@ impl Suspicion {
         for id in store.logs().into_iter().filter(|id| *id != LogId::Map) {
             store.log(id).set_demoted(true);
         }
+        self.on_demoted(store);
+    }
+
+    pub fn on_demoted(&mut self, store: &Store) {
         self.demoting_write = store.written();
+    }
+
+    /// Whether a doubted replica may be answered. It takes the answer to mean that any other copy of its node will
+    /// be shown its watermark here, even after a crash.
+    pub fn may_vouch(&mut self, links: &mut Links, store: &mut Store) -> bool {
+        if links.has_unsaved_boots {
+            self.save_watermarks(links, store);
+        }
+        store.durable() >= self.witnessing_write
+    }
+
+    pub fn hold_inquiry(&mut self, from: NodeId, log: LogId, message: Message) {
+        self.held_inquiries.insert((from, log), message);
+    }
+
+    /// The held questions, once they may be answered.
+    pub fn release_inquiries(&mut self, store: &Store) -> BTreeMap<(NodeId, LogId), Message> {
+        if store.durable() >= self.witnessing_write {
+            std::mem::take(&mut self.held_inquiries)
+        } else {
+            BTreeMap::new()
+        }
+    }
+
+    pub fn save_watermarks(&mut self, links: &mut Links, store: &mut Store) {
+        let encoded = codec::encode(&links.peer_watermarks);
+        if store.note(WATERMARKS_NOTE).is_none_or(|saved| saved != encoded) {
+            store.set_note(WATERMARKS_NOTE, encoded.into());
+        }
+        if std::mem::take(&mut links.has_unsaved_boots) {
+            self.witnessing_write = store.written();
+        }
     }
 
     /// An envelope replaces the watermark that its receiver holds, and that may be the only evidence against
@@ -81,7 +172,9 @@ impl Suspicion {
     /// How far to trust the log `id`, of a group that was planned at that index of the map. If the log is
     /// missing and may once have existed, it is made, and demoted.
     pub fn trust(&self, id: LogId, planned_at: u64, map: &Map, store: &mut Store) -> Trust {
-        if registered_at(map, store).is_some_and(|registered_at| planned_at > registered_at) {
+        if registered_at(map, store)
+            .is_some_and(|registered_at| planned_at > registered_at.max(self.contested_through))
+        {
             return Trust::Fresh;
         }
         if is_suspect(store) && store.log(id).last_index() == 0 {
@@ -93,7 +186,7 @@ impl Suspicion {
     /// Call once the node has every log that `map` gives it. If the map is newer than this boot, none can
     /// still be missing.
     pub fn on_reconciled(&self, map: &Map, store: &mut Store) {
-        if registered_at(map, store).is_some() && is_suspect(store) {
+        if registered_at(map, store).is_some() && map.index() >= self.contested_through && is_suspect(store) {
             store.set_note(SUSPECT_NOTE, codec::encode(&false).into());
         }
     }
@@ -108,13 +201,6 @@ pub(crate) fn registered_at(map: &Map, store: &Store) -> Option<u64> {
     map.node(store.node()).filter(|me| me.boot == store.boot()).map(|me| me.boot_since)
 }
 
-pub(crate) fn load_watermarks(store: &Store) -> BTreeMap<NodeId, Watermark> {
+pub(crate) fn load_watermarks(store: &Store) -> BTreeMap<NodeId, Sighting> {
     store.note(WATERMARKS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
-}
-
-pub(crate) fn save_watermarks(peer_watermarks: &BTreeMap<NodeId, Watermark>, store: &mut Store) {
-    let encoded = codec::encode(peer_watermarks);
-    if store.note(WATERMARKS_NOTE).is_none_or(|saved| saved != encoded) {
-        store.set_note(WATERMARKS_NOTE, encoded.into());
-    }
 }

@@ -70,6 +70,9 @@ impl NodeLoop {
             }
             let now = self.clock.now();
             due = self.turn(now, &mut jobs)?;
+            if let Some(duplicate) = self.node().duplicate() {
+                return Err(duplicate.clone().into());
+            }
             if self.is_stopping() && (self.node().may_stop() || now.instant >= self.stop_by) {
                 tracing::info!(handed_over = self.node().may_stop(), "stopped");
                 return Ok(());

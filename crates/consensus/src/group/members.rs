@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tidelog_protocol::{LogPosition, NodeId, marks};
 
 use super::Group;
+use crate::inquiry::InquiryId;
 use crate::log::Command;
 use crate::message::Body;
 use crate::{Membership, Peers, Surroundings};
@@ -109,9 +110,13 @@ impl Group {
     pub fn ask_if_dismissed(&self, voters: &[NodeId], peers: &mut dyn Peers) {
         // A leader that asked would be taken for having resigned.
         if !self.is_leader() {
-            voters
-                .iter()
-                .for_each(|voter| self.send(*voter, Body::Inquire { demand: LogPosition::default() }, peers));
+            voters.iter().for_each(|voter| {
+                self.send(
+                    *voter,
+                    Body::Inquire { demand: LogPosition::default(), id: InquiryId::default() },
+                    peers,
+                )
+            });
         }
     }
 

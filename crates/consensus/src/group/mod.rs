@@ -142,8 +142,10 @@ impl Group {
             self.say_if_removed(from, around.peers);
         }
         match body {
-            Body::Inquire { demand } => self.on_inquire(around.now.instant, from, demand, around.peers),
-            Body::Standing(standing) => self.on_standing(from, *standing),
+            Body::Inquire { demand, id } => {
+                self.on_inquire(around.now.instant, from, demand, id, around.peers)
+            }
+            Body::Standing(id, standing) => self.on_standing(from, id, *standing),
             Body::Dismissed { index } => {
                 self.dismissed_at = Some(index).filter(|at| *at >= self.log.last_index())
             }

@@ -3,7 +3,7 @@
 use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
 
 use super::Group;
-use crate::inquiry::{DEMAND_LASTS, Inquiry, NOTHING_WILL_DO, Standing};
+use crate::inquiry::{DEMAND_LASTS, Inquiry, InquiryId, NOTHING_WILL_DO, Standing};
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
 use crate::{Membership, Peers, Surroundings, Trust};
@@ -51,6 +51,7 @@ impl Group {
         now: Instant,
         from: NodeId,
         demand: LogPosition,
+        id: InquiryId,
         peers: &mut dyn Peers,
     ) {
         self.note_not_leading(from);
@@ -76,7 +77,7 @@ impl Group {
             is_stranded,
             members: self.newest_members(),
         };
-        self.send(from, Body::Standing(Box::new(standing)), peers);
+        self.send(from, Body::Standing(id, Box::new(standing)), peers);
     }
 
     fn falls_short_for(&self, member: NodeId) -> bool {
@@ -97,8 +98,9 @@ impl Group {
         }
     }
 
-    pub(super) fn on_standing(&mut self, from: NodeId, standing: Standing) {
-        if let Some(inquiry) = &mut self.inquiry {
+    /// An answer to an earlier inquiry is void. Its sender may have dealt with another copy of this node since.
+    pub(super) fn on_standing(&mut self, from: NodeId, id: InquiryId, standing: Standing) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.id == id) {
             inquiry.on_answer(from, standing);
         }
     }
@@ -137,7 +139,7 @@ impl Group {
             return;
         }
         for member in inquiry.ask(around.now.instant) {
-            self.send(member, Body::Inquire { demand: inquiry.demand() }, around.peers);
+            self.send(member, inquiry.question(), around.peers);
         }
         self.inquiry = Some(inquiry);
     }
@@ -158,7 +160,7 @@ impl Group {
             Some(inquiry) if !inquiry.concluded => {
                 // A newcomer learns who the members are from the first one that calls.
                 if !inquiry.has_asked(from) {
-                    self.send(from, Body::Inquire { demand: inquiry.demand() }, peers);
+                    self.send(from, inquiry.question(), peers);
                 }
                 false
             }

@@ -34,6 +34,13 @@ pub struct NodeInfo {
     pub(crate) placed: BTreeSet<PartitionId>,
 }
 
+impl NodeInfo {
+    /// Its last few runs, the latest first.
+    pub fn boots(&self) -> impl Iterator<Item = BootId> {
+        [self.boot].into_iter().chain(self.past_boots.iter().copied()).filter(|boot| boot.0 != 0)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     nodes: BTreeMap<NodeId, NodeInfo>,

@@ -6,7 +6,7 @@
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Greeting, Role};
-use tidelog_protocol::{Address, NodeId, marks};
+use tidelog_protocol::{Address, BootId, NodeId, marks};
 
 use super::{Conn, Interest, Link, LinkEvent, Links};
 use crate::message::Hello;
@@ -42,7 +42,8 @@ impl Links {
             && let Some(address) = self.address_of(node, map)
         {
             let conn = self.dial(&address, Some(node), net);
-            self.links.entry(node).and_modify(|link| link.dialling = Some((conn, self.now)));
+            let (dialling, shown) = (Some((conn, self.now)), self.witnessed_boot(node));
+            self.links.entry(node).and_modify(|link| (link.dialling, link.shown_boot) = (dialling, shown));
         }
     }
 
@@ -54,14 +55,15 @@ impl Links {
         conn
     }
 
-    fn hello(&self, to: Option<NodeId>) -> Hello {
-        let watermark = to.and_then(|node| self.peer_watermarks.get(&node).copied());
+    pub fn hello(&self, to: Option<NodeId>) -> Hello {
         Hello {
             member: self.me.clone(),
             boot: self.watermark.boot,
             bootstrap: self.bootstrap.clone(),
             to,
-            watermark,
+            watermark: to.and_then(|node| self.peer_watermarks.get(&node).cloned()),
+            map_index: self.map_index,
+            is_checking_identity: false,
         }
     }
 
@@ -75,7 +77,7 @@ impl Links {
                 hello.to.is_none_or(|to| to == self.me.id)
             }
             // Whoever has taken over a node's address is somebody else, and its answers are not that node's.
-            Some(Conn::Dialled(Some(expected))) => *expected == node,
+            Some(Conn::Dialled(Some(expected))) => *expected == node && self.has_seen_latest_watermark(hello),
             // A seed that we hold a watermark of has not been shown it. It will be, when it is dialled by name.
             _ => !self.peer_watermarks.contains_key(&node),
         };
@@ -98,6 +100,17 @@ impl Links {
             }
         }
         self.close(conn, net);
+    }
+
+    fn witnessed_boot(&self, node: NodeId) -> Option<BootId> {
+        self.peer_watermarks.get(&node).map(|seen| seen.watermark.boot)
+    }
+
+    /// While a dial was under way, a copy of the node may have called here. The one that answers must hear of it.
+    fn has_seen_latest_watermark(&self, answer: &Hello) -> bool {
+        let latest = self.witnessed_boot(answer.member.id);
+        latest == Some(answer.boot)
+            || self.links.get(&answer.member.id).is_some_and(|it| it.shown_boot == latest)
     }
 
     fn establish(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {

@@ -23,6 +23,8 @@ pub(super) struct Link {
     /// word of that has not arrived. So the newest is sent on.
     pub conns: Vec<ConnId>,
     pub dialling: Option<(ConnId, Instant)>,
+    /// The boot whose watermark the last dial showed.
+    pub shown_boot: Option<BootId>,
     redial_at: Instant,
     failed_dials: u32,
     /// Encoded messages for the next envelope.
@@ -51,6 +53,7 @@ impl Link {
             boot: None,
             conns: Vec::new(),
             dialling: None,
+            shown_boot: None,
             redial_at: now,
             failed_dials: 0,
             outbox: FrameBuffers::default(),

@@ -28,7 +28,7 @@ use self::link::Link;
 use self::pulse::Interest;
 use self::sync_timer::SyncTimer;
 use crate::budget::Budget;
-use crate::message::{Envelope, PeerMessage};
+use crate::message::{Envelope, PeerMessage, Sighting};
 
 /// Something that the groups which share a peer must hear.
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +82,11 @@ pub(crate) struct Links {
     spoke_raft: bool,
     pub syncs: SyncTimer,
     /// The latest watermark of each peer, to be shown to it when it next connects.
-    pub peer_watermarks: BTreeMap<NodeId, Watermark>,
+    pub peer_watermarks: BTreeMap<NodeId, Sighting>,
+    /// Some peer's boot has changed since those were last saved.
+    pub has_unsaved_boots: bool,
+    /// How far this node's map has got.
+    map_index: u64,
 }
 
 impl Links {
@@ -90,7 +94,7 @@ impl Links {
         now: Instant,
         me: Member,
         watermark: Watermark,
-        peer_watermarks: BTreeMap<NodeId, Watermark>,
+        peer_watermarks: BTreeMap<NodeId, Sighting>,
         budget: Budget,
     ) -> Self {
         Self {
@@ -116,6 +120,8 @@ impl Links {
             spoke_raft: false,
             syncs: SyncTimer::default(),
             peer_watermarks,
+            has_unsaved_boots: false,
+            map_index: 0,
         }
     }
 
@@ -160,9 +166,16 @@ impl Links {
             link.owes_envelope = true;
             self.busy.push(from);
         }
-        let held = self.peer_watermarks.entry(from).or_insert(envelope.watermark);
-        if held.boot != envelope.watermark.boot || held.write < envelope.watermark.write {
-            *held = envelope.watermark;
+        let Envelope { watermark, .. } = *envelope;
+        match (self.peer_watermarks.get_mut(&from), &link.address) {
+            (Some(held), _) if held.watermark.boot == watermark.boot => {
+                held.watermark.write = held.watermark.write.max(watermark.write)
+            }
+            (_, Some(address)) => {
+                self.peer_watermarks.insert(from, Sighting { watermark, address: address.clone() });
+                self.has_unsaved_boots = true;
+            }
+            (_, None) => unreachable!("a link is established by a hello, which has an address"),
         }
         if envelope.hears_you {
             self.set_reachable(from, true);

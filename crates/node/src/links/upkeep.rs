@@ -96,7 +96,7 @@ impl Links {
     pub fn show_old_watermarks(&mut self, map: &Map) {
         let has_restarted = |node, boot| map.node(node).is_some_and(|it| it.boot != boot && !it.superseded);
         let due =
-            self.peer_watermarks.iter().filter(|(node, watermark)| has_restarted(**node, watermark.boot));
+            self.peer_watermarks.iter().filter(|(node, seen)| has_restarted(**node, seen.watermark.boot));
         let due = due.map(|(node, _)| *node).filter(|node| !self.seems_lost(*node)).take(SHOWINGS);
         due.collect::<Vec<_>>().into_iter().for_each(|node| self.check(node));
     }
@@ -113,6 +113,7 @@ impl Links {
     /// Takes the map's word for which nodes are slow or silent, which vote, and how many there are.
     pub fn follow(&mut self, map: &Map, rounds_from_nodes: usize) {
         self.has_rounds = map.nodes().len() >= rounds_from_nodes;
+        self.map_index = map.index();
         map.voters().clone_into(&mut self.voters);
         for (held, latest) in [(&mut self.quarantined, map.slow()), (&mut self.silent, map.silent())] {
             if held != latest {

@@ -7,7 +7,6 @@ use tidelog_protocol::net::Network;
 
 use super::Node;
 use crate::routing::Relays;
-use crate::suspicion;
 
 /// How often links are looked over, unless all are calm. Then only maintenance wakes the node.
 pub(super) const TICK: Duration = Duration::from_millis(80);
@@ -48,7 +47,7 @@ impl Node {
         if self.reporter.is_heard(self.base.now.instant, self.map.map().report_interval()) {
             self.base.links.peer_watermarks.retain(|node, _| self.map.map().node(*node).is_some());
         }
-        suspicion::save_watermarks(&self.base.links.peer_watermarks, &mut self.base.store);
+        self.base.suspicion.save_watermarks(&mut self.base.links, &mut self.base.store);
         self.base.store.tick();
         self.weigh_tables();
         self.drop_mute_newcomers(net);

@@ -21,9 +21,11 @@ use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::commit_waits::CommitWaits;
 use crate::coordinator_shards::CoordinatorShards;
+use crate::identity::{DuplicateNode, IdentityCheck};
 use crate::lateness::Lateness;
 use crate::links::Links;
 use crate::map_copy::MapCopy;
+use crate::message::PeerMessage;
 use crate::metadata::MetadataHost;
 use crate::partitions::Partitions;
 use crate::reporting::Reporter;
@@ -41,6 +43,7 @@ const SMALL_SNAPSHOT_SHARE: u64 = 16;
 pub struct Node {
     pub(crate) config: Config,
     pub(crate) base: Base,
+    pub(crate) identity: IdentityCheck,
     pub(crate) map: MapCopy,
     pub(crate) partitions: Partitions,
     pub(crate) tables: Tables,
@@ -88,6 +91,7 @@ impl Node {
         let (me, leader_hints) = (store.node(), Default::default());
         let mut node = Self {
             budget,
+            identity: IdentityCheck::at_start(config.advertise.clone(), &store),
             synced: store.durable(),
             archive: Archive::new(&mut store, config.archive, Random::from_rng(&mut random)),
             base: Base {
@@ -148,7 +152,7 @@ impl Node {
     /// Sends what waits for clients and other nodes, and says when more will be due.
     pub(crate) fn send_all(&mut self, net: &mut dyn Network) -> Instant {
         let due = self.flush_answers(net);
-        if self.base.suspicion.may_speak(&self.base.store) {
+        if self.identity.has_passed() && self.base.suspicion.may_speak(&self.base.store) {
             self.base.links.flush(self.base.store.watermark(), self.map.map(), net);
         }
         due
@@ -165,6 +169,11 @@ impl Node {
     pub fn begin_shutdown(&mut self, now: Now) {
         self.base.stopping = true;
         self.reporter.report_soon(now.instant);
+    }
+
+    /// Look after each turn. If there is one, the process must stop.
+    pub fn duplicate(&self) -> Option<&DuplicateNode> {
+        self.identity.duplicate()
     }
 
     /// Whether stopping now would cost no election.
@@ -184,6 +193,9 @@ impl Node {
     fn follow_store(&mut self, net: &mut dyn Network) {
         if std::mem::replace(&mut self.synced, self.base.store.durable()) != self.synced {
             self.partitions.on_synced();
+            for ((from, log), inquiry) in self.base.suspicion.release_inquiries(&self.base.store) {
+                self.on_message(from, PeerMessage::Raft(log, inquiry));
+            }
         }
         while let Some(event) = self.base.store.next_event() {
             match event {
@@ -213,6 +225,8 @@ impl Endpoint for Node {
             self.on_client_frame(conn, body, net);
         } else if self.base.links.owns(conn) {
             self.on_peer_frame(conn, body, net);
+        } else if self.identity.owns(conn) {
+            self.identity.on_frame(conn, body, &self.base.store, net);
         } else {
             self.on_greeting(conn, body, net);
         }
@@ -221,11 +235,16 @@ impl Endpoint for Node {
     fn on_closed(&mut self, now: Now, conn: ConnId, _: &mut dyn Network) {
         self.set_time(now);
         self.forget_client(conn);
+        self.identity.on_closed(conn);
         self.base.links.on_closed(conn);
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
+        let Base { me, links, store, .. } = &mut self.base;
+        if let Some(wait_until) = self.identity.turn(now.instant, || links.hello(Some(*me)), store, net) {
+            return wait_until;
+        }
         if now.instant >= self.tick_at {
             self.tick(net);
         }

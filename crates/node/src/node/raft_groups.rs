@@ -37,6 +37,13 @@ impl Node {
         chosen.into_iter().for_each(|id| self.with_group(id, |group, _| act(group)));
     }
 
+    /// Has these groups catch up before they vote again.
+    pub(crate) fn demote_groups(&mut self, filter: impl Fn(&Group) -> bool) {
+        let now = self.base.now.instant;
+        self.for_each_group(filter, |group| group.demote(now));
+        self.base.suspicion.on_demoted(&self.base.store);
+    }
+
     pub(crate) fn reconcile_memberships(&mut self) {
         let map = self.map.map();
         self.metadata.membership.reconcile(map.voters(), map, &mut self.base);

@@ -26,6 +26,9 @@ impl Node {
     pub(crate) fn follow_map(&mut self) {
         let Some(mut touched) = self.map.take_touched() else { return };
         tracing::debug!(target: "map", index = self.map.map().index(), "the map has moved on");
+        if self.base.suspicion.on_map(self.map.map(), &mut self.base.store) {
+            self.demote_groups(|_| true);
+        }
         if touched.everything {
             let logs = self.base.store.logs().into_iter();
             touched

@@ -5,21 +5,36 @@ use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 use super::{Checked, Checker};
 use crate::{WriteId, require};
 
-/// Until when each incarnation's process last ran.
+/// When each incarnation has run.
 #[derive(Default)]
-pub(crate) struct Uptime(FastMap<NodeId, Instant>);
+pub(crate) struct Uptime(FastMap<NodeId, Runs>);
+
+#[derive(Default)]
+struct Runs {
+    /// More than one, if its folder has been copied.
+    running: usize,
+    was_shared: bool,
+    last_stopped_at: Instant,
+}
 
 impl Uptime {
     pub fn on_started(&mut self, node: NodeId) {
-        self.0.insert(node, Instant::NEVER);
+        let runs = self.0.entry(node).or_default();
+        runs.running += 1;
+        runs.was_shared |= runs.running > 1;
     }
 
     pub fn on_stopped(&mut self, now: Instant, node: NodeId) {
-        self.0.insert(node, now);
+        self.0.entry(node).and_modify(|runs| (runs.running, runs.last_stopped_at) = (runs.running - 1, now));
+    }
+
+    /// Whether two processes have ever run as `node` at once.
+    pub fn was_ever_shared(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|runs| runs.was_shared)
     }
 
     fn ran_since(&self, node: NodeId, since: Instant) -> bool {
-        self.0.get(&node).is_some_and(|until| *until >= since)
+        self.0.get(&node).is_some_and(|runs| runs.running > 0 || runs.last_stopped_at >= since)
     }
 }
 

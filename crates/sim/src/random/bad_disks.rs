@@ -1,7 +1,7 @@
 //! Disks that lose or garble what they had synced.
 //!
 //! No system survives that on a majority. So a run has either one machine whose disk may lie in any way,
-//! again and again, or two that each have one bit flipped.
+//! again and again, or one that is cloned, or two that each have one bit flipped.
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -9,12 +9,16 @@ use tidelog_protocol::Random;
 use tidelog_storage::MemoryDisk;
 
 use crate::dice::Dice;
-use crate::{Damage, Restoration, Setup, World};
+use crate::{Damage, Host, Restoration, Setup, World};
+
+const MAX_CLONES: usize = 2;
 
 pub(super) struct BadDisks {
     plan: Plan,
     /// The nodes that cannot be counted towards a majority.
     pub spoilt: Vec<usize>,
+    /// The machines that were made from another's disk.
+    pub clones: Vec<usize>,
 }
 
 enum Plan {
@@ -26,6 +30,8 @@ enum Plan {
     /// in turn waits for every member after a start, so under it no incarnation may be lost.
     /// Nor may a membership, since a voter without any log answers nobody, so this ends if the voters change.
     RollBack(usize, MemoryDisk),
+    /// Copies of a folder run beside the original until the storm is over.
+    Clone(usize, MemoryDisk),
 }
 
 impl BadDisks {
@@ -35,14 +41,19 @@ impl BadDisks {
             _ if replicas < 3 => Plan::Spare,
             _ if setup.config.strict_recovery => Plan::RollBack(victim, world.back_up(victim)),
             _ if random.chance(0.15) => Plan::Flip(world.nodes().choose_multiple(random, 2)),
+            _ if random.chance(0.2) => Plan::Clone(victim, world.back_up(victim)),
             _ => Plan::Ruin(victim, world.back_up(victim)),
         };
-        Self { plan, spoilt: Vec::new() }
+        Self { plan, spoilt: Vec::new(), clones: Vec::new() }
     }
 
     /// Takes a new image of the disk that may go back in time, if there is one, and says whose it is.
     pub fn back_up(&mut self, world: &World) -> Option<usize> {
-        let (Plan::Ruin(node, backup) | Plan::RollBack(node, backup)) = &mut self.plan else { return None };
+        let (Plan::Ruin(node, backup) | Plan::RollBack(node, backup) | Plan::Clone(node, backup)) =
+            &mut self.plan
+        else {
+            return None;
+        };
         *backup = world.back_up(*node);
         Some(*node)
     }
@@ -52,7 +63,7 @@ impl BadDisks {
         let node = match &mut self.plan {
             Plan::Spare => return None,
             Plan::RollBack(..) if world.checker.lineage.have_voters_changed => return None,
-            Plan::Ruin(..) | Plan::RollBack(..) if random.chance(0.2) => {
+            Plan::Ruin(..) | Plan::RollBack(..) | Plan::Clone(..) if random.chance(0.2) => {
                 self.back_up(world);
                 return None;
             }
@@ -60,6 +71,12 @@ impl BadDisks {
             Plan::RollBack(node, backup) => {
                 world.restore(*node, backup, Restoration::Blocks);
                 *node
+            }
+            Plan::Clone(..) if self.clones.len() == MAX_CLONES => random.one_of(self.clones.iter().copied()),
+            Plan::Clone(node, backup) => {
+                self.spoilt.push(*node);
+                self.clones.push(clone(world, *node, backup, random));
+                *self.clones.last()?
             }
             Plan::Ruin(node, backup) => {
                 ruin(world, *node, backup, random);
@@ -69,6 +86,20 @@ impl BadDisks {
         self.spoilt.push(node);
         Some(node)
     }
+}
+
+/// A clone that can reach its original stops at once, so most cannot.
+fn clone(world: &mut World, node: usize, backup: &MemoryDisk, random: &mut Random) -> usize {
+    let how = random.one_of([Restoration::Files, Restoration::Blocks]);
+    let clone = world.clone_machine(node, backup, how);
+    // A copy of the blocks that keeps the address too looks like an honest restart, and is not promised to be safe.
+    if how == Restoration::Files && random.chance(0.3) {
+        world.reconfigure(clone, |config| config.advertise = Host::Node(node).address());
+    }
+    if random.chance(0.8) {
+        world.cut(&[Host::Node(node)], &[Host::Node(clone)]);
+    }
+    clone
 }
 
 fn ruin(world: &mut World, node: usize, backup: &mut MemoryDisk, random: &mut Random) {

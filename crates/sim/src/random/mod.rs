@@ -63,6 +63,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         nemesis.act(&mut world)?;
         workload.act(&mut world)?;
     }
+    nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
     // The strict setting gives up P4 on purpose.
     if !setup.config.strict_recovery {
         majorities::demand_writes(&mut world, &workload, &nemesis.bad_disks.spoilt, &mut random)?;
@@ -70,8 +71,8 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     world.heal()?;
     workload::end_drains(&mut world)?;
     world.settle()?;
-    let can_spare_one =
-        workload.replicas >= 3 && world.nodes().len() > bootstrap_nodes.max(workload.replicas.into());
+    let machines = world.nodes().len() - nemesis.bad_disks.clones.len();
+    let can_spare_one = workload.replicas >= 3 && machines > bootstrap_nodes.max(workload.replicas.into());
     if can_spare_one && !setup.config.strict_recovery && random.chance(0.15) {
         world.scrap(random.one_of(world.nodes()));
         majorities::demand_writes_now(&mut world, &workload, &mut random)?;

@@ -186,7 +186,7 @@ impl Nemesis {
                 undo = Some(Event::Betray(node));
             }
             Fault::Betrayal => {}
-            Fault::AddNode if world.nodes().len() == MAX_NODES => {}
+            Fault::AddNode if world.nodes().len() >= MAX_NODES => {}
             Fault::AddNode => _ = world.add_node(world.nodes().len().min(3))?,
         }
         undo.into_iter().for_each(|undo| self.agenda.add(world.now() + duration, undo));

@@ -214,7 +214,15 @@ impl World {
                 }
             }
         }
-        if process.is_stopping && process.node.may_stop() {
+        if let Some(duplicate) = process.node.duplicate() {
+            require!(
+                Sanity,
+                self.checker.uptime.was_ever_shared(process.id),
+                "n{index} stopped: {duplicate}"
+            );
+            tracing::info!("stops: {duplicate}");
+            self.kill(index);
+        } else if process.is_stopping && process.node.may_stop() {
             self.kill(index);
         }
         Ok(())

@@ -10,6 +10,7 @@ mod bad_disks;
 mod balance;
 mod beats;
 mod clocks;
+mod clones;
 mod coverage;
 mod crashes;
 mod cuts;

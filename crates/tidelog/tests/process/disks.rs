@@ -32,6 +32,53 @@ pub fn with_history() -> (TestCluster, Load) {
     (cluster, load)
 }
 
+/// Adds a node whose folder is a copy of the first one's.
+fn clone_first_node(cluster: &mut TestCluster) -> usize {
+    let copy = cluster.add_nodes(1).unwrap()[0].dir.clone();
+    copy_files(&cluster.nodes()[0].dir, &copy);
+    cluster.nodes().len() - 1
+}
+
+fn expect_to_be_refused(cluster: &mut TestCluster, node: usize, in_favour_of: usize) {
+    eventually("the second process stops", || cluster.pid(node).is_none().then_some(()));
+    let reason =
+        format!("another process is running as this node at {}", cluster.nodes()[in_favour_of].address());
+    assert!(cluster.log(node).contains(&reason) && cluster.pid(in_favour_of).is_some());
+}
+
+#[test]
+fn a_copy_of_a_running_node_is_refused() {
+    let (mut cluster, load) = with_history();
+    let copy = clone_first_node(&mut cluster);
+    cluster.start(copy).unwrap();
+    expect_to_be_refused(&mut cluster, copy, 0);
+    cluster.expect_healthy();
+    load.check(&cluster);
+}
+
+#[test]
+fn a_copy_takes_over_from_a_paused_node_which_then_stops() {
+    let (mut cluster, mut load) = with_history();
+    cluster.pause(0).unwrap();
+    let copy = clone_first_node(&mut cluster);
+    cluster.start(copy).unwrap();
+    eventually("the node has its new address", || {
+        let status = cluster.status().ok().filter(|status| status["healthy"] == true)?;
+        status["nodes"]
+            .as_array()?
+            .iter()
+            .find(|it| cluster.node_named(&it["address"]) == Some(copy))
+            .cloned()
+    });
+    cluster.kill(1).unwrap();
+    load.expect_writes_to_resume();
+    cluster.resume(0).unwrap();
+    expect_to_be_refused(&mut cluster, 0, copy);
+    load.expect_writes_to_resume();
+    cluster.start(1).unwrap();
+    load.check(&cluster);
+}
+
 #[test]
 fn a_bit_is_flipped_in_the_files_of_every_node_at_once() {
     let (mut cluster, mut load) = with_history();

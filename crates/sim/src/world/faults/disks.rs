@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidelog_node::Config;
 use tidelog_storage::{FileName, MemoryDisk};
 
 use crate::Host;
 use crate::dice::Dice;
 use crate::world::World;
+use crate::world::server::Server;
 
 /// What can happen to a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +107,16 @@ impl World {
         disk.set_capacity(None);
         self.servers[node].disk = Arc::new(disk);
         self.servers[node].config.suspect_disk |= how == Restoration::DeclaredBlocks;
+    }
+
+    /// Makes a new machine from a backup of `node`, with the same settings but for its address. It is not started.
+    pub fn clone_machine(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) -> usize {
+        let clone = self.servers.len();
+        tracing::info!("n{clone} is a clone of n{node}");
+        let config = Config { advertise: Host::Node(clone).address(), ..self.servers[node].config.clone() };
+        self.servers.push(Server::new(config));
+        self.restore(clone, backup, how);
+        clone
     }
 
     /// Damages `file`, or any one file, whether or not the node is running.
