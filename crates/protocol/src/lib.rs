@@ -13,6 +13,7 @@ pub mod wire;
 mod access;
 mod block;
 mod checkpoint;
+mod fast_map;
 mod hash;
 mod ids;
 mod lineage;
@@ -26,6 +27,7 @@ mod time;
 pub use access::{Credential, CredentialId, Grant, Hidden, Right};
 pub use block::{Block, BlockWriter};
 pub use checkpoint::{Checkpoint, DamagedCheckpoint};
+pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
 pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,
@@ -39,9 +41,5 @@ pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 
-/// A hash map whose order depends only on what was done to it, so that simulations replay.
-pub type FastMap<K, V> = rustc_hash::FxHashMap<K, V>;
-/// The set that goes with [`FastMap`].
-pub type FastSet<T> = rustc_hash::FxHashSet<T>;
 /// The only source of randomness in a state machine. Whoever runs the machine seeds it.
 pub type Random = rand::rngs::SmallRng;

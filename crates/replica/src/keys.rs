@@ -10,13 +10,14 @@
 //! A row was last saved no later than its second. But it is saved *undated*, since its leader's clock may be wrong, and
 //! stays so until the next sweep. Meanwhile it cannot expire, and its second only ranks it among copies of itself.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Block, Timestamp};
+use tidelog_protocol::{Block, KeyedHasher, Timestamp};
 
 const HEADER_BYTES: usize = 22;
 const UNDATED: u16 = 1 << 15;
@@ -88,6 +89,7 @@ fn rows(mut bytes: &[u8]) -> impl Iterator<Item = Row<'_>> {
 pub(crate) struct KeyTable {
     rows: Vec<u8>,
     index: HashTable<u32>,
+    hasher: KeyedHasher,
     /// The latest second in any row. It never goes back, so a key that expired and began again outranks its old self.
     clock: u32,
     /// While a leader is copying the table to children, the place of each row that has changed since.
@@ -130,12 +132,13 @@ impl KeyTable {
             self.rows.reserve_exact(self.rows.len() / 8 + 16 * row.bytes());
         }
         row.write(&mut self.rows);
-        self.index.insert_unique(scatter(row.key), place, |place| scatter(row_at(&self.rows, *place).key));
+        let hash = |place: &u32| self.hasher.hash_one(row_at(&self.rows, *place).key);
+        self.index.insert_unique(hash(&place), place, hash);
         place
     }
 
     fn place_of(&self, key: &[u8]) -> Option<u32> {
-        self.index.find(scatter(key), |place| row_at(&self.rows, *place).key == key).copied()
+        self.index.find(self.hasher.hash_one(key), |place| row_at(&self.rows, *place).key == key).copied()
     }
 
     /// Dates the undated rows `now`, and forgets the keys that have been `silent_since` before then.
@@ -205,11 +208,6 @@ impl KeyTable {
 
 fn row_at(rows: &[u8], place: u32) -> Row<'_> {
     Row::parse(&rows[place as usize..]).expect("the index holds the places of rows")
-}
-
-/// The stream's own hash would not do: within one partition its top bits are all alike.
-fn scatter(key: &[u8]) -> u64 {
-    twox_hash::XxHash3_64::oneshot_with_seed(1, key)
 }
 
 fn second_of(time: Timestamp) -> u32 {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rand::SeedableRng;
 use tidelog_node::Node;
 use tidelog_protocol::wire::GREETING_TIME;
-use tidelog_protocol::{Address, Instant, Random};
+use tidelog_protocol::{Address, Instant, KeyedHasher, Random};
 use tidelog_storage::{OpenError, RealDisk};
 
 use crate::clock::Clock;
@@ -32,6 +32,7 @@ const NODE_CONNECTIONS: usize = 512;
 pub fn run(options: Options, routes: Routes) -> Result<()> {
     let Options { dir, listen, http, security, beat, pace, node: config } = options;
     process::abort_on_panic();
+    KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
     process::make_room_for_descriptors(descriptors);
     let limits = limits(descriptors, config.memory_bytes);
