@@ -1,14 +1,15 @@
 //! The subscribers of one partition.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidelog_protocol::Instant;
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
-use tidelog_protocol::{Block, Instant, Offset, PageWriter, RangeMap, marks};
 
 use super::Supply;
+use super::fresh::Fresh;
 use super::reads::Reads;
 use super::subscriber::{Key, Subscriber};
 
@@ -16,11 +17,11 @@ use super::subscriber::{Key, Subscriber};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How often a clogged connection is looked at again.
 const UNCLOG_TIME: Duration = Duration::from_millis(10);
+/// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
+const MAX_PUSH_BYTES: usize = 32 << 20;
 
 pub(super) struct Feed {
-    subscribers: Vec<Subscriber>,
-    /// For each hash, which subscribers want it. It is rebuilt when it is next needed after a change.
-    audience: Option<RangeMap<Vec<usize>>>,
+    subscribers: BTreeMap<Key, Subscriber>,
     /// The blocks committed since the last push.
     fresh: Vec<Bytes>,
     /// Since when nothing more can be expected from the replica.
@@ -31,36 +32,24 @@ pub(super) struct Feed {
     pub due_at: Instant,
 }
 
-/// A page being filled from fresh blocks.
-enum Draft {
-    /// The subscriber is behind, or can take nothing.
-    Excluded,
-    Empty,
-    Filling(PageWriter),
-    /// The allowance ran out before this offset.
-    Full(PageWriter, Offset),
-}
-
 impl Feed {
     pub fn new() -> Self {
-        let (subscribers, audience, fresh, stuck_since) = Default::default();
-        Self { subscribers, audience, fresh, stuck_since, is_live: false, due_at: Instant::NEVER }
+        let (subscribers, fresh, stuck_since) = Default::default();
+        Self { subscribers, fresh, stuck_since, is_live: false, due_at: Instant::NEVER }
     }
 
     pub fn add(&mut self, subscriber: Subscriber) {
-        self.subscribers.push(subscriber);
-        self.audience = None;
+        self.subscribers.insert(subscriber.key, subscriber);
     }
 
     /// Returns whether that was the last one.
     pub fn remove(&mut self, key: Key) -> bool {
-        self.subscribers.retain(|subscriber| subscriber.key != key);
-        self.audience = None;
+        self.subscribers.remove(&key);
         self.subscribers.is_empty()
     }
 
     pub fn find(&mut self, key: Key) -> Option<&mut Subscriber> {
-        self.subscribers.iter_mut().find(|subscriber| subscriber.key == key)
+        self.subscribers.get_mut(&key)
     }
 
     pub fn on_committed(&mut self, block: Bytes) {
@@ -86,13 +75,13 @@ impl Feed {
             Supply::Sealed(start, succession) => *start..succession.end,
         };
         self.subscribers
-            .iter_mut()
+            .values_mut()
             .filter(|it| !it.reading)
             .for_each(|it| it.next = it.next.max(offsets.start));
         self.push_fresh(now, net);
 
         let (mut again_at, mut ended) = (Instant::NEVER, Vec::new());
-        for subscriber in self.subscribers.iter_mut().filter(|subscriber| !subscriber.reading) {
+        for subscriber in self.subscribers.values_mut().filter(|subscriber| !subscriber.reading) {
             if subscriber.next < offsets.end {
                 again_at = again_at.min(catch_up(subscriber, now, reads, net));
                 continue;
@@ -122,57 +111,29 @@ impl Feed {
         (again_at, ended)
     }
 
-    /// Deals the fresh blocks out to the subscribers that have reached them.
+    /// Sends the fresh blocks to the subscribers that have reached them. Each page is sent before the next is made,
+    /// so a connection with many subscriptions is soon seen to be clogged.
     fn push_fresh(&mut self, now: Instant, net: &mut dyn Network) {
-        let fresh = std::mem::take(&mut self.fresh);
-        let blocks: Vec<_> = fresh.iter().filter_map(|block| Block::parse(block).ok()).collect();
-        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
-        // A replica that starts over replays blocks that it has given before.
-        if !blocks.is_sorted_by(|a, b| a.end_offset() == b.first_offset) {
-            return;
-        }
-        let is_ready = |it: &Subscriber| {
-            it.next >= first.first_offset && !it.reading && it.allowance() > 0 && !it.is_clogged(net)
-        };
-        let mut drafts: Vec<_> = self
-            .subscribers
-            .iter()
-            .map(|it| if is_ready(it) { Draft::Empty } else { Draft::Excluded })
-            .collect();
-        let audience = self.audience.get_or_insert_with(|| audience_of(&self.subscribers));
-        for block in &blocks {
-            for (offset, record, encoded) in block.iter() {
-                for &slot in audience.get(record.hash) {
-                    drafts[slot].add(&self.subscribers[slot], (offset, block, encoded));
+        let blocks = std::mem::take(&mut self.fresh);
+        let Some(fresh) = Fresh::parse(&blocks) else { return };
+        let mut pushed_bytes = 0;
+        for subscriber in self.subscribers.values_mut() {
+            let is_ready = fresh.offsets.contains(&subscriber.next)
+                && !subscriber.reading
+                && subscriber.allowance() > 0
+                && !subscriber.is_clogged(net);
+            if !is_ready {
+                continue;
+            }
+            match fresh.page_for(subscriber) {
+                None => subscriber.next = fresh.offsets.end,
+                Some(page) => {
+                    pushed_bytes += page.bytes.len();
+                    subscriber.send(now, page, net);
                 }
             }
-        }
-        for (subscriber, draft) in self.subscribers.iter_mut().zip(drafts) {
-            match draft {
-                Draft::Excluded => {}
-                Draft::Empty => subscriber.next = subscriber.next.max(last.end_offset()),
-                Draft::Filling(page) => subscriber.send(now, page.finish(last.end_offset()), net),
-                Draft::Full(page, next) => subscriber.send(now, page.finish(next), net),
-            }
-        }
-    }
-}
-
-impl Draft {
-    fn add(&mut self, subscriber: &Subscriber, (offset, block, encoded): (Offset, &Block<'_>, &[u8])) {
-        if offset < subscriber.next {
-            return;
-        }
-        if let Self::Empty = self {
-            *self = Self::Filling(subscriber.begin_page());
-        }
-        if let Self::Filling(page) = self {
-            page.push(offset, block.saved_at, encoded);
-            if page.bytes() >= subscriber.allowance()
-                && let Self::Filling(page) = std::mem::replace(self, Self::Excluded)
-            {
-                marks::reached("reader ran out of credit");
-                *self = Self::Full(page, offset + 1);
+            if pushed_bytes >= MAX_PUSH_BYTES {
+                return;
             }
         }
     }
@@ -197,35 +158,29 @@ fn catch_up(
     Instant::NEVER
 }
 
-fn audience_of(subscribers: &[Subscriber]) -> RangeMap<Vec<usize>> {
-    let mut audience = RangeMap::<Vec<usize>>::default();
-    for (slot, subscriber) in subscribers.iter().enumerate() {
-        audience.update(subscriber.range, |slots| slots.push(slot));
-    }
-    audience
-}
-
 #[cfg(test)]
 mod tests {
     use tidelog_protocol::net::ConnId;
     use tidelog_protocol::wire::{Subscription, SubscriptionId, Succession};
-    use tidelog_protocol::{Address, HashRange, PartitionId};
+    use tidelog_protocol::{Address, BlockWriter, HashRange, KeyHash, PartitionId, Record, Timestamp};
 
     use super::*;
 
-    struct Void;
+    /// Connections whose clients never read.
+    #[derive(Default)]
+    struct Deaf(BTreeMap<ConnId, Vec<u8>>);
 
-    impl Network for Void {
+    impl Network for Deaf {
         fn dial(&mut self, _: &Address) -> ConnId {
             ConnId(0)
         }
 
-        fn outbox(&mut self, _: ConnId) -> Option<&mut Vec<u8>> {
-            None
+        fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+            Some(self.0.entry(conn).or_default())
         }
 
-        fn backlog(&self, _: ConnId) -> usize {
-            0
+        fn backlog(&self, conn: ConnId) -> usize {
+            self.0.get(&conn).map_or(0, Vec::len)
         }
 
         fn close(&mut self, _: ConnId) {}
@@ -236,7 +191,7 @@ mod tests {
         let (mut feed, mut reads, now) = (Feed::new(), Reads::default(), Instant(0));
         let (id, partition, range) = (SubscriptionId(1), PartitionId(1), HashRange::ALL);
         feed.add(Subscriber::new(now, ConnId(1), &Subscription { id, partition, range, from: 0, credit: 1 }));
-        supplies.iter().for_each(|supply| _ = feed.serve(now, supply, &mut reads, &mut Void));
+        supplies.iter().for_each(|supply| _ = feed.serve(now, supply, &mut reads, &mut Deaf::default()));
         reads
     }
 
@@ -245,5 +200,28 @@ mod tests {
         let sealed = || Supply::Sealed(0, Succession { end: 10, children: Vec::new() });
         assert_eq!(reads_after(&[sealed()]).history.len(), 1);
         assert_eq!(reads_after(&[Supply::Open(0..0, None), sealed()]).live.len(), 1);
+    }
+
+    /// How much is queued for 20,000 subscriptions with nested ranges, when one record of 1 MiB is committed.
+    fn bytes_queued_on(connections: u64) -> usize {
+        let (mut feed, mut net, now) = (Feed::new(), Deaf::default(), Instant(0));
+        for n in 0..20_000 {
+            let range = HashRange::new(KeyHash(n), KeyHash(u64::MAX - n)).unwrap();
+            let (id, partition) = (SubscriptionId(n), PartitionId(1));
+            let wanted = Subscription { id, partition, range, from: 0, credit: u32::MAX };
+            feed.add(Subscriber::new(now, ConnId(n % connections), &wanted));
+        }
+        let (mut block, mut record) = (BlockWriter::new(0, 0), Vec::new());
+        Record::new(KeyHash(1 << 63), b"", &vec![0; 1 << 20]).encode_into(&mut record);
+        block.push(&record);
+        feed.on_committed(block.finish(Timestamp(0)));
+        feed.serve(now, &Supply::Open(0..1, None), &mut Reads::default(), &mut net);
+        net.0.values().map(Vec::len).sum()
+    }
+
+    #[test]
+    fn one_record_takes_little_memory_however_many_subscribe() {
+        assert!((1 << 20..6 << 20).contains(&bytes_queued_on(1)));
+        assert!((1 << 20..34 << 20).contains(&bytes_queued_on(20_000)));
     }
 }

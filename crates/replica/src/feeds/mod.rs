@@ -1,10 +1,11 @@
 //! Pushing committed records to readers.
 //!
-//! A reader that has caught up is served from the blocks just committed, which are walked once however
+//! A reader that has caught up is served from the blocks just committed, which are parsed once however
 //! many readers share the partition. One that is behind is served from storage, a page at a time and in
 //! turn with the others. Both are under the reader's credit, so a stuck reader costs nothing.
 
 mod feed;
+mod fresh;
 mod reads;
 mod subscriber;
 
