@@ -4,7 +4,7 @@
 //! renew nobody's lease, and a new one needs no more than to start every member's timer afresh: any
 //! lease that is running was asked for before that.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_protocol::wire::{
@@ -12,6 +12,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{FastMap, Instant, MemberId, StreamId, marks};
 
+use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
 
 /// The lease, and some slack for clocks that run at different rates.
@@ -24,9 +25,6 @@ const BETWEEN_CHECKS: Duration = Duration::from_millis(250);
 const BETWEEN_IDLE_CHECKS: Duration = Duration::from_secs(5);
 /// A check that is this late shows that it was the coordinator that was away, and not the members.
 const LONG_ABSENCE: Duration = Duration::from_secs(1);
-/// Bounds on requests, counted in the hash ranges that they name.
-const MAX_ENTRY_WEIGHT: usize = 1 << 15;
-const MAX_WAITING_WEIGHT: usize = 1 << 18;
 
 /// What the coordinator needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,8 +40,7 @@ pub enum Order {
 #[derive(Debug)]
 pub struct Coordinator {
     shards: Shards,
-    waiting: VecDeque<(Option<Call>, Step)>,
-    waiting_weight: usize,
+    waiting: Queue,
     /// The calls that go with the steps of the command that has been proposed and not applied.
     proposed: Option<Vec<Option<Call>>>,
     propose_from: Instant,
@@ -60,11 +57,9 @@ impl Coordinator {
         for (key, member) in shard.members() {
             last_heard.entry(key.clone()).or_default().insert(member, now);
         }
-        let waiting = VecDeque::new();
         Self {
             shards,
-            waiting,
-            waiting_weight: 0,
+            waiting: Queue::default(),
             proposed: None,
             propose_from: now,
             earlier_propose_from: now,
@@ -85,11 +80,12 @@ impl Coordinator {
             self.last_heard.entry(key.clone()).or_default().insert(heartbeat.member, now);
         }
         // A member that is turned away has still been heard, and must not be expelled for it.
-        if self.waiting_weight >= MAX_WAITING_WEIGHT {
+        let step = Step::Request(request);
+        if !self.waiting.has_room_for(&step) {
             let busy = Refusal::Unavailable("the groups' coordinator is busy".into());
             return orders.push(Order::Reply(call, Err(busy)));
         }
-        self.enqueue(Some(call), Step::Request(request));
+        self.waiting.push(Some(call), step);
     }
 
     /// Whether commands are taking so long that a new request's caller should be told to wait.
@@ -134,7 +130,7 @@ impl Coordinator {
                 streams
                     .into_iter()
                     .filter(|id| is_deleted(*id))
-                    .for_each(|id| self.enqueue(None, Step::Forget(id)));
+                    .for_each(|id| self.waiting.push(None, Step::Forget(id)));
             }
             self.check_at =
                 now + if self.last_heard.is_empty() { BETWEEN_IDLE_CHECKS } else { BETWEEN_CHECKS };
@@ -146,7 +142,9 @@ impl Coordinator {
             return self.check_at.min(self.propose_from);
         }
         self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
-        orders.push(Order::Propose(self.next_command()));
+        let (calls, steps) = self.waiting.take_entry(shard).into_iter().unzip();
+        self.proposed = Some(calls);
+        orders.push(Order::Propose(Command(steps)));
         self.check_at
     }
 
@@ -162,7 +160,12 @@ impl Coordinator {
         {
             return invalid(format!("a member's label is at most {MAX_NAME_BYTES} bytes"));
         }
-        if weight(request) > MAX_ENTRY_WEIGHT {
+        if let GroupRequest::Change(_, GroupChange::Heartbeat(heartbeat)) = request
+            && !heartbeat.progress.is_sorted_by(|(one, _), (next, _)| one.last() < next.first())
+        {
+            return invalid("a heartbeat's hash ranges must ascend, and not overlap".into());
+        }
+        if ranges_in(request) > MAX_ENTRY_WEIGHT {
             return invalid(format!("a request may name at most {MAX_ENTRY_WEIGHT} hash ranges"));
         }
         Ok(())
@@ -182,39 +185,7 @@ impl Coordinator {
         for (key, member) in expired {
             marks::reached("coordinator expired a member");
             tracing::info!(group = key.name, %member, "a member has gone quiet, so its keys are handed on");
-            self.enqueue(None, Step::Expire(key, member));
+            self.waiting.push(None, Step::Expire(key, member));
         }
-    }
-
-    fn enqueue(&mut self, call: Option<Call>, step: Step) {
-        self.waiting_weight += step_weight(&step);
-        self.waiting.push_back((call, step));
-    }
-
-    fn next_command(&mut self) -> Command {
-        let (mut calls, mut steps, mut weight) = (Vec::new(), Vec::new(), 0);
-        while weight < MAX_ENTRY_WEIGHT
-            && let Some((call, step)) = self.waiting.pop_front()
-        {
-            weight += step_weight(&step);
-            calls.push(call);
-            steps.push(step);
-        }
-        self.waiting_weight -= weight;
-        self.proposed = Some(calls);
-        Command(steps)
-    }
-}
-
-fn step_weight(step: &Step) -> usize {
-    if let Step::Request(request) = step { weight(request) } else { 1 }
-}
-
-fn weight(request: &GroupRequest) -> usize {
-    let GroupRequest::Change(_, change) = request else { return 1 };
-    match change {
-        GroupChange::Heartbeat(heartbeat) => 1 + heartbeat.progress.len() + heartbeat.holding.iter().count(),
-        GroupChange::Create(start) | GroupChange::Reset(_, start) => start.iter().count(),
-        GroupChange::Delete(_) => 1,
     }
 }

@@ -19,6 +19,8 @@ const SHORTEST_INTERVAL: Duration = Duration::from_millis(200);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 /// How much more often a member sends one while some of its share has yet to come to it.
 const HURRY: u32 = 4;
+/// A group or a member takes about as much memory as this many runs.
+const FIXED_SIZE: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
@@ -51,6 +53,22 @@ impl Group {
         self.memberships.keys().copied()
     }
 
+    /// Its memory, counted in runs, without what its members own.
+    pub fn size(&self) -> usize {
+        FIXED_SIZE * (1 + self.memberships.len()) + self.committed.run_count() + self.unowned.run_count()
+    }
+
+    /// The memory of what one member owns.
+    pub fn size_owned_by(&self, member: MemberId) -> usize {
+        self.memberships.get(&member).map_or(0, |membership| membership.owned.run_count())
+    }
+
+    /// What each request for it may cost beyond the runs of its own member, counted in runs walked. Runs are moved
+    /// far faster than they are walked, and only those that nobody owns can be walked by one member after another.
+    pub fn overhead(&self) -> usize {
+        self.size() / 512 + self.unowned.run_count() / 16
+    }
+
     /// Whether the sender of `heartbeat` is a member.
     pub fn has(&self, heartbeat: &Heartbeat) -> bool {
         self.memberships.get(&heartbeat.member).is_some_and(|membership| match heartbeat.tenure {
@@ -75,9 +93,11 @@ impl Group {
         // A repeat must not let go of hashes that the answer to the original has granted since.
         if heartbeat.seq > membership.last_seq {
             membership.last_seq = heartbeat.seq;
-            for (range, next) in &heartbeat.progress {
-                membership.owned.ranges_within(*range).for_each(|owned| self.committed.raise(owned, *next));
-            }
+            let owned = |(range, next): &(HashRange, Offset)| {
+                membership.owned.ranges_within(*range).zip(std::iter::repeat(*next))
+            };
+            let progress = heartbeat.progress.iter().flat_map(owned);
+            self.committed.update_all(progress, |committed, next| *committed = (*next).max(*committed));
             let released = membership.owned.without(&heartbeat.holding).collect();
             transfer(released, &mut membership.owned, &mut self.unowned);
         }
@@ -89,7 +109,7 @@ impl Group {
     /// Removes a member. Its hashes go on from their last commit. It gives false if there was none.
     pub fn dismiss(&mut self, member: MemberId) -> bool {
         let Some(membership) = self.memberships.remove(&member) else { return false };
-        membership.owned.ranges().for_each(|range| self.unowned.set(range, true));
+        set_all(&mut self.unowned, membership.owned.ranges(), true);
         self.shares.remove(member);
         true
     }
@@ -124,8 +144,10 @@ impl Group {
 }
 
 fn transfer(ranges: Vec<HashRange>, from: &mut RangeMap<bool>, to: &mut RangeMap<bool>) {
-    for range in ranges {
-        from.set(range, false);
-        to.set(range, true);
-    }
+    set_all(from, ranges.iter().copied(), false);
+    set_all(to, ranges.into_iter(), true);
+}
+
+fn set_all(set: &mut RangeMap<bool>, ranges: impl Iterator<Item = HashRange>, is_in: bool) {
+    set.update_all(ranges.map(|range| (range, ())), |old, ()| *old = is_in);
 }

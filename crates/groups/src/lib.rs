@@ -8,6 +8,7 @@
 
 mod coordinator;
 mod group;
+mod queue;
 mod shard;
 mod shares;
 

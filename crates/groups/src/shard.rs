@@ -12,6 +12,8 @@ use crate::group::Group;
 
 const MAX_GROUPS: usize = 10_000;
 const MAX_MEMBERS: usize = 20_000;
+/// The memory of one stream's groups, counted in runs of hashes. The largest group has room to spare.
+const MAX_STREAM_SIZE: usize = 1 << 18;
 /// How many clean leaves, and how many resets and deletions, are remembered for the sake of retries.
 const REMEMBERED: usize = 4096;
 
@@ -29,6 +31,20 @@ pub(crate) enum Step {
     Forget(StreamId),
 }
 
+impl Step {
+    /// The group that it is about, and the member.
+    pub fn subject(&self) -> (Option<&GroupKey>, Option<MemberId>) {
+        match self {
+            Self::Request(GroupRequest::Change(key, GroupChange::Heartbeat(it))) => {
+                (Some(key), Some(it.member))
+            }
+            Self::Expire(key, member) => (Some(key), Some(*member)),
+            Self::Request(GroupRequest::Change(key, _) | GroupRequest::Describe(key)) => (Some(key), None),
+            Self::Request(GroupRequest::List(_)) | Self::Forget(_) => (None, None),
+        }
+    }
+}
+
 /// Which steps of a [`Command`] were refused, and why.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effect(pub(crate) BTreeMap<usize, Refusal>);
@@ -38,6 +54,8 @@ pub struct Effect(pub(crate) BTreeMap<usize, Refusal>);
 pub struct CoordinatorShard {
     index: u64,
     groups: BTreeMap<GroupKey, Group>,
+    /// The memory of each stream's groups.
+    sizes: BTreeMap<StreamId, usize>,
     left_cleanly: VecDeque<MemberId>,
     done: VecDeque<Nonce>,
 }
@@ -47,7 +65,7 @@ impl CoordinatorShard {
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
         self.index = index;
         let steps = command.0.iter().enumerate();
-        Effect(steps.filter_map(|(number, step)| Some((number, self.step(step).err()?))).collect())
+        Effect(steps.filter_map(|(number, step)| Some((number, self.measured_step(step).err()?))).collect())
     }
 
     /// Each group and how many members it has.
@@ -87,12 +105,49 @@ impl CoordinatorShard {
         if wants_in { GroupResponse::Missing } else { GroupResponse::Dismissed { cleanly } }
     }
 
+    /// What `step` may cost for the size of its group, counted in runs of hashes.
+    pub(crate) fn overhead_of(&self, step: &Step) -> usize {
+        let group = step.subject().0.and_then(|key| self.groups.get(key));
+        match step {
+            Step::Request(GroupRequest::List(_)) => self.groups.len(),
+            Step::Request(GroupRequest::Describe(_)) => group.map_or(0, Group::size),
+            _ => group.map_or(0, Group::overhead),
+        }
+    }
+
+    /// A step changes one group, and what at most one of its members owns.
+    fn measured_step(&mut self, step: &Step) -> Result<(), Refusal> {
+        let (Some(key), member) = step.subject() else { return self.step(step) };
+        let size = |shard: &Self| {
+            let group = shard.groups.get(key);
+            group.map_or(0, |group| group.size() + member.map_or(0, |member| group.size_owned_by(member)))
+        };
+        let (total, before) = (self.sizes.get(&key.stream).copied().unwrap_or(0), size(self));
+        let may_grow = match step {
+            Step::Request(GroupRequest::Change(_, change)) => !matches!(change, GroupChange::Delete(_)),
+            _ => false,
+        };
+        if may_grow && total > MAX_STREAM_SIZE {
+            let why = "this stream's groups have too many members and hash ranges: delete some of them";
+            return Err(Refusal::Invalid(why.into()));
+        }
+        self.step(step)?;
+        match total + size(self) - before {
+            0 => self.sizes.remove(&key.stream),
+            total => self.sizes.insert(key.stream, total),
+        };
+        Ok(())
+    }
+
     fn step(&mut self, step: &Step) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
             Step::Request(GroupRequest::List(_) | GroupRequest::Describe(_)) => {}
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
-            Step::Forget(stream) => self.groups.retain(|key, _| key.stream != *stream),
+            Step::Forget(stream) => {
+                self.groups.retain(|key, _| key.stream != *stream);
+                self.sizes.remove(stream);
+            }
         }
         Ok(())
     }

@@ -8,7 +8,9 @@ use tidelog_protocol::wire::{
     Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce,
     Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{BootId, HashRange, Instant, MemberId, NodeId, Offset, RangeMap, StreamId, codec};
+use tidelog_protocol::{
+    BootId, HashRange, Instant, KeyHash, MemberId, NodeId, Offset, RangeMap, StreamId, codec,
+};
 
 const CALL: Call =
     Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None }, id: CallId(1) };
@@ -86,6 +88,11 @@ fn committing(member: u64, assignment: &Assignment, next: Offset) -> Heartbeat {
     Heartbeat { tenure, seq: 2, progress, holding: RangeMap::filled(true), ..joining(member) }
 }
 
+/// Progress that cuts the committed offsets into twice `count` more runs.
+fn cuts(first: u64, count: u64) -> Vec<(HashRange, Offset)> {
+    (first..first + count).map(|n| (HashRange::only(KeyHash(2 * n + 1)), 50)).collect()
+}
+
 #[test]
 fn a_replaced_members_commits_are_refused() {
     let mut shard = Shard::with_group();
@@ -156,7 +163,7 @@ fn a_bad_name_is_refused() {
 fn a_member_that_a_busy_coordinator_turns_away_is_not_expelled() {
     let mut shard = Shard::with_group();
     let beat = committing(1, &shard.join(1), 50);
-    let flood = Heartbeat { progress: vec![(HashRange::ALL, 0); 30_000], ..joining(2) };
+    let flood = Heartbeat { progress: cuts(0, 30_000), ..joining(2) };
     let offer = |shard: &mut Shard, beat: &Heartbeat| {
         let request = GroupRequest::Change(key("billing"), GroupChange::Heartbeat(beat.clone()));
         let mut orders = Vec::new();
@@ -170,4 +177,49 @@ fn a_member_that_a_busy_coordinator_turns_away_is_not_expelled() {
     }
     while shard.turn(Vec::new()).is_some() {}
     assert!(matches!(shard.beat(beat), GroupResponse::Assigned(_)));
+}
+
+#[test]
+fn a_heartbeat_cannot_name_a_hash_twice() {
+    let mut shard = Shard::with_group();
+    let twice = Heartbeat { progress: vec![(HashRange::ALL, 50); 2], ..committing(1, &shard.join(1), 50) };
+    assert!(matches!(shard.change(GroupChange::Heartbeat(twice)), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn one_streams_groups_cannot_grow_without_end_nor_stop_anothers() {
+    let mut shard = Shard::with_group();
+    let beat = committing(1, &shard.join(1), 50);
+    let cutting = |n: u64| Heartbeat { seq: 2 + n, progress: cuts(n * 30_000, 30_000), ..beat.clone() };
+    assert!((0..10).any(|n| shard.change(GroupChange::Heartbeat(cutting(n))).is_err()));
+    let create = |key| GroupRequest::Change(key, GroupChange::Create(RangeMap::default()));
+    assert!(shard.ask(create(key("more"))).is_err());
+    assert!(shard.ask(create(GroupKey { stream: StreamId(2), ..key("other") })).is_ok());
+
+    (0..70).for_each(|_| _ = shard.turn(Vec::new()));
+    shard.change(GroupChange::Delete(Nonce(1))).unwrap();
+    assert!(shard.ask(create(key("more"))).is_ok());
+}
+
+#[test]
+fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
+    let mut shard = Shard::with_group();
+    let beat = Heartbeat { progress: cuts(0, 1000), ..committing(1, &shard.join(1), 50) };
+    shard.beat(beat.clone());
+    let repeat = GroupChange::Heartbeat(Heartbeat { progress: Vec::new(), ..beat });
+    let flood = [GroupRequest::Describe(key("billing")), GroupRequest::Change(key("billing"), repeat)];
+    let mut orders = Vec::new();
+    for request in flood.iter().cycle().take(100_000) {
+        shard.coordinator.on_request(shard.now, CALL, request.clone(), &mut Vec::new());
+    }
+    let other = GroupKey { stream: StreamId(2), ..key("other") };
+    let create = GroupRequest::Change(other, GroupChange::Create(RangeMap::default()));
+    shard.coordinator.on_request(shard.now, CALL, create, &mut orders);
+
+    shard.coordinator.turn(shard.now + Duration::from_secs(1), &shard.shard, |_| false, &mut orders);
+    let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing was proposed") };
+    let effect = shard.shard.apply(shard.index + 1, &command);
+    shard.coordinator.on_applied(&shard.shard, &command, effect, &mut orders);
+    assert!(orders.len() < 20);
+    assert_eq!(orders.pop(), Some(Order::Reply(CALL, Ok(GroupResponse::Done))));
 }

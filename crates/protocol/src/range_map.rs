@@ -48,34 +48,53 @@ impl<T: Clone + PartialEq> RangeMap<T> {
 
     /// Gives every hash in `range` the value that it has in `source`.
     pub fn copy(&mut self, range: HashRange, source: &Self) {
-        source.within(range).for_each(|(run, value)| self.set(run, value.clone()));
+        self.update_all(source.within(range), |old, value| old.clone_from(value));
     }
 
     /// Changes the value of every hash in `range`.
     pub fn update(&mut self, range: HashRange, mut change: impl FnMut(&mut T)) {
-        let start = self.cut_before(range.first());
-        let end =
-            range.last().0.checked_add(1).map_or(self.runs.len(), |next| self.cut_before(KeyHash(next)));
-        self.runs[start..end].iter_mut().for_each(|(_, value)| change(value));
-        for run in (start.max(1)..=end.min(self.runs.len() - 1)).rev() {
-            if self.runs[run].1 == self.runs[run - 1].1 {
-                self.runs.remove(run);
+        self.update_all([(range, ())], |old, ()| change(old));
+    }
+
+    /// Changes the value of every hash in `ranges`, each of which must lie above the last. The runs are walked and
+    /// moved only once, however many ranges there are.
+    pub fn update_all<U>(
+        &mut self,
+        ranges: impl IntoIterator<Item = (HashRange, U)>,
+        mut change: impl FnMut(&mut T, &U),
+    ) {
+        let mut ranges = ranges.into_iter().peekable();
+        let Some((first, _)) = ranges.peek() else { return };
+        // The runs on either side are rebuilt too, since they may join those that change.
+        let start = self.run_of(first.first()).saturating_sub(1);
+        let (mut rebuilt, mut next) = (Vec::new(), Some(self.runs[start].0));
+        let unchanged = |from: KeyHash, last: Option<u64>| {
+            let gap = last.and_then(|last| HashRange::new(from, KeyHash(last)));
+            gap.into_iter().flat_map(|gap| self.within(gap)).map(|(run, value)| (run.first(), value.clone()))
+        };
+        for (range, with) in ranges {
+            let from = next.filter(|next| *next <= range.first()).expect("ranges ascend, and do not overlap");
+            rebuilt.extend(unchanged(from, range.first().0.checked_sub(1)));
+            for (run, value) in self.within(range) {
+                let mut value = value.clone();
+                change(&mut value, &with);
+                rebuilt.push((run.first(), value));
             }
+            next = range.last().0.checked_add(1).map(KeyHash);
         }
+        rebuilt.extend(next.map(|next| (next, self.get(next).clone())));
+        rebuilt.dedup_by(|(_, later), (_, earlier)| later == earlier);
+        let end = next.map_or(self.runs.len(), |next| self.run_of(next) + 1);
+        self.runs.splice(start..end, rebuilt);
+    }
+
+    /// How many runs there are.
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
     }
 
     fn run_of(&self, hash: KeyHash) -> usize {
         self.runs.partition_point(|(first, _)| *first <= hash) - 1
-    }
-
-    /// Makes a run begin at `hash`, and returns it.
-    fn cut_before(&mut self, hash: KeyHash) -> usize {
-        let run = self.run_of(hash);
-        if self.runs[run].0 == hash {
-            return run;
-        }
-        self.runs.insert(run + 1, (hash, self.runs[run].1.clone()));
-        run + 1
     }
 }
 

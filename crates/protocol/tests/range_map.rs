@@ -19,6 +19,18 @@ fn span() -> impl Strategy<Value = (usize, usize, HashRange)> {
 
 proptest! {
     #[test]
+    fn many_ranges_at_once_are_as_one_at_a_time(changes in vec((span(), 0..4u8), 0..12), at in 0..12usize) {
+        let (mut map, mut raises) = (RangeMap::default(), RangeMap::default());
+        for (number, ((_, _, range), value)) in changes.into_iter().enumerate() {
+            if number < at { map.set(range, value) } else { raises.set(range, value) }
+        }
+        let (raises, mut expected) = (|| raises.iter().filter(|(_, value)| **value > 0), map.clone());
+        raises().for_each(|(range, value)| expected.raise(range, *value));
+        map.update_all(raises(), |old, value| *old = (**value).max(*old));
+        prop_assert_eq!(map, expected);
+    }
+
+    #[test]
     fn it_agrees_with_an_array(changes in vec((span(), 0..4u8, any::<bool>()), 0..20), asked in span()) {
         let (mut map, mut model) = (RangeMap::default(), [0; POINTS]);
         for ((first, last, range), value, only_raise) in changes {

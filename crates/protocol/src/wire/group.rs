@@ -68,7 +68,7 @@ pub struct Heartbeat {
     pub tenure: Tenure,
     /// Rises with each heartbeat. A member acts only on the answer to its latest.
     pub seq: u64,
-    /// Everything below these offsets has been processed.
+    /// Everything below these offsets has been processed. Each range lies above the last.
     pub progress: Vec<(HashRange, Offset)>,
     /// The hashes that it may still deliver. It lets go of all others.
     pub holding: RangeMap<bool>,

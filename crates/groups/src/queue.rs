@@ -1,0 +1,123 @@
+//! Steps that wait for the log, in a line for each stream. Rights go by stream, so this is what keeps one
+//! stream's readers from delaying another's.
+//!
+//! Work is counted in runs of hashes. A request's own are plain to see, but a short one may also walk, and be answered
+//! with, every run that its member owns. Members own different hashes, so an entry that has one heartbeat of each walks
+//! each run once.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidelog_protocol::StreamId;
+use tidelog_protocol::wire::{Call, GroupChange, GroupRequest};
+
+use crate::shard::{CoordinatorShard, Step};
+
+pub(crate) const MAX_ENTRY_WEIGHT: usize = 1 << 15;
+const MAX_LINE_WEIGHT: usize = 1 << 18;
+const MAX_WEIGHT: usize = 2 * MAX_LINE_WEIGHT;
+/// What a step weighs however little it names.
+const STEP_WEIGHT: usize = 4;
+
+/// A step, and whom to answer.
+pub(crate) type Waiting = (Option<Call>, Step);
+
+#[derive(Debug, Default)]
+pub(crate) struct Queue {
+    /// Steps that are about no one group have a line of their own.
+    lines: BTreeMap<Option<StreamId>, Line>,
+    /// The lines, in the order in which they will be served.
+    turns: VecDeque<Option<StreamId>>,
+    weight: usize,
+}
+
+#[derive(Debug, Default)]
+struct Line {
+    steps: VecDeque<Waiting>,
+    weight: usize,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    pub fn has_room_for(&self, step: &Step) -> bool {
+        let line = self.lines.get(&stream_of(step));
+        line.is_none_or(|line| line.weight < MAX_LINE_WEIGHT) && self.weight < MAX_WEIGHT
+    }
+
+    pub fn push(&mut self, call: Option<Call>, step: Step) {
+        let line = self.lines.entry(stream_of(&step)).or_insert_with_key(|stream| {
+            self.turns.push_back(*stream);
+            Line::default()
+        });
+        line.weight += weight(&step);
+        self.weight += weight(&step);
+        line.steps.push_back((call, step));
+    }
+
+    /// The steps of the next entry, in which each line has an equal part.
+    pub fn take_entry(&mut self, shard: &CoordinatorShard) -> Vec<Waiting> {
+        let (mut entry, mut cost, lines) = (Vec::new(), 0, self.turns.len());
+        for _ in 0..lines {
+            let Some(stream) = self.turns.pop_front_if(|_| cost < MAX_ENTRY_WEIGHT) else { break };
+            let mut line = self.lines.remove(&stream).expect("each turn has its line");
+            self.weight -= line.weight;
+            cost += line.take(MAX_ENTRY_WEIGHT.div_ceil(lines), shard, &mut entry);
+            self.weight += line.weight;
+            if !line.steps.is_empty() {
+                self.lines.insert(stream, line);
+                self.turns.push_back(stream);
+            }
+        }
+        entry
+    }
+}
+
+impl Line {
+    /// Moves steps to `entry` until they cost `limit`, and says what they do cost.
+    fn take(&mut self, limit: usize, shard: &CoordinatorShard, entry: &mut Vec<Waiting>) -> usize {
+        let (mut cost, mut named, mut latest) = (0, 0, BTreeMap::new());
+        while let Some((call, step)) = self.steps.pop_front_if(|_| cost < limit) {
+            self.weight -= weight(&step);
+            cost += weight(&step) + shard.overhead_of(&step);
+            named += weight(&step) - STEP_WEIGHT;
+            match &step {
+                // Its answer has the runs that this very entry makes, too.
+                Step::Request(GroupRequest::Describe(_)) => cost += named,
+                Step::Request(GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat))) => {
+                    let first = (entry.len(), heartbeat.seq);
+                    let (place, seq) = latest.entry((heartbeat.member, key.clone())).or_insert(first);
+                    if *place < entry.len() {
+                        // A member acts only on the answer to its latest heartbeat, so the others may be lost.
+                        if heartbeat.seq >= *seq {
+                            *seq = heartbeat.seq;
+                            entry[*place] = (call, step);
+                        }
+                        continue;
+                    }
+                }
+                _ => {}
+            }
+            entry.push((call, step));
+        }
+        cost
+    }
+}
+
+fn stream_of(step: &Step) -> Option<StreamId> {
+    step.subject().0.map(|key| key.stream)
+}
+
+fn weight(step: &Step) -> usize {
+    STEP_WEIGHT + if let Step::Request(request) = step { ranges_in(request) } else { 0 }
+}
+
+pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
+    let GroupRequest::Change(_, change) = request else { return 0 };
+    match change {
+        GroupChange::Heartbeat(heartbeat) => heartbeat.progress.len() + heartbeat.holding.run_count(),
+        GroupChange::Create(start) | GroupChange::Reset(_, start) => start.run_count(),
+        GroupChange::Delete(_) => 0,
+    }
+}
