@@ -41,3 +41,15 @@ Commit `f1b8aec` has every switch, and its scenarios say which rule each one nee
 `MUTANT='the rule' cargo run -p tidelog-sim` in `target/mutants/`.
 
 `marks::reached` stays. It is one line that counts a rare branch, and cannot change what the code does.
+
+## Assertions
+
+The core had twelve assertions. We added 25, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one
+in the code that applies a committed entry would abort every replica, again at each start. So we kept to two kinds:
+
+- what a part's own structures guarantee whatever it is sent, such as "a partition is in one reshard at a time";
+- what a leader is about to propose, such as "one voter changes at a time". That stops one node, before the entry is in the log.
+
+We left out what is true only if peers and disks are honest: that terms rise along a log, and that a merge's decision has the ending at which its
+participant froze. The simulator checks agreement from outside. The two that cost a lookup for each record or session are `debug_assert!`s,
+which `scripts/test` runs and a release build does not. No assertion fired in 4,000 seeds, so they have found no bug yet.

@@ -80,7 +80,8 @@ impl Group {
     pub fn admit(&mut self, index: u64, member: MemberId, label: &str) {
         let membership =
             Membership { label: label.into(), since: index, last_seq: 0, owned: RangeMap::default() };
-        self.memberships.insert(member, membership);
+        let earlier = self.memberships.insert(member, membership);
+        assert!(earlier.is_none(), "a member is admitted once, or what it owns would be lost");
         self.shares.add(member);
     }
 
@@ -111,6 +112,11 @@ impl Group {
         let Some(membership) = self.memberships.remove(&member) else { return false };
         set_all(&mut self.unowned, membership.owned.ranges(), true);
         self.shares.remove(member);
+        assert_eq!(self.shares.iter().count(), self.memberships.len(), "each member has one share");
+        assert!(
+            !self.memberships.is_empty() || self.unowned.lowest(HashRange::ALL),
+            "only members own hashes"
+        );
         true
     }
 

@@ -13,7 +13,7 @@ use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Record
 
 use crate::Outlook;
 use crate::keys::Span;
-use crate::state::{Command, State};
+use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
 
 /// Lives for one term of leadership.
@@ -49,7 +49,12 @@ pub(crate) struct Draft {
 impl Appender {
     /// Begins an entry with room for `bytes` of records.
     pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
+        assert!(state.phase == Phase::Open, "only an open partition takes records");
         self.next_offset = self.next_offset.max(state.next_offset);
+        if self.in_flight.is_empty() {
+            assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
+            assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
+        }
         Draft {
             block: BlockWriter::new(self.next_offset, bytes),
             sessions: Vec::new(),
@@ -160,6 +165,7 @@ impl Appender {
             // A repeat is answered only when the original has committed.
             self.in_flight.back().map_or(0, |last| last.index)
         };
+        assert!(self.in_flight.back().is_none_or(|last| last.index <= index), "acks wait in the log's order");
         self.in_flight.push_back(InFlight { index, since, acks });
     }
 

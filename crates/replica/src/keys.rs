@@ -106,6 +106,7 @@ impl KeyTable {
         // The block's date is from its leader's clock, which may be wrong. So the row waits for the cluster's.
         let (saved_in_second, is_undated) = (self.clock, true);
         for (key, key_seq) in block.iter().filter_map(|(_, record, _)| Some((record.key, record.key_seq?))) {
+            debug_assert!(self.get(key).is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
             let first = self.get(key).map_or(key_seq, |known| known.first);
             self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second, is_undated });
         }

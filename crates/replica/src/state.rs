@@ -103,6 +103,7 @@ impl State {
             Command::Append { sessions, has_key_seqs } => self.append(sessions, has_key_seqs, block),
             Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
             Command::Open(start, last_pieces) if last_pieces.iter().all(|piece| self.may_inherit(piece)) => {
+                assert!(self.phase == Phase::Reserved, "a partition opens once");
                 last_pieces.iter().for_each(|piece| self.inherit(piece));
                 (self.phase, self.start, self.next_offset) = (Phase::Open, start, start);
             }
@@ -131,6 +132,10 @@ impl State {
 
     fn append(&mut self, sessions: Vec<(ProducerId, u64)>, has_key_seqs: bool, block: &[u8]) {
         assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
+        debug_assert!(
+            sessions.iter().all(|(id, next_seq)| self.producers.get(id) < Some(next_seq)),
+            "a session's numbers only rise"
+        );
         self.producers.extend(sessions);
         if let Ok(header) = Block::parse(block) {
             assert_eq!(header.first_offset, self.next_offset, "offsets run without a gap");

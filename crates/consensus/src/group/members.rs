@@ -47,6 +47,11 @@ impl Group {
     }
 
     fn propose_members(&mut self, next: Membership) {
+        let missing = |all: &[NodeId], from: &[NodeId]| all.iter().filter(|it| !from.contains(it)).count();
+        let changes =
+            missing(&next.voters, &self.members.voters) + missing(&self.members.voters, &next.voters);
+        assert!(changes <= 1, "old and new majorities overlap only if one voter changes at a time");
+        assert!(next.voters.contains(&self.me), "a leader never proposes its own removal");
         let index = self.append(&Command::Members { next, committed: self.applied.index }, Bytes::new());
         let tenure = self.tenure();
         (tenure.last_change_of_members, tenure.roll_call) = (index, None);

@@ -93,7 +93,10 @@ impl Group {
         self.transmit(ready.take_messages(), around.peers);
         if let Some(state) = ready.hs() {
             let state = HardState { term: state.term, vote: (state.vote != 0).then_some(NodeId(state.vote)) };
-            if state != self.log.hard_state() {
+            let old = self.log.hard_state();
+            if state != old {
+                assert!(state.term >= old.term, "{:?}: a term never falls", self.id);
+                assert!(state.term > old.term || old.vote.is_none(), "{:?}: one vote in a term", self.id);
                 self.log.set_hard_state(state);
             }
         }
@@ -107,6 +110,7 @@ impl Group {
         // An answer that writes nothing itself may still rest on this group's earlier writes.
         let earlier_write = self.unsynced.back().map_or(0, |earlier| earlier.write);
         let write = if ready.must_sync() { around.store.written() } else { earlier_write };
+        assert!(write >= earlier_write, "promises are released in the order of their writes");
         self.unsynced.push_back(Unsynced {
             write,
             since: around.now.instant,
@@ -168,6 +172,7 @@ impl Group {
 
     fn apply(&mut self, entry: &Entry, apply: &mut impl FnMut(Committed<'_>)) {
         let position = LogPosition { term: entry.term, index: entry.index };
+        assert_eq!(entry.index, self.applied.index + 1, "{:?}: entries are applied once, in order", self.id);
         self.applied = position;
         self.bytes_since_snapshot += (size_of::<Entry>() + entry.command.len() + entry.block.len()) as u64;
         if entry.command.is_empty() {

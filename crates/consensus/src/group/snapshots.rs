@@ -30,6 +30,7 @@ impl Group {
 
     /// Saves the owner's `state`, which must be as of [`applied`](Self::applied).
     pub fn save_snapshot(&mut self, state: &impl Serialize) {
+        assert!(self.restored.is_none(), "the owner has yet to be given the last snapshot");
         let image = Image::encode(&self.members, state);
         (self.bytes_since_snapshot, self.snapshot_bytes) = (0, image.len() as u64);
         self.log.commit_to(self.applied.index);
@@ -48,6 +49,7 @@ impl Group {
     pub(super) fn install(&mut self, snapshot: &eraftpb::Snapshot) {
         marks::reached("snapshot installed");
         let (position, image) = Image::from_library(snapshot).expect("it was encoded on arrival");
+        assert!(position.index >= self.applied.index, "{:?}: a snapshot never takes state back", self.id);
         self.log.install_snapshot(Snapshot { position, state: snapshot.data.clone() });
         (self.bytes_since_snapshot, self.snapshot_bytes) = (0, image.state.len() as u64);
         (self.applied, self.members, self.restored) = (position, image.members, Some(image.state));

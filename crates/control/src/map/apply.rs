@@ -156,7 +156,8 @@ impl Map {
         let (epoch, copies, sealed_at) = (lineage.epoch, partition.replicas.len() as u8, Timestamp(0));
         let entry =
             Entry { partition, planned_at, holders_since: planned_at, epoch, opened_at, sealed_at, copies };
-        self.partitions.insert(entry.partition.id, Box::new(entry));
+        let earlier = self.partitions.insert(entry.partition.id, Box::new(entry));
+        assert!(earlier.is_none(), "a partition opens once");
     }
 
     pub(super) fn remove(&mut self, id: PartitionId, applied: &mut Applied) -> Option<Partition> {

@@ -95,14 +95,16 @@ impl Lineage {
 
     /// Adds an open partition at the current epoch. Its parents must have been sealed.
     pub(super) fn add(&mut self, &Partition { id, range, .. }: &Partition) {
-        self.open.insert(range.first(), id);
+        let rival = self.open.insert(range.first(), id);
+        assert_eq!(rival, None, "partition {id} opens only once its parents are sealed");
         self.routes.insert((self.epoch, id), range);
         self.spans.insert(self.place_of(id), Span { id, range, end: ENDLESS });
     }
 
     pub(super) fn seal(&mut self, partition: &Partition, opened_in_epoch: u64, ending: &Ending) {
-        self.open.remove(&partition.range.first());
-        self.routes.remove(&(opened_in_epoch, partition.id));
+        let was_open = self.open.remove(&partition.range.first());
+        assert_eq!(was_open, Some(partition.id), "only an open partition is sealed");
+        self.routes.remove(&(opened_in_epoch, partition.id)).expect("every open partition has a route");
         let place = self.place_of(partition.id);
         self.spans[place].end = ending.offset;
         self.sealed.push_back(partition.id);
@@ -111,7 +113,8 @@ impl Lineage {
 
     /// Drops `partition`, which must be the oldest sealed one.
     pub(super) fn expire(&mut self, partition: &Partition) {
-        self.sealed.pop_front();
+        let oldest = self.sealed.pop_front();
+        assert_eq!(oldest, Some(partition.id), "parents expire before their children");
         self.spans.remove(self.place_of(partition.id));
         let Some(ending) = &partition.ending else { return };
         self.sealed_bytes = self.sealed_bytes.saturating_sub(ending.bytes);

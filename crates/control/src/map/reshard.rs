@@ -88,7 +88,10 @@ impl Map {
         let children = ranges.into_iter().zip(&plan.replicas).map(reserve).collect();
         self.last_intent.0 += 1;
         let intent = Intent { id: self.last_intent, stream: plan.stream, coordinator, participant, children };
-        self.engaged.extend(participants(&intent).map(|id| (id, intent.id)));
+        for id in participants(&intent) {
+            let other = self.engaged.insert(id, intent.id);
+            assert_eq!(other, None, "partition {id} is in one reshard at a time");
+        }
         applied.touched.extend(intent.parents());
         applied.begun = Some(intent.id);
         self.intents.insert(intent.id, Pending { intent, planned_at: self.index, asked_by });

@@ -117,6 +117,7 @@ impl Replica {
             let answer = if self.takes_writes() { request.busy() } else { request.unavailable() };
             effects.push(Effect::Answer(request.caller, answer));
         }
+        assert_eq!(self.waiting.is_empty(), self.waiting_bytes == 0, "what waits is counted once");
         self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }
 

@@ -41,7 +41,7 @@ struct Attempt {
     opened: Vec<PartitionId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
     Preparing,
     Freezing,
@@ -153,6 +153,7 @@ impl Attempt {
         let decision = turn.state.decision(self.intent.id);
         let step = self
             .step_for(decision.as_ref(), self.step != Step::Preparing || state_transfer.is_nearly_done(turn));
+        assert!(step >= self.step, "a reshard never goes back, as from {:?} to {step:?}", self.step);
         if step != self.step {
             (self.step, self.repeat_at) = (step, turn.now);
             self.log_step(decision.as_ref());

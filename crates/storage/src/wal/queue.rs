@@ -168,6 +168,7 @@ impl Queue {
 
     /// Makes one write of `ops`, however large, when nothing else is waiting.
     pub fn take_all(&mut self, ops: Vec<Op>) -> (Batch, usize) {
+        assert_eq!(self.written(), self.durable, "nothing else is waiting");
         ops.into_iter().for_each(|op| self.add(op));
         let Waiting { batch, bytes, .. } = self.close();
         (batch, bytes)
@@ -180,6 +181,7 @@ impl Queue {
 
     pub fn on_durable(&mut self, bytes: usize, disk_bytes: u64) {
         self.durable += 1;
+        assert!(self.durable < self.next, "a write is closed before it is durable");
         self.unsynced_bytes -= bytes;
         self.travelled_bytes += disk_bytes;
     }

@@ -108,6 +108,7 @@ impl Writer {
 
     /// Makes `batch` durable, and says how many bytes that took.
     pub fn write(&mut self, write: u64, batch: &Batch) -> Result<u64, WriteError> {
+        assert!(batch.oldest_needed <= write, "replay starts at or before the newest write");
         self.payload.clear();
         self.payload.resize(sectors::PREFIX_BYTES, 0);
         codec::encode_into(batch, &mut self.payload);
@@ -118,6 +119,7 @@ impl Writer {
             self.head = Head { file: self.next_file(bytes as u64)?, at: 0 };
             self.has_grown_ahead = false;
         }
+        assert!(self.head_has_room(bytes as u64), "a write fits in one file");
 
         if self.sectors.len() < bytes + page_bytes {
             self.sectors = vec![0; bytes * 5 / 4 + page_bytes];
@@ -130,7 +132,8 @@ impl Writer {
         self.disk.sync(name)?;
 
         self.head.at += bytes as u64;
-        self.newest_writes.insert(self.head.file.number, write);
+        let earlier = self.newest_writes.insert(self.head.file.number, write);
+        assert!(earlier < Some(write), "writes are numbered in order");
         self.oldest_needed = batch.oldest_needed;
         if bytes > KEPT_BUFFER_BYTES {
             (self.payload, self.sectors) = Default::default();
