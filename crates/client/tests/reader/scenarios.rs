@@ -207,6 +207,19 @@ fn a_stuck_application_holds_no_more_than_its_buffer_however_many_partitions_it_
 }
 
 #[test]
+fn a_live_reader_that_is_behind_hands_out_its_backlog_in_one_batch() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let reader = world.read(ReaderOptions::default());
+    world.app(reader).appetite = 0;
+    for _ in 0..200 {
+        world.cluster.lineage.write(1);
+        world.run_ms(5 * TICK_MS);
+    }
+    world.app(reader).appetite = 1;
+    world.run_until(100, |world| world.has_read_all(reader, ALL));
+}
+
+#[test]
 fn connections_that_history_needed_are_closed() {
     let mut world = World::new(1, daily_cycles(5, 8, 50));
     world.read(ReaderOptions::default());

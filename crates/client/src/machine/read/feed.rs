@@ -112,8 +112,15 @@ impl Feed {
         !self.pages.is_empty() || matches!(self.source, Source::Finished)
     }
 
+    /// Gives all the pages that are waiting as one. A live partition sends a page for each commit, often of one
+    /// record, and an application that pays for each batch would otherwise never catch up.
     pub fn take_page(&mut self) -> Option<Records> {
-        self.pages.pop_front().inspect(|page| self.buffered_bytes -= page.bytes())
+        let mut records = self.pages.pop_front()?;
+        while let Some(later) = self.pages.pop_front_if(|later| later.span().start == records.span().end) {
+            records.append(later);
+        }
+        self.buffered_bytes -= records.bytes();
+        Some(records)
     }
 
     /// The credit that would fill its window, once that is worth a message.

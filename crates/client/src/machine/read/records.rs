@@ -3,11 +3,13 @@
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord};
 
-/// Some records of one partition, in offset order. They are views of the page that they came in.
+/// Some records of one partition, in offset order. They are views of the pages that they came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Records {
     partition: PartitionId,
     page: Page,
+    /// The pages that follow it without a gap, if several were waiting.
+    more: Vec<Page>,
     len: usize,
 }
 
@@ -29,7 +31,7 @@ impl Records {
 
     /// The records.
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
-        self.page.iter().map_while(Result::ok)
+        self.pages().flat_map(|page| page.iter().map_while(Result::ok))
     }
 
     /// Checks that `page` decodes, and holds only records of `range`.
@@ -37,21 +39,32 @@ impl Records {
         let len = page.iter().try_fold(0, |len, saved| {
             if range.contains(saved?.record.hash) { Ok(len + 1) } else { Err(Malformed) }
         })?;
-        Ok(Self { partition, page, len })
+        Ok(Self { partition, page, more: Vec::new(), len })
     }
 
-    /// The offsets that the page speaks for.
+    /// The offsets that the pages speak for.
     pub(super) fn span(&self) -> std::ops::Range<Offset> {
-        self.page.from..self.page.next
+        self.page.from..self.more.last().unwrap_or(&self.page).next
     }
 
     /// Takes in an empty page that follows this one and ends at `next`.
     pub(super) fn extend_to(&mut self, next: Offset) {
-        self.page.next = next;
+        self.more.last_mut().unwrap_or(&mut self.page).next = next;
+    }
+
+    /// Takes in the records that begin where these end.
+    pub(super) fn append(&mut self, later: Self) {
+        self.len += later.len;
+        self.more.push(later.page);
+        self.more.extend(later.more);
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.page.bytes.len()
+        self.pages().map(|page| page.bytes.len()).sum()
+    }
+
+    fn pages(&self) -> impl Iterator<Item = &Page> {
+        std::iter::once(&self.page).chain(&self.more)
     }
 
     /// Leaves out each record that is below its own hash's offset in `next`.
@@ -63,6 +76,6 @@ impl Records {
             page.push(saved.offset, saved.saved_at, &encoded);
             len += 1;
         }
-        Self { partition: self.partition, page: page.finish(self.page.next), len }
+        Self { partition: self.partition, page: page.finish(self.span().end), more: Vec::new(), len }
     }
 }
