@@ -17,7 +17,7 @@ mod run;
 pub mod trace;
 mod world;
 
-pub use clients::Progress;
+pub use clients::{Application, Progress};
 pub use dice::{ms, secs};
 pub use glimpse::Glimpse;
 pub use host::Host;

@@ -1,7 +1,9 @@
-//! P5 for consumer groups: together the members skip nothing, and they repeat nothing that was committed.
+//! P5 for consumer groups: together the members skip nothing, they repeat nothing that was committed, and
+//! nothing is committed that no application has written.
 
 use tidelog_protocol::{Checkpoint, FastSet, Offset, RangeMap, StreamId};
 
+use super::output::Output;
 use super::{Checked, Checker};
 use crate::{Host, WriteId, require};
 
@@ -9,6 +11,7 @@ use crate::{Host, WriteId, require};
 #[derive(Default)]
 pub(crate) struct GroupRecord {
     delivered: FastSet<WriteId>,
+    output: Output,
     /// What some member has been told is committed.
     committed: RangeMap<Offset>,
     /// The highest fence under which each hash has been gained.
@@ -31,7 +34,18 @@ impl Checker {
             );
         }
         group.fences.raise(from.range, fence);
+        let is_passed = |id: WriteId| {
+            let (hash, place) = (self.history[id].reading.van.hash(), self.history[id].place);
+            from.range.contains(hash) && place.is_some_and(|place| from.covers(hash, place.offset))
+        };
+        let lost = self.first_unwritten(from.stream, is_passed);
+        require!(Checkpoints, lost.is_none(), "{host} starts after {lost:?}, which no member has written");
         Ok(())
+    }
+
+    /// Where the members of a stream's group write.
+    pub fn output_of(&mut self, stream: StreamId) -> &mut Output {
+        &mut self.groups.entry(stream).or_default().output
     }
 
     pub fn on_committed(&mut self, checkpoint: &Checkpoint) {
@@ -56,17 +70,21 @@ impl Checker {
             let other = &self.history[other];
             other.reading.van == van && other.place.map(|it| it.offset) < place.map(|it| it.offset)
         };
-        let skipped = self.first_undelivered(stream, is_earlier);
+        let skipped =
+            self.first_stored(stream, |id| is_earlier(id) && !self.groups[&stream].delivered.contains(&id));
         require!(Order, skipped.is_none(), "{host} was given {id} of {van} before anyone had {skipped:?}");
         Ok(())
     }
 
-    /// A stored write that no member has been given, among those that `counts` picks.
-    pub fn first_undelivered(&self, stream: StreamId, counts: impl Fn(WriteId) -> bool) -> Option<WriteId> {
-        let delivered = self.groups.get(&stream).map(|group| &group.delivered);
+    /// A stored write that is not in the group's output, among those that `counts` picks.
+    pub fn first_unwritten(&self, stream: StreamId, counts: impl Fn(WriteId) -> bool) -> Option<WriteId> {
+        let output = self.groups.get(&stream).map(|group| &group.output);
+        self.first_stored(stream, |id| counts(id) && !output.is_some_and(|output| output.has(id)))
+    }
+
+    fn first_stored(&self, stream: StreamId, counts: impl Fn(WriteId) -> bool) -> Option<WriteId> {
         let mut due = self.history.stored().filter(|(id, _, place)| {
             counts(*id)
-                && !delivered.is_some_and(|delivered| delivered.contains(id))
                 && self.lineage.stream_of(place.partition) == Some(stream)
                 && !self.lineage.has_expired(place.partition)
         });

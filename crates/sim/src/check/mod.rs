@@ -8,7 +8,7 @@
 //! | P2 Order | [`History::check_order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
-//! | P5 Checkpoints | [`checkpoints`], [`groups`] | deliveries and checkpoints |
+//! | P5 Checkpoints | [`checkpoints`], [`groups`], [`output`] | deliveries, checkpoints, and what applications wrote |
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
 //! | P7 Resent readings | [`resent`], [`ages`] | the same as P1 |
 
@@ -18,6 +18,7 @@ mod checkpoints;
 mod groups;
 mod lineage;
 mod majority;
+mod output;
 mod resent;
 mod saved;
 mod sealed;

@@ -12,6 +12,7 @@ pub(crate) use self::consumer::Consumer;
 pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::operator::Operator;
+pub use self::worker::Application;
 pub(crate) use self::worker::Worker;
 use crate::Checked;
 use crate::check::Checker;

@@ -1,6 +1,10 @@
-//! A member of a consumer group.
+//! A member of a consumer group, and an application that follows the recipes in `docs/consumer-groups.md`.
+//!
+//! Only what the application has written to its output survives it. Writing takes time, so faults find it with
+//! records in hand.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use tidelog_client::machine::{Endpoints, Member};
 use tidelog_client::{Error, GroupEvent, GroupOptions, Records};
@@ -10,62 +14,120 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, StreamI
 use super::consumer::has_cause;
 use super::{Client, Moment};
 use crate::check::Checker;
-use crate::{Checked, Host, broken, require};
+use crate::{Checked, Host, WriteId, broken, require};
 
 /// Every stream has one group, of this name.
 const GROUP: &str = "billing";
+/// Only this many of an application's writes are delayed, or one with a small buffer would never catch up.
+const SLOW_WRITES: u32 = 16;
+
+/// How a group's member treats its records. With manual commits, it gathers them until each write is due.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Application {
+    /// How long it holds records before they are written, and new hashes before it claims them.
+    pub write_delay: Duration,
+    /// It stores fences and checkpoints with its output. All of a group's members must agree on this.
+    pub is_exact: bool,
+    /// With manual commits, it throws away what it has gathered of hashes that it loses or leaves.
+    pub discards: bool,
+}
 
 pub(crate) struct Worker {
     host: Host,
     pub stream: String,
     pub options: GroupOptions,
+    pub application: Application,
     member: Member,
+    /// Records that it has been given, and has not written.
+    in_hand: Vec<WriteId>,
+    /// Hashes that it has gained, and has not claimed in its output.
+    unclaimed: Option<HashRange>,
+    write_at: Instant,
+    writes: u32,
+    latest_fence: u64,
     stream_id: Option<StreamId>,
     /// The fence of each hash that it owns.
     fences: RangeMap<Option<u64>>,
     /// The least offset that it may be given for each hash.
     next: RangeMap<Offset>,
     /// What it has asked to have committed.
-    pub committing: Option<Vec<Checkpoint>>,
+    committing: Option<Vec<Checkpoint>>,
+    /// It commits, and perhaps leaves, after its next write.
+    must_commit: bool,
+    must_leave: bool,
     is_leaving: bool,
     has_stopped: bool,
 }
 
 impl Worker {
-    pub fn start(host: Host, endpoints: Endpoints, stream: String, options: GroupOptions) -> Self {
-        let member = Member::new(endpoints, &stream, GROUP, options.clone());
-        let (stream_id, fences, next, committing, is_leaving, has_stopped) = Default::default();
-        Self { host, stream, options, member, stream_id, fences, next, committing, is_leaving, has_stopped }
+    pub fn start(
+        host: Host,
+        endpoints: Endpoints,
+        stream: String,
+        options: GroupOptions,
+        application: Application,
+    ) -> Self {
+        Self {
+            host,
+            member: Member::new(endpoints, &stream, GROUP, options.clone()),
+            stream,
+            options,
+            application,
+            in_hand: Vec::new(),
+            unclaimed: None,
+            write_at: Instant::NEVER,
+            writes: 0,
+            latest_fence: 0,
+            stream_id: None,
+            fences: RangeMap::default(),
+            next: RangeMap::default(),
+            committing: None,
+            must_commit: false,
+            must_leave: false,
+            is_leaving: false,
+            has_stopped: false,
+        }
     }
 
     pub fn has_lease(&self, moment: Moment) -> bool {
         self.member.has_lease(moment.local.instant)
     }
 
+    pub fn has_records_in_hand(&self) -> bool {
+        !self.in_hand.is_empty()
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.must_commit || self.committing.is_some()
+    }
+
     pub fn commit(&mut self) {
-        if !self.is_leaving {
-            self.committing = Some(self.member.checkpoints());
-            self.member.commit();
+        if !self.must_leave {
+            (self.must_commit, self.write_at) = (true, Instant(0));
         }
     }
 
     pub fn leave(&mut self) {
-        self.commit();
-        self.is_leaving = true;
-        self.member.leave();
+        if self.application.discards && !self.options.auto_commit {
+            self.in_hand.clear();
+            self.must_commit = false;
+        } else {
+            self.commit();
+        }
+        (self.must_leave, self.write_at) = (true, Instant(0));
     }
 
     /// Says what the group is waiting for, unless this member has stopped or the group has every record.
     pub fn lag(&self, checker: &Checker) -> Option<String> {
         let missing = match self.stream_id {
             _ if self.has_stopped => return None,
-            _ if self.is_leaving => "has not left".into(),
+            _ if self.must_leave => "has not left".into(),
             None => "has not joined".into(),
             Some(stream) if checker.lineage.is_deleted(stream) => "reads a deleted stream".into(),
             // A group that retention has overtaken stops, one member after another.
             Some(stream) if checker.lineage.has_lost_history(stream) => return None,
             Some(stream) => {
-                format!("is in a group that lacks {}", checker.first_undelivered(stream, |_| true)?)
+                format!("is in a group that lacks {}", checker.first_unwritten(stream, |_| true)?)
             }
         };
         Some(format!("{} {missing}", self.host))
@@ -77,6 +139,9 @@ impl Worker {
             checker.on_committed(&Checkpoint::of(stream.id, HashRange::ALL, &self.member.confirmed()));
         }
         while !self.has_stopped {
+            if self.write_at <= now {
+                self.write(checker)?;
+            }
             if let Poll::Ready(result) = self.member.committed() {
                 self.committing
                     .take()
@@ -86,8 +151,11 @@ impl Worker {
                     .for_each(|it| checker.on_committed(it));
                 self.has_stopped = self.is_leaving;
             }
+            if self.unclaimed.is_some() || (self.options.auto_commit && self.has_records_in_hand()) {
+                break;
+            }
             match self.member.poll(now) {
-                Poll::Ready(Ok(Some(event))) => self.on_event(event, checker)?,
+                Poll::Ready(Ok(Some(event))) => self.on_event(now, event, checker)?,
                 Poll::Ready(Err(error)) => self.on_error(&error, checker)?,
                 Poll::Ready(Ok(None)) | Poll::Pending => break,
             }
@@ -95,7 +163,7 @@ impl Worker {
         Ok(())
     }
 
-    fn on_event(&mut self, event: GroupEvent, checker: &mut Checker) -> Checked {
+    fn on_event(&mut self, now: Instant, event: GroupEvent, checker: &mut Checker) -> Checked {
         if !matches!(event, GroupEvent::Records(_)) {
             tracing::debug!("{event:?}");
         }
@@ -104,10 +172,56 @@ impl Worker {
             GroupEvent::Gained { from, fence } => {
                 self.fences.set(from.range, Some(fence));
                 self.next.copy(from.range, &from.next);
+                (self.latest_fence, self.unclaimed) =
+                    (fence, self.application.is_exact.then_some(from.range));
                 checker.on_gained(self.host, &from, fence)?;
             }
-            GroupEvent::Lost(range) => self.fences.set(range, None),
-            GroupEvent::Expelled => self.fences.set(HashRange::ALL, None),
+            GroupEvent::Lost(range) => {
+                self.fences.set(range, None);
+                if self.application.discards {
+                    self.in_hand.retain(|id| !range.contains(checker.history[*id].reading.van.hash()));
+                } else {
+                    self.write(checker)?;
+                }
+            }
+            GroupEvent::Expelled => {
+                self.fences.set(HashRange::ALL, None);
+                self.in_hand.clear();
+            }
+        }
+        if self.unclaimed.is_some() || self.has_records_in_hand() {
+            let delay = if self.writes < SLOW_WRITES { self.application.write_delay } else { Duration::ZERO };
+            self.write_at = self.write_at.min(now + delay);
+        }
+        Ok(())
+    }
+
+    /// One transaction on its output, and then whatever was waiting for that.
+    fn write(&mut self, checker: &mut Checker) -> Checked {
+        let records = std::mem::take(&mut self.in_hand);
+        (self.write_at, self.writes) = (Instant::NEVER, self.writes + 1);
+        if let Some(stream) = self.stream_id {
+            let output = checker.output_of(stream);
+            if let Some(range) = self.unclaimed.take() {
+                for place in output.claim(range, self.latest_fence) {
+                    self.member.start_from(place).expect("it is of this stream");
+                }
+                // A place may be behind the group's commit, by a stretch without records.
+                self.member.checkpoints().iter().for_each(|own| self.next.copy(own.range, &own.next));
+            }
+            if !self.application.is_exact {
+                output.write(&records);
+            } else if !records.is_empty() {
+                output.write_exactly(self.host, &records, self.latest_fence, self.member.checkpoints())?;
+            }
+        }
+        if std::mem::take(&mut self.must_commit) || !(self.options.auto_commit || records.is_empty()) {
+            self.committing = Some(self.member.checkpoints());
+            self.member.commit();
+        }
+        if self.must_leave {
+            self.is_leaving = true;
+            self.member.leave();
         }
         Ok(())
     }
@@ -127,6 +241,7 @@ impl Worker {
             );
             self.next.raise(HashRange::only(hash), saved.offset + 1);
             checker.on_group_delivery(host, stream, id, fence)?;
+            self.in_hand.push(id);
         }
         Ok(())
     }
@@ -156,6 +271,6 @@ impl Client for Worker {
         }
         let wake_at = self.member.turn(moment.local, net);
         self.work(now, checker)?;
-        Ok(if self.member.wants_turn(now) { now } else { wake_at })
+        Ok(if self.member.wants_turn(now) { now } else { wake_at.min(self.write_at) })
     }
 }

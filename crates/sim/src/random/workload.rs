@@ -13,7 +13,7 @@ use tidelog_protocol::{
 
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Host, Producer, Reading, Van, World};
+use crate::{Application, Checked, Host, Producer, Reading, Van, World};
 
 const STREAMS: [&str; 2] = ["vans", "alerts"];
 const MAX_CONSUMERS: usize = 8;
@@ -52,6 +52,8 @@ pub(super) struct Workload {
     numbering: Vec<Producer>,
     consumers: usize,
     workers: usize,
+    /// The members of the group keep their place with their output.
+    is_group_exact: bool,
     pub replicas: u8,
     key_expiry: Option<Duration>,
     deadline_share: f64,
@@ -77,6 +79,7 @@ impl Workload {
             numbering: Vec::new(),
             consumers: 0,
             workers: 0,
+            is_group_exact: random.chance(0.5),
             replicas,
             key_expiry: random.chance(0.15).then(|| life(&mut random)),
             deadline_share: random.one_of([0.0, 0.0, 0.1, 0.9]),
@@ -229,7 +232,12 @@ impl Workload {
                 buffer_bytes: self.random.magnitude(4 << 10, 1 << 20) as usize,
                 ..GroupOptions::default()
             };
-            self.workers = world.add_worker(STREAMS[0], options) + 1;
+            let application = Application {
+                write_delay: self.random.span(ms(1), ms(800)),
+                is_exact: self.is_group_exact,
+                discards: self.random.chance(0.5),
+            };
+            self.workers = world.add_application(STREAMS[0], options, application) + 1;
             return;
         }
         match self.random.random_range(0..5) {

@@ -4,14 +4,24 @@ use tidelog_client::GroupOptions;
 
 use super::World;
 use crate::Host;
-use crate::clients::Worker;
+use crate::clients::{Application, Worker};
 
 impl World {
     /// Starts a member of `stream`'s one group.
     pub fn add_worker(&mut self, stream: &str, options: GroupOptions) -> usize {
+        self.add_application(stream, options, Application::default())
+    }
+
+    /// The same, for one that treats its records in this way.
+    pub fn add_application(
+        &mut self,
+        stream: &str,
+        options: GroupOptions,
+        application: Application,
+    ) -> usize {
         let (index, endpoints) = (self.workers.len(), self.endpoints(None));
         tracing::info!("worker{index} starts on {stream}");
-        self.workers.push(Worker::start(Host::Worker(index), endpoints, stream.into(), options));
+        self.workers.push(Worker::start(Host::Worker(index), endpoints, stream.into(), options, application));
         self.begin_process(Host::Worker(index));
         index
     }
@@ -20,8 +30,8 @@ impl World {
     pub fn restart_worker(&mut self, index: usize) {
         tracing::info!("worker{index} restarts");
         let (host, endpoints) = (Host::Worker(index), self.endpoints(None));
-        let Worker { stream, options, .. } = &self.workers[index];
-        self.workers[index] = Worker::start(host, endpoints, stream.clone(), options.clone());
+        let Worker { stream, options, application, .. } = &self.workers[index];
+        self.workers[index] = Worker::start(host, endpoints, stream.clone(), options.clone(), *application);
         self.net.process_ended(host);
         self.begin_process(host);
     }
@@ -33,7 +43,12 @@ impl World {
         self.workers[index].has_lease(moment)
     }
 
-    /// Has a worker commit all that it has been given.
+    /// Whether a worker has been given records that it has not written.
+    pub fn has_records_in_hand(&self, index: usize) -> bool {
+        self.workers[index].has_records_in_hand()
+    }
+
+    /// Has a worker write and commit all that it has been given.
     pub fn commit_worker(&mut self, index: usize) {
         tracing::debug!("worker{index} commits");
         self.workers[index].commit();
@@ -42,10 +57,10 @@ impl World {
 
     /// Whether a worker is still waiting for the commit that it last asked for.
     pub fn is_committing(&self, index: usize) -> bool {
-        self.workers[index].committing.is_some()
+        self.workers[index].is_committing()
     }
 
-    /// Has a worker commit and leave its group.
+    /// Has a worker finish, and leave its group.
     pub fn dismiss_worker(&mut self, index: usize) {
         tracing::info!("worker{index} leaves");
         self.workers[index].leave();

@@ -16,6 +16,7 @@ mod crashes;
 mod cuts;
 mod damage;
 mod floods;
+mod groups;
 mod large;
 mod late_signals;
 mod links;
