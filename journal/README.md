@@ -62,6 +62,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - Bugs:
   - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
+  - [The client APIs lost, doubled, skipped and reordered records](bugs/the-client-apis-gave-wrong-answers.md)
   - [A slow pipe held up checkpoints](bugs/a-slow-pipe-held-up-checkpoints.md)
 
 ## Disks

@@ -33,10 +33,10 @@ class Depot:
         self.processes.append(subprocess.Popen([sys.executable, script, *args], text=True, **pipes))
         return self.processes[-1]
 
-    def start_worker(self):
+    def start_worker(self, script=WORKER):
         log = self.folder / f"worker-{len(self.processes)}.log"
         with log.open("w") as out:
-            worker = self.start(WORKER, f"--stream={self.stream}", f"--database={self.database}", stdout=out)
+            worker = self.start(script, f"--stream={self.stream}", f"--database={self.database}", stdout=out)
         worker.said = lambda: log.read_text().splitlines()
         return worker
 
@@ -145,3 +145,32 @@ def test_the_totals_come_out_exactly_right(cluster, stream, depot):
     depot.drive(kill_gateway=True)
     depot.drive()
     depot.wait_until_billed()
+
+
+def test_a_total_with_no_row_for_each_van_comes_out_exactly_right(cluster, stream, depot):
+    def total():
+        with contextlib.closing(sqlite3.connect(depot.database, timeout=60)) as database:
+            return database.execute("SELECT metres, readings FROM fleet").fetchone()
+
+    def drive_and_check(**options):
+        depot.drive(**options)
+        driven = tuple(map(sum, zip(*depot.driven.values(), strict=True)))
+        wait_until(lambda: total()[1] >= driven[1], "every reading is added")
+        assert total() == driven
+
+    workers = [depot.start_worker(EXAMPLE / "fleet_total.py") for _ in range(3)]
+    wait_until(lambda: depot.drive() or all(worker.said() for worker in workers), "all have work")
+    drive_and_check(during=lambda: cluster.split(stream))
+
+    workers.remove(catch_one_with_a_batch_in_hand(depot, workers, signal.SIGKILL))
+    drive_and_check()
+
+    sleeper = catch_one_with_a_batch_in_hand(depot, workers, signal.SIGSTOP)
+    said_before = sleeper.said()
+    drive_and_check(during=lambda: cluster.merge(stream))
+    sleeper.send_signal(signal.SIGCONT)
+    wait_until(lambda: len(sleeper.said()) > len(said_before), "the sleeper has tried")
+    assert sleeper.said()[len(said_before)] == "fenced off"
+
+    next(worker for worker in workers if worker is not sleeper).kill()
+    drive_and_check()
