@@ -61,3 +61,21 @@ A sudden fall by a quarter is now taken for a debt, which the burst pays off. We
 last good total. That still cost 62 reshards, because leaders report at different moments and so the shares swing wildly.
 Now it decides nothing until the stall is over, or has lasted 6 s. The test's four cases cost 4 to 31 reshards. A real sudden
 fall is followed 6 s later than before.
+
+## A burst should find the partitions of the last one
+
+Merging after 4 s suits a day that is played in three minutes. In a real one, a burst every two minutes had the stream split and merge back
+each time. So the wait is now a setting, `--merge-delay`, of 10 minutes by default. Workloads that do not name it keep 4 s.
+
+Lengthening the 4 s alone would not do. A count that is already falling follows at once, and two cold neighbours merge whatever the count.
+Forbidding merges for a while after any split would never let a large stream shrink, since something in it is always splitting. Neither was built. Instead the count
+never goes below the most that was wanted within the delay, as Kubernetes scales down. And a pair is cold only if neither has been warm within it.
+At 4 s, both rules change nothing.
+
+| ten bursts of 30 s, two minutes apart, in the closed-loop model | reshards at 4 s | at 10 minutes |
+|---|---|---|
+| from 20 partitions' worth to 60 | 792 | 0 |
+| to 24, with 30% on a narrow range | 110 | 0 |
+
+The price is that a fall is followed 10 minutes late. We guessed that a three-hour evening from 60 to 4 would still stay within a factor of two. It does not at its
+very end, where ten minutes are most of what is left of the load.

@@ -22,7 +22,7 @@ def _total(s, metric):
     return sum(node.metric(f"tidelog_{metric}_total") for node in s.running())
 
 
-@scenario(stream_flags=("--autoscale", "2..64", "--partition-rate", "80"))
+@scenario(stream_flags=("--autoscale", "2..64", "--partition-rate", "80", "--merge-delay", "4s"))
 def autoscaling(s):
     s.resharder.stop()
     node = s.victim()

@@ -8,6 +8,7 @@ const SHORTEST_PAGE: usize = 64;
 const LONGEST_PAGE: usize = 512;
 
 /// What one copy of the map makes of a question.
+#[allow(clippy::large_enum_variant, reason = "it is matched as soon as it is made")]
 pub(crate) enum Lookup {
     Found(Response),
     /// It lacks what was asked about, which proves nothing unless it is the latest map.

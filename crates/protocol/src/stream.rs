@@ -75,6 +75,15 @@ pub struct Autoscale {
     pub records_per_s: Option<f64>,
     /// The bytes a second that one partition should carry.
     pub bytes_per_s: Option<f64>,
+    /// How long the load must have stayed low before partitions merge.
+    pub merge_delay: Duration,
+}
+
+impl Autoscale {
+    /// Long enough that bursts which come every few minutes find their partitions still there.
+    pub const DEFAULT_MERGE_DELAY: Duration = Duration::from_secs(600);
+    /// It takes this long to tell a fall in load from a stall.
+    pub const MIN_MERGE_DELAY: Duration = Duration::from_secs(4);
 }
 
 /// How much history a stream keeps. By default, all of it.

@@ -107,6 +107,7 @@ impl Stage {
             max: scale.max,
             records_per_s: Some(scale.partition_rate),
             bytes_per_s: None,
+            merge_delay: scale.merge_delay.map_or(Autoscale::MIN_MERGE_DELAY, Duration::from_secs_f64),
         });
         let nodes = if self.nodes.are_ours() { self.workload.cluster.nodes } else { usize::MAX };
         let mut settings = StreamSettings {

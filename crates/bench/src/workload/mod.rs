@@ -61,6 +61,8 @@ pub struct Autoscale {
     pub min: u32,
     pub max: u32,
     pub partition_rate: f64,
+    /// In seconds. A workload's day is compressed, so by default it is the least that a stream allows.
+    pub merge_delay: Option<f64>,
 }
 
 impl Autoscale {

@@ -38,6 +38,11 @@ impl Workload {
         if let Some(autoscale) = self.stream.autoscale {
             ensure!((1..=autoscale.max).contains(&autoscale.min), "autoscale needs 1 <= min <= max");
             ensure!(autoscale.partition_rate > 0.0, "autoscale needs a partition_rate above 0");
+            let is_time = |seconds| std::time::Duration::try_from_secs_f64(seconds).is_ok();
+            ensure!(
+                autoscale.merge_delay.is_none_or(is_time),
+                "autoscale's merge_delay is a number of seconds"
+            );
         }
         validate_fleet(&self.fleet).context("in [fleet]")?;
         ensure!(!self.phases.is_empty(), "there must be a [[phase]]");

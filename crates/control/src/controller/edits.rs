@@ -101,7 +101,11 @@ fn check_settings(settings: &StreamSettings) -> Result<(), Refusal> {
     })
 }
 
-fn check_autoscale(&Autoscale { min, max, records_per_s, bytes_per_s }: &Autoscale) -> Result<(), Refusal> {
+fn check_autoscale(scale: &Autoscale) -> Result<(), Refusal> {
+    let Autoscale { min, max, records_per_s, bytes_per_s, merge_delay } = *scale;
+    require(merge_delay >= Autoscale::MIN_MERGE_DELAY, || {
+        format!("the merge delay must be at least {:?}", Autoscale::MIN_MERGE_DELAY)
+    })?;
     require(1 <= min && min <= max && max <= MAX_PARTITIONS, || {
         format!("autoscaling needs MIN..MAX with 1 <= MIN <= MAX <= {MAX_PARTITIONS}, not {min}..{max}")
     })?;

@@ -36,6 +36,8 @@ pub(super) struct Load {
     pub bytes_per_s: f64,
     /// The hashes of recent records, oldest first.
     pub sample: VecDeque<KeyHash>,
+    /// When it was last too busy to count as cold, or else first heard of. The autoscaler keeps this.
+    pub warm_at: Option<Instant>,
     /// Its part of its stream's load. The autoscaler keeps this.
     pub share: f64,
     /// How many seconds of reports that rests on.

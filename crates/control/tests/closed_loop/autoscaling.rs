@@ -26,8 +26,23 @@ struct Phase {
 
 impl Day {
     fn new(nodes: usize, min: u32, max: u32, partition_rate: f64, seed: u64) -> Self {
-        let scale = Autoscale { min, max, records_per_s: Some(partition_rate), bytes_per_s: None };
+        let (records_per_s, merge_delay) = (Some(partition_rate), Autoscale::MIN_MERGE_DELAY);
+        let scale = Autoscale { min, max, records_per_s, bytes_per_s: None, merge_delay };
         Self { cluster: Cluster::with_stream(nodes, min, settings(scale), seed), scale }
+    }
+
+    fn with_default_merge_delay(mut self) -> Self {
+        self.scale.merge_delay = Autoscale::DEFAULT_MERGE_DELAY;
+        self.cluster.change(AdminChange::ConfigureStream(STREAM.into(), settings(self.scale))).unwrap();
+        self
+    }
+
+    /// Half a minute at `peak`, of which `hot` falls on a narrow range, and a minute and a half at `base`.
+    fn burst(&mut self, base: f64, peak: f64, hot: f64) -> usize {
+        self.cluster.traffic.hot = vec![(slice(0.4, 0.01), hot)];
+        let burst = self.steady("burst", 30, peak);
+        self.cluster.traffic.hot.clear();
+        burst.reshards() + self.steady("lull", 90, base).reshards()
     }
 
     fn steady(&mut self, name: &str, seconds: u32, rate: f64) -> Phase {
@@ -130,6 +145,32 @@ fn a_sudden_rise_and_fall_are_followed_in_seconds() {
     let mut day = Day::new(9, 1, 64, 1000.0, 1);
     assert!(day.steady("flood", 10, 30_000.0).last_error < 1.3);
     assert_eq!(day.steady("silence", 20, 0.0).count, 1);
+}
+
+#[test]
+fn bursts_find_the_partitions_of_the_last_until_the_merge_delay_has_passed() {
+    for (peak, hot) in [(60_000.0, 0.0), (24_000.0, 0.3)] {
+        let ten_bursts = |day: &mut Day| {
+            day.steady("before", 30, 20_000.0);
+            day.burst(20_000.0, peak, hot);
+            (0..10).map(|_| day.burst(20_000.0, peak, hot)).sum::<usize>()
+        };
+        let quick = ten_bursts(&mut Day::new(9, 1, 256, 1000.0, 1));
+        let mut day = Day::new(9, 1, 256, 1000.0, 1).with_default_merge_delay();
+        let delayed = ten_bursts(&mut day);
+        println!("bursts to {peak}, {hot} of it hot: {quick} reshards, or {delayed} with the delay");
+        assert!(delayed * 10 < quick);
+        assert!(day.steady("within the delay", 480, 20_000.0).tally.merges <= 2);
+        assert!(day.steady("after it", 120, 20_000.0).last_error < 1.3);
+    }
+}
+
+#[test]
+fn a_slow_evening_is_followed_one_merge_delay_late() {
+    let mut day = Day::new(9, 4, 64, 1000.0, 1).with_default_merge_delay();
+    day.steady("peak", 60, 30_000.0);
+    assert!(day.ramp("evening", 3600, 30_000.0, 10_000.0).worst_error < 2.0);
+    assert!(day.steady("night", 700, 10_000.0).last_error < 1.3);
 }
 
 #[test]

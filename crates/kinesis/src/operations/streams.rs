@@ -9,8 +9,13 @@ use crate::error::{Kind, Result};
 
 const MAX_SHARDS: u32 = 10_000;
 /// An on-demand stream starts as one does in Kinesis, and gives each shard the load that it may have there.
-const ON_DEMAND: Autoscale =
-    Autoscale { min: 4, max: 4096, records_per_s: Some(1000.0), bytes_per_s: Some(1_000_000.0) };
+const ON_DEMAND: Autoscale = Autoscale {
+    min: 4,
+    max: 4096,
+    records_per_s: Some(1000.0),
+    bytes_per_s: Some(1_000_000.0),
+    merge_delay: Autoscale::DEFAULT_MERGE_DELAY,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]

@@ -164,6 +164,7 @@ impl Workload {
             max: random.random_range(2..=MAX_PARTITIONS as u32),
             records_per_s: Some(random.magnitude(2, 100) as f64),
             bytes_per_s: None,
+            merge_delay: Autoscale::MIN_MERGE_DELAY,
         });
         let retention = Retention {
             age: random.chance(0.16).then(|| life(random)),

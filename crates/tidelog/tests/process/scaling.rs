@@ -13,7 +13,7 @@ fn hosts(cluster: &TestCluster) -> Vec<usize> {
 #[test]
 fn a_stream_splits_under_load_and_merges_when_it_ends() {
     let cluster = TestCluster::with_stream(3, 1);
-    cluster.tidelog("stream configure s --autoscale 1..8 --partition-rate 20").succeeds();
+    cluster.tidelog("stream configure s --autoscale 1..8 --partition-rate 20 --merge-delay 4s").succeeds();
     let mut written = 0;
     until("it has split to its maximum", || {
         cluster.save_numbers(written..written + 200);

@@ -16,10 +16,11 @@ fn a_stream_is_created_configured_listed_and_deleted() {
     assert_eq!((&streams[0]["name"], &streams[0]["replicas"]), (&json!("other"), &json!(1)));
     assert_eq!(
         streams[1]["autoscale"],
-        json!({"min": 2, "max": 4, "records_per_s": 500.0, "bytes_per_s": null})
+        json!({"min": 2, "max": 4, "records_per_s": 500.0, "bytes_per_s": null, "merge_delay_seconds": 600.0})
     );
     assert_eq!(streams[1]["retention"]["seconds"], 30.0 * 86_400.0);
-    assert!(cluster.tidelog("stream list").succeeds().contains("2..4 at 500 records/s"));
+    assert!(cluster.tidelog("stream list").succeeds().contains("2..4 at 500 records/s, merging after 10m"));
+    cluster.tidelog("stream configure s --merge-delay 1s").fails(1, "at least 4s");
 
     cluster.tidelog("produce s").input("van-7 old\n").succeeds();
     cluster.tidelog("stream delete s").succeeds();

@@ -4,6 +4,8 @@
 //! one that is surely [`HOT`] splits, and neighbours that together are surely [`COLD`] merge. No merge
 //! goes above [`FULLEST_MERGE`], which is well short of hot, so neither undoes the other.
 
+use std::time::Duration;
+
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Autoscale, Partition, StreamId};
 
@@ -14,13 +16,15 @@ use crate::controller::survey::{Survey, Wish};
 
 const HOT: f64 = 1.8;
 const FULLEST_MERGE: f64 = 1.45;
-const COLD: f64 = 0.5;
+pub(super) const COLD: f64 = 0.5;
 
 pub(super) struct Choice<'a> {
     survey: &'a Survey<'a>,
     stream: StreamId,
     min: usize,
     max: usize,
+    /// The part of the merge delay that comes after a fall in load has been noticed.
+    hold: Duration,
     /// How many partitions there will be once the reshards under way and those chosen here are done.
     count: usize,
     /// How many units one partition has to carry: one, unless even the most partitions are too few.
@@ -56,7 +60,8 @@ impl<'a> Choice<'a> {
             parts = weigh(worth);
         }
         let (min, max, count) = (scale.min as usize, scale.max as usize, coming_count(survey, stream));
-        Self { survey, stream, min, max, count, worth, parts, wishes: Vec::new() }
+        let hold = scale.merge_delay.saturating_sub(Autoscale::MIN_MERGE_DELAY);
+        Self { survey, stream, min, max, hold, count, worth, parts, wishes: Vec::new() }
     }
 
     pub fn wishes(mut self, trend: &mut Trend) -> Vec<Wish> {
@@ -71,9 +76,10 @@ impl<'a> Choice<'a> {
             && !self.survey.liveness.quarantine.is_overloaded()
             && self.parts.iter().all(is_heard);
         let wanted = trend.steer(self.survey.now, self.count, load).clamp(self.min, self.max);
+        let kept = trend.peak(self.survey.now, wanted, self.hold);
         let crowded_out = self.split(wanted, load);
         if may_merge || self.count > self.max {
-            self.merge(wanted.min(self.max.saturating_sub(crowded_out)), load);
+            self.merge(kept.min(self.max.saturating_sub(crowded_out)), load);
         }
         self.wishes
     }
@@ -125,8 +131,13 @@ impl<'a> Choice<'a> {
             if self.count <= self.min || left.report.is_none() || right.report.is_none() {
                 continue;
             }
-            let is_cold =
-                load + left.doubt.hypot(right.doubt) < COLD && load < COLD * stream_load / self.count as f64;
+            let has_stayed_cold = |part: &Part| {
+                part.report.and_then(|it| it.warm_at).is_none_or(|at| self.survey.now - at >= self.hold)
+            };
+            let is_cold = has_stayed_cold(left)
+                && has_stayed_cold(right)
+                && load + left.doubt.hypot(right.doubt) < COLD
+                && load < COLD * stream_load / self.count as f64;
             let reason = if self.count > self.max {
                 format!("the stream has {} partitions, and its maximum is {}", self.count, self.max)
             } else if is_cold || self.count > wanted && load <= FULLEST_MERGE {

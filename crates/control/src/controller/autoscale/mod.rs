@@ -21,7 +21,7 @@ use tidelog_protocol::{Autoscale, Instant, StreamId};
 use super::loads::{Load, Loads};
 use super::survey::{Survey, Wish};
 use crate::Map;
-use choice::Choice;
+use choice::{COLD, Choice};
 use trend::Trend;
 
 /// A share is averaged over about this many records, for an error of about 5%.
@@ -55,6 +55,11 @@ impl Autoscaler {
                     load.share_window_s = enough_s.min(load.share_window_s + elapsed_s);
                     let weight = (elapsed_s / load.share_window_s).min(1.0);
                     load.share += weight * (units(scale, load) / total - load.share);
+                }
+                if let Some(load) = loads.get_mut(id)
+                    && (load.warm_at.is_none() || load.share * trend.total() >= COLD)
+                {
+                    load.warm_at = Some(now);
                 }
             }
         }

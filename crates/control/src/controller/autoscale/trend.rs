@@ -2,11 +2,13 @@
 //!
 //! The count follows the load closely for as long as the load keeps going the same way. To start, or to
 //! turn round, it needs a gap that is wide, beyond doubt, and lasting. So a ramp is tracked without lag,
-//! and a steady load changes nothing.
+//! and a steady load changes nothing. A fall is then followed with a delay, so that a burst finds the
+//! partitions of the last one.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
+use tidelog_protocol::{Autoscale, Instant};
 
 use super::stall::StallWatch;
 
@@ -20,8 +22,6 @@ const DEAD_BAND: f64 = 0.2;
 const SLACK: f64 = 0.35;
 /// Producers that were stalled send their backlog at once. That is not yet a rise in load.
 const PATIENCE_TO_GROW: Duration = Duration::from_millis(750);
-/// Nor is the stall itself a fall.
-const PATIENCE_TO_SHRINK: Duration = Duration::from_secs(4);
 /// A stream that is new, or new to this controller, keeps its partitions while its producers start.
 const WARM_UP: Duration = Duration::from_secs(8);
 /// A count that has not had to move for this long has come to rest.
@@ -36,6 +36,8 @@ pub(super) struct Trend {
     window_s: f64,
     motion: Motion,
     stalls: StallWatch,
+    /// Recent counts that were wanted, each with the last time that it was. They fall from front to back.
+    peaks: VecDeque<(usize, Instant)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +56,8 @@ struct Motion {
 
 impl Trend {
     pub fn new(now: Instant) -> Self {
-        let (total, records_per_s, window_s, motion, stalls) = Default::default();
-        Self { watched_since: now, total, records_per_s, window_s, motion, stalls }
+        let (total, records_per_s, window_s, motion, stalls, peaks) = Default::default();
+        Self { watched_since: now, total, records_per_s, window_s, motion, stalls, peaks }
     }
 
     pub fn observe(&mut self, total: f64, records_per_s: f64, elapsed_s: f64) {
@@ -105,7 +107,7 @@ impl Trend {
         *skewed = skew.map(|way| skewed.filter(|(old, _)| *old == way).unwrap_or((way, now)));
         let way = match *skewed {
             Some((Way::Up, since)) if now - since >= PATIENCE_TO_GROW => Some(Way::Up),
-            Some((Way::Down, since)) if now - since >= PATIENCE_TO_SHRINK => Some(Way::Down),
+            Some((Way::Down, since)) if now - since >= Autoscale::MIN_MERGE_DELAY => Some(Way::Down),
             _ => moved.filter(|(_, at)| now - *at < MOMENTUM).map(|(way, _)| way),
         };
         let wanted = match way {
@@ -117,5 +119,12 @@ impl Trend {
             *moved = way.map(|way| (way, now));
         }
         wanted
+    }
+
+    /// The most partitions that have been wanted in the last `window`, which ends with `wanted` now.
+    pub fn peak(&mut self, now: Instant, wanted: usize, window: Duration) -> usize {
+        self.peaks.retain(|(count, at)| *count > wanted && now - *at < window);
+        self.peaks.push_back((wanted, now));
+        self.peaks[0].0
     }
 }

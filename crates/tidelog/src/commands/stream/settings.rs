@@ -31,6 +31,9 @@ pub struct Settings {
     /// The same in bytes, such as 4MB. Whichever rate asks for more partitions wins
     #[arg(long, value_name = "BYTES_PER_S", value_parser = units::bytes)]
     partition_byte_rate: Option<u64>,
+    /// Merge partitions only once the load has stayed low for this long, from 4s up [default: 10m]
+    #[arg(long, value_name = "TIME", value_parser = units::age)]
+    merge_delay: Option<Duration>,
     /// Delete records older than this, such as 30d, or `off` [default: off]
     #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     retention: Option<OrOff<Duration>>,
@@ -61,8 +64,8 @@ impl Settings {
         let Some((min, max)) = self.autoscale.unwrap_or(present.map(|present| (present.min, present.max)))
         else {
             let has_rate = self.partition_rate.is_some() || self.partition_byte_rate.is_some();
-            return if has_rate {
-                Err(Usage("a partition rate needs --autoscale MIN..MAX".into()))
+            return if has_rate || self.merge_delay.is_some() {
+                Err(Usage("a partition rate or a merge delay needs --autoscale MIN..MAX".into()))
             } else {
                 Ok(None)
             };
@@ -71,7 +74,9 @@ impl Settings {
             self.partition_byte_rate.map(|rate| rate as f64).or(present.and_then(|at| at.bytes_per_s));
         let records_per_s = self.partition_rate.or(present.and_then(|at| at.records_per_s));
         let records_per_s = records_per_s.or(bytes_per_s.is_none().then_some(DEFAULT_RECORDS_PER_S));
-        Ok(Some(Autoscale { min, max, records_per_s, bytes_per_s }))
+        let merge_delay = self.merge_delay.or(present.map(|at| at.merge_delay));
+        let merge_delay = merge_delay.unwrap_or(Autoscale::DEFAULT_MERGE_DELAY);
+        Ok(Some(Autoscale { min, max, records_per_s, bytes_per_s, merge_delay }))
     }
 }
 
@@ -96,7 +101,13 @@ pub fn for_scripts(stream: &Stream) -> Value {
         },
         "created_at_ms": stream.created_at,
         "replicas": replicas,
-        "autoscale": autoscale,
+        "autoscale": autoscale.map(|scale| json!({
+            "min": scale.min,
+            "max": scale.max,
+            "records_per_s": scale.records_per_s,
+            "bytes_per_s": scale.bytes_per_s,
+            "merge_delay_seconds": scale.merge_delay.as_secs_f64(),
+        })),
         "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
         "roll_bytes": roll_bytes,
         "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
@@ -107,10 +118,12 @@ pub fn for_scripts(stream: &Stream) -> Value {
 /// The row that goes under [`HEADER`].
 pub fn row(stream: &Stream) -> String {
     let StreamSettings { replicas, autoscale, retention, .. } = &stream.settings;
-    let autoscale = autoscale.map_or("off".into(), |Autoscale { min, max, records_per_s, bytes_per_s }| {
+    let autoscale = autoscale.map_or("off".into(), |scale| {
+        let Autoscale { min, max, records_per_s, bytes_per_s, merge_delay } = scale;
         let records = records_per_s.map(|rate| format!("{rate} records/s"));
         let bytes = bytes_per_s.map(|rate| format!("{}/s", ByteSize(rate as u64)));
-        format!("{min}..{max} at {}", output::list(records.into_iter().chain(bytes)))
+        let rates = output::list(records.into_iter().chain(bytes));
+        format!("{min}..{max} at {rates}, merging after {}", humantime::format_duration(merge_delay))
     });
     let age = retention.age.map(|age| humantime::format_duration(age).to_string());
     let limits: Vec<_> =
