@@ -171,6 +171,10 @@ struct Waiter {
 struct Dispatcher(Pool<Waiter>);
 
 impl Endpoint for Dispatcher {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.0.on_bytes(now, conn);
+    }
+
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         self.0.on_frame(now, conn, body, net);
     }

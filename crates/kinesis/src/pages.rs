@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_client::machine::Link;
+use tidelog_client::machine::Endpoints;
 use tidelog_client::{Client, Driver};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Subscription, SubscriptionId};
-use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, codec};
+use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page};
 
 /// A holder that answers pings may yet be far behind, or have a stuck disk.
 const HOLDER_TIME: Duration = Duration::from_secs(2);
@@ -20,7 +20,7 @@ pub(crate) struct Pages(Driver<Fetcher>);
 
 impl Pages {
     pub fn new(client: &Client) -> Self {
-        Self(Driver::spawn(client, Fetcher::default()))
+        Self(Driver::spawn(client, Fetcher::new(client.endpoints())))
     }
 
     /// Pages that begin at the first of `offsets`, which must be saved already. They go on until they cover
@@ -50,9 +50,8 @@ impl Drop for Forget<'_> {
     }
 }
 
-#[derive(Default)]
 struct Fetcher {
-    links: BTreeMap<Address, Link>,
+    endpoints: Endpoints,
     fetches: BTreeMap<SubscriptionId, Fetch>,
     unsubscribes: Vec<(ConnId, SubscriptionId)>,
     last_id: u64,
@@ -71,6 +70,10 @@ struct Fetch {
 }
 
 impl Fetcher {
+    fn new(endpoints: Endpoints) -> Self {
+        Self { endpoints, fetches: BTreeMap::new(), unsubscribes: Vec::new(), last_id: 0 }
+    }
+
     fn begin(
         &mut self,
         now: Instant,
@@ -93,11 +96,6 @@ impl Fetcher {
     fn forget(&mut self, id: SubscriptionId) {
         self.unsubscribes.extend(self.fetches.remove(&id).and_then(|fetch| Some((fetch.conn?, id))));
     }
-
-    fn lose(&mut self, conn: ConnId) {
-        self.links.retain(|_, link| link.conn() != conn);
-        self.fetches.values_mut().for_each(|fetch| fetch.is_over |= fetch.conn == Some(conn));
-    }
 }
 
 impl Fetch {
@@ -116,53 +114,37 @@ impl Fetch {
 }
 
 impl Endpoint for Fetcher {
-    fn on_frame(&mut self, _: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        self.links.values_mut().filter(|link| link.conn() == conn).for_each(Link::heard);
-        match codec::decode(body) {
-            Ok(NodeFrame::Push(id, push)) => {
-                if let Some(fetch) = self.fetches.get_mut(&id).filter(|fetch| !fetch.is_over) {
-                    fetch.on_push(push);
-                }
-            }
-            Ok(NodeFrame::Pong | NodeFrame::Reading) => {}
-            _ => {
-                net.close(conn);
-                self.lose(conn);
-            }
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        if let Some(NodeFrame::Push(id, push)) = self.endpoints.receive(now.instant, conn, body, net)
+            && let Some(fetch) = self.fetches.get_mut(&id).filter(|fetch| !fetch.is_over)
+        {
+            fetch.on_push(push);
         }
     }
 
-    fn on_closed(&mut self, _: Now, conn: ConnId, _: &mut dyn Network) {
-        self.lose(conn);
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.endpoints.on_closed(now, conn, net);
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
         for (conn, id) in self.unsubscribes.drain(..) {
             net.send(conn, &ClientFrame::Unsubscribe(id));
+            self.endpoints.release(now, conn);
         }
         let mut due = Instant::NEVER;
         for fetch in self.fetches.values_mut().filter(|fetch| !fetch.is_over) {
-            if fetch.conn.is_none() {
-                let link =
-                    self.links.entry(fetch.holder.clone()).or_insert_with_key(|at| Link::dial(at, net));
-                net.send(link.conn(), &ClientFrame::Subscribe(fetch.subscription.clone()));
-                fetch.conn = Some(link.conn());
-            }
-            fetch.is_over = now >= fetch.deadline;
+            let conn = *fetch.conn.get_or_insert_with(|| {
+                let conn = self.endpoints.acquire(now, &fetch.holder, net);
+                net.send(conn, &ClientFrame::Subscribe(fetch.subscription.clone()));
+                conn
+            });
+            fetch.is_over = now >= fetch.deadline || !self.endpoints.is_open(conn);
             due = due.min(fetch.deadline);
         }
-        let mut silent = Vec::new();
-        for link in self.links.values_mut() {
-            let is_awaited = self.fetches.values().any(|it| !it.is_over && it.conn == Some(link.conn()));
-            match link.watch(now, is_awaited, net) {
-                Ok(wake) => due = due.min(wake),
-                Err(_) => silent.push(link.conn()),
-            }
-        }
-        for conn in silent {
-            net.close(conn);
-            self.lose(conn);
-        }
-        due
+        due.min(self.endpoints.tend_reads(now, net))
     }
 }

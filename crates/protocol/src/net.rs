@@ -58,6 +58,9 @@ impl dyn Network + '_ {
 /// Its runner hands it everything that has arrived, then gives it one [`turn`](Self::turn). Work is
 /// thereby batched by what is waiting: the busier the machine, the more each turn carries.
 pub trait Endpoint {
+    /// Part of a frame has arrived. On a slow link that may be the only sign of life for seconds.
+    fn on_bytes(&mut self, _now: Now, _conn: ConnId) {}
+
     /// The body of a frame has arrived, and matched its checksum.
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network);
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use tidelog_protocol::timing::HEARTBEAT;
 use tidelog_protocol::{Address, frame};
 use tidelog_security::{Credentials, node_name};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -18,7 +19,7 @@ pub(super) static ORDINARY: Semaphore = Semaphore::const_new(16);
 pub(super) static URGENT: Semaphore = Semaphore::const_new(16);
 /// A dial that has waited this long for its turn fails, and is tried again like any other. A handshake
 /// that has taken this long is waiting for its node, and lets the next begin.
-const TURN: Duration = Duration::from_millis(150);
+const TURN: Duration = HEARTBEAT;
 
 /// A connection that is ready for a greeting.
 pub(super) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}

@@ -124,6 +124,9 @@ impl Sockets {
             let machine = &mut shared.lock().machine;
             let mut delivery = Delivery { now: now(), conn, machine, sockets: self };
             inbox.feed(&scratch[..length], &mut delivery).map_err(io::Error::other)?;
+            if inbox.held_bytes() > 0 {
+                delivery.machine.on_bytes(delivery.now, conn);
+            }
             if let Some(socket) = self.open.get_mut(&conn) {
                 socket.inbox = inbox;
             }

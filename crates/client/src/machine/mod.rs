@@ -3,22 +3,15 @@
 //! Each is an [`Endpoint`](tidelog_protocol::net::Endpoint). The async API runs them with a
 //! [`Driver`](crate::Driver), and the simulator runs the very same code over a fake network.
 
-mod backoff;
 mod bootstrap;
-mod calls;
-mod directory;
 mod endpoints;
-mod latecomers;
-mod link;
 mod member;
 mod pool;
 mod read;
+mod timing;
 
-pub use backoff::Backoff;
 pub use bootstrap::bootstrap_for;
-pub use calls::Answer;
-pub use endpoints::Endpoints;
-pub use link::{Link, Silent};
+pub use endpoints::{Answer, Endpoints, Score};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Reader, ReaderOptions, Records, Start, Waiting};

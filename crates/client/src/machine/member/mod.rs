@@ -15,7 +15,7 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Offset, RangeMap, St
 pub use options::{GroupEvent, GroupOptions};
 use session::Session;
 
-use super::read::{Opening, dispatch};
+use super::read::Opening;
 use super::{Endpoints, Waiting};
 use crate::Error;
 
@@ -156,21 +156,25 @@ impl Member {
             Some(session) => session.turn(now, &mut self.endpoints, net)?,
             None => self.opening.due(),
         };
-        Ok(due.min(self.endpoints.tend(now, false, net)))
+        Ok(due.min(self.endpoints.tend_reads(now, net)))
     }
 }
 
 impl Endpoint for Member {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let walk = self.session.as_mut().map(|session| &mut session.walk);
-        dispatch(now, conn, body, &mut self.endpoints, walk, net);
+        if let (Some(frame), Some(session)) =
+            (self.endpoints.receive(now.instant, conn, body, net), &mut self.session)
+        {
+            session.walk.on_frame(now.instant, conn, frame, &mut self.endpoints, net);
+        }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.endpoints.on_closed(now, conn, net);
-        if let Some(session) = &mut self.session {
-            session.walk.on_closed(now.instant, conn);
-        }
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {

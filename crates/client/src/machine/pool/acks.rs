@@ -33,6 +33,7 @@ impl<T> Pool<T> {
         let (slot, owner, superseded) = (session.tag, queue.owner, queue.superseded);
         match status {
             AckStatus::Committed { first_seq, next_seq, first_offset, skipped, is_overloaded, .. } => {
+                self.endpoints.on_saved(now, conn, is_overloaded);
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 queue.decide(now, next_seq, &placement, &mut self.buffer);
@@ -48,19 +49,15 @@ impl<T> Pool<T> {
                 }
             }
             AckStatus::Pending => queue.on_pending(now),
-            AckStatus::Referral(address) if self.endpoints.may_roam() => {
-                let before = self.bypasses.conn(session.partition);
-                self.bypasses.on_referral(now, (session.partition, conn), &address, net);
-                // Back at the entry node it waits as usual, or a partition that nobody reaches would go round for ever.
-                if self.bypasses.conn(session.partition).is_some_and(|way| Some(way) != before) {
+            AckStatus::Referral(address) => {
+                if self.endpoints.on_referral(now, conn, session.partition, &address, net) {
                     queue.probe();
                     self.send_at = now;
                 }
             }
-            AckStatus::Referral(_) => {}
             AckStatus::Gap { expected_seq } => {
                 queue.rewind(expected_seq);
-                self.bypasses.on_leader_found(now, session.partition, conn);
+                self.endpoints.on_leader_found(now, conn, session.partition);
                 self.send_at = now;
             }
             AckStatus::Sealed { next_seq, routes } => {

@@ -9,7 +9,6 @@
 
 mod acks;
 mod breakers;
-mod bypasses;
 mod flow;
 mod pending;
 mod producer;
@@ -25,11 +24,10 @@ use std::time::Duration;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{HashFunction, Instant, Now, codec};
+use tidelog_protocol::{HashFunction, Instant, Now};
 
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
-use bypasses::Bypasses;
 use flow::Flow;
 use pending::Buffer;
 use producer::Standing;
@@ -73,12 +71,9 @@ pub struct Full<T>(pub T);
 #[derive(Debug)]
 pub struct Pool<T = u64> {
     endpoints: Endpoints,
-    /// The entry node connection that batches were last sent on.
-    sent_on: Option<ConnId>,
     linger: Duration,
     /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the entry node.
     send_at: Instant,
-    bypasses: Bypasses,
     producers: Producers<T>,
     queues: Queues<T>,
     buffer: Buffer<T>,
@@ -96,10 +91,8 @@ impl<T> Pool<T> {
     pub fn new(endpoints: Endpoints, options: PoolOptions) -> Self {
         Self {
             endpoints,
-            sent_on: None,
             linger: options.linger,
             send_at: Instant(0),
-            bypasses: Bypasses::default(),
             producers: Producers::new(),
             queues: Queues::new(),
             buffer: Buffer::new(options.buffer_bytes),
@@ -251,24 +244,20 @@ impl<T> Pool<T> {
 }
 
 impl<T> Endpoint for Pool<T> {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let Ok(frame) = codec::decode(body) else { return self.on_closed(now, conn, net) };
-        if let NodeFrame::Denied(why) = &frame {
-            self.on_denied(why);
-        }
-        if self.bypasses.heard(conn) {
-            self.queues.probe_all();
-        }
-        if let Some(NodeFrame::Ack(ack)) = self.endpoints.receive(now.instant, conn, frame, net) {
-            self.on_ack(now.instant, conn, ack, net);
+        match self.endpoints.receive(now.instant, conn, body, net) {
+            Some(NodeFrame::Ack(ack)) => self.on_ack(now.instant, conn, ack, net),
+            Some(NodeFrame::Denied(why)) => self.on_denied(&why),
+            _ => {}
         }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.endpoints.on_closed(now, conn, net);
-        if self.bypasses.on_closed(conn) {
-            self.queues.probe_all();
-        }
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
@@ -287,13 +276,9 @@ impl<T> Endpoint for Pool<T> {
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && self.queues.flowing_bytes() == 0;
         let is_waiting = !self.queues.is_empty() && !only_lingers;
-        let (bypasses_due, has_lost_one) = self.bypasses.tend(now, is_waiting, net);
-        if has_lost_one {
-            self.queues.probe_all();
-        }
-        let mut wake = self.endpoints.tend(now, is_waiting, net).min(bypasses_due);
-        if let Some(conn) = self.endpoints.proven_conn() {
-            if self.sent_on.replace(conn) != Some(conn) {
+        let mut wake = self.endpoints.tend(now, is_waiting, net);
+        if let Some(conn) = self.endpoints.entry_conn() {
+            if self.endpoints.take_changed() {
                 self.queues.probe_all();
                 self.send_at = now;
             }

@@ -20,7 +20,7 @@ use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, marks};
 
 use super::ProducerHandle;
 use super::pending::{Buffer, Pending};
-use crate::machine::Backoff;
+use crate::machine::timing::Backoff;
 use crate::{Outcome, Reason};
 
 /// A queue's place in its pool. It travels as `Session::tag`, so an ack finds its queue without a search.

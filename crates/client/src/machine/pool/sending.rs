@@ -33,19 +33,14 @@ impl Frame {
 
 impl<T> Pool<T> {
     /// Sends what is ready, unless the pool is lingering, and says when to try again.
-    pub(super) fn send_when_due(
-        &mut self,
-        now: Instant,
-        endpoints: ConnId,
-        net: &mut dyn Network,
-    ) -> Instant {
+    pub(super) fn send_when_due(&mut self, now: Instant, entry: ConnId, net: &mut dyn Network) -> Instant {
         if !self.queues.any_ready() {
             return Instant::NEVER;
         }
         if now < self.send_at {
             return self.send_at;
         }
-        if !self.send_ready(now, endpoints, net) {
+        if !self.send_ready(now, entry, net) {
             return now + POLL;
         }
         // Any that are left wait for the window, which opens only with an ack or a timeout.
@@ -56,14 +51,14 @@ impl<T> Pool<T> {
     }
 
     /// Says whether the connections had room for all that could be sent.
-    fn send_ready(&mut self, now: Instant, endpoints: ConnId, net: &mut dyn Network) -> bool {
+    fn send_ready(&mut self, now: Instant, entry: ConnId, net: &mut dyn Network) -> bool {
         let mut frames = FastMap::<ConnId, Frame>::default();
         let mut scratch = BytesMut::new();
-        let mut has_room = net.backlog(endpoints) < MAX_BACKLOG_BYTES;
+        let mut has_room = net.backlog(entry) < MAX_BACKLOG_BYTES;
         while has_room && let Some(slot) = self.queues.next_ready(self.flow.window_bytes()) {
             let batch = self.next_batch(now, slot, &mut scratch);
             let partition = batch.session.partition;
-            let conn = self.bypasses.conn(partition).unwrap_or(endpoints);
+            let conn = self.endpoints.detour(partition).unwrap_or(entry);
             let frame = frames.entry(conn).or_default();
             frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
             frame.batches.push(batch);
@@ -107,8 +102,7 @@ impl<T> Pool<T> {
                 self.stats.timeouts += 1;
             }
             self.send_at = now;
-            self.bypasses.complain(now, queue.partition, queue.stalled_since());
-            self.endpoints.complain(now, queue.stalled_since(), net);
+            self.endpoints.on_stall(now, queue.partition, queue.stalled_since(), net);
             self.queues.open_breaker(slot);
             self.queues.schedule(slot);
         }

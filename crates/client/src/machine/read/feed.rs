@@ -8,33 +8,25 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::SubscriptionId;
-use tidelog_protocol::{Instant, Member, NodeId, Offset, Page, Random, marks};
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, RECENT};
+use tidelog_protocol::wire::{ClientFrame, SubscriptionId};
+use tidelog_protocol::{Instant, Member, NodeId, Offset, Page, marks};
 
 use super::Records;
-use super::holders::Holders;
 use super::position::{Known, Leg};
-use crate::machine::Backoff;
+use super::subscriptions::Subscriptions;
+use crate::machine::timing::{Backoff, SLOW_AFTER};
+use crate::machine::{Endpoints, Score};
 
-/// A holder that takes this long over a page of history is not asked for the next partition.
-const SLOW: Duration = Duration::from_millis(200);
-/// One that takes this long is left, if another is trusted.
-const TOO_SLOW: Duration = Duration::from_millis(400);
-/// When all of them are slow the cluster is busy, and hopping about would only add to its work.
-const TOO_SLOW_EVEN_IF_ALL_ARE: Duration = Duration::from_secs(3);
-/// A subscription to a quiet tail that has stood for this long is taken to be working.
-const SETTLED_AFTER: Duration = Duration::from_millis(1500);
-/// Stops two replicas that each think the other leads from passing the reader back and forth.
-const BETWEEN_HINTS: Duration = Duration::from_millis(500);
-/// A paused node takes long to rule out, so the trusted holders get this many rounds to themselves.
-const ROUNDS_OF_TRUSTED_ONLY: u8 = 5;
+/// A paused node takes long to rule out, so the good holders get this many rounds to themselves.
+const ROUNDS_OF_GOOD_ONLY: u8 = 5;
 
 /// What a feed needs from the rest of the reader to take its turn.
 pub(super) struct Supplies<'a> {
     pub now: Instant,
-    pub holders: &'a mut Holders,
-    pub random: &'a mut Random,
+    pub endpoints: &'a mut Endpoints,
+    pub subscriptions: &'a mut Subscriptions,
     pub net: &'a mut dyn Network,
     /// The bytes that one feed may have buffered or on their way.
     pub window: usize,
@@ -73,11 +65,19 @@ enum Source {
 #[derive(Debug)]
 struct Subscribed {
     id: SubscriptionId,
-    node: NodeId,
+    holder: Member,
+    conn: ConnId,
     /// What the holder may still send. It is negative after an overdraft.
     credit: i64,
     /// Since when the holder has had credit and sent nothing.
     quiet_since: Instant,
+}
+
+impl Subscribed {
+    /// When the holder will have been quiet for `patience` longer than the network explains.
+    fn late_at(&self, now: Instant, patience: Duration, endpoints: &Endpoints) -> Instant {
+        self.quiet_since.max(endpoints.congested_at(self.conn)) + patience + endpoints.slack(now, self.conn)
+    }
 }
 
 impl Feed {
@@ -135,14 +135,15 @@ impl Feed {
         now: Instant,
         page: Page,
         known: &Known,
-        holders: &mut Holders,
+        endpoints: &mut Endpoints,
     ) -> Result<(), Malformed> {
         let Source::Subscribed(subscribed) = &mut self.source else { return Ok(()) };
         if page.from > self.fetched_to {
             return Err(Malformed);
         }
-        if known.is_sealed() && now - subscribed.quiet_since > SLOW {
-            holders.distrust(now, subscribed.node);
+        // It is not asked for the next partition.
+        if known.is_sealed() && now > subscribed.late_at(now, SLOW_AFTER, endpoints) {
+            endpoints.suspect(now, &subscribed.holder.address);
         }
         let (records, next) = (Records::check(self.leg.partition, self.leg.range, page)?, self.fetched_to);
         subscribed.credit -= records.bytes() as i64;
@@ -171,9 +172,9 @@ impl Feed {
     }
 
     /// Ends its subscription, if it has one. It makes another when there is room.
-    pub fn pause(&mut self, holders: &mut Holders) {
+    pub fn pause(&mut self, subscriptions: &mut Subscriptions) {
         if let Source::Subscribed(subscribed) = &self.source {
-            holders.cancel(subscribed.id);
+            subscriptions.cancel(subscribed.id);
             self.source = Source::Wanted { from: Instant(0) };
             self.tried.clear();
         }
@@ -182,7 +183,7 @@ impl Feed {
     /// Subscribes, grants credit and changes holders as is due, and says when it next needs to.
     pub fn tend(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
         if let Source::Subscribed(Subscribed { id, .. }) = self.source
-            && supplies.holders.leg_of(id).is_none()
+            && supplies.subscriptions.leg_of(id).is_none()
         {
             self.fail(supplies.now);
         }
@@ -208,7 +209,7 @@ impl Feed {
             return self.tend(known, supplies);
         }
         marks::reached("reader ran out of holders");
-        let from = supplies.now + self.rounds.next(supplies.random);
+        let from = supplies.now + self.rounds.next(supplies.endpoints.random());
         self.tried.clear();
         self.failing_since.get_or_insert(supplies.now);
         (self.source, self.needs_lookup) = (Source::Wanted { from }, true);
@@ -217,20 +218,27 @@ impl Feed {
 
     /// A tail comes soonest from the leader, which is listed first. History is spread over the holders.
     fn choose<'k>(&self, known: &'k Known, supplies: &mut Supplies) -> Option<&'k Member> {
-        let trusted = |holder: &Member| supplies.holders.trusts(supplies.now, holder.id);
-        let is_picky = self.rounds.failures() < ROUNDS_OF_TRUSTED_ONLY && known.holders.iter().any(trusted);
+        let Supplies { now, endpoints, .. } = supplies;
+        let best = known.holders.iter().map(|holder| endpoints.score(*now, &holder.address)).min()?;
+        let is_picky = self.rounds.failures() < ROUNDS_OF_GOOD_ONLY && best == Score::Good;
         let untried = known.holders.iter().filter(|holder| !self.tried.contains(&holder.id));
-        untried.filter(|holder| !is_picky || trusted(holder)).min_by_key(|holder| {
-            let is_quarantined = supplies.holders.quarantines(supplies.now, holder.id);
-            let spread = || (!supplies.holders.is_connected(holder.id), supplies.random.random::<u32>());
-            (is_quarantined, !trusted(holder), known.is_sealed().then(spread))
-        })
+        let ranked = untried.map(|holder| {
+            let score = endpoints.score(*now, &holder.address);
+            let spread =
+                || (endpoints.read_conn(&holder.address).is_none(), endpoints.random().random::<u32>());
+            ((score, known.is_sealed().then(spread)), holder)
+        });
+        let ((score, _), holder) = ranked.min_by_key(|(rank, _)| *rank)?;
+        (!is_picky || score == Score::Good).then_some(holder)
     }
 
     fn subscribe(&mut self, holder: &Member, supplies: &mut Supplies) {
-        let credit = supplies.window.saturating_sub(self.buffered_bytes) as u32;
-        let id = supplies.holders.subscribe(holder, self.leg, self.fetched_to, credit, supplies.net);
-        let subscribed = Subscribed { id, node: holder.id, credit: credit.into(), quiet_since: supplies.now };
+        let Supplies { now, endpoints, subscriptions, net, window, .. } = supplies;
+        let credit = window.saturating_sub(self.buffered_bytes) as u32;
+        let conn = endpoints.acquire(*now, &holder.address, *net);
+        let id = subscriptions.open(conn, self.leg, self.fetched_to, credit, *net);
+        let subscribed =
+            Subscribed { id, holder: holder.clone(), conn, credit: credit.into(), quiet_since: *now };
         (self.source, self.hint) = (Source::Subscribed(subscribed), None);
         self.tried.push(holder.id);
     }
@@ -239,7 +247,7 @@ impl Feed {
         if let Some(more) = self.credit_due(supplies.window)
             && let Source::Subscribed(subscribed) = &mut self.source
         {
-            supplies.holders.grant(subscribed.node, subscribed.id, more, supplies.net);
+            supplies.net.send(subscribed.conn, &ClientFrame::Credit(subscribed.id, more));
             if subscribed.credit <= 0 {
                 subscribed.quiet_since = supplies.now;
             }
@@ -249,36 +257,38 @@ impl Feed {
 
     /// A sealed partition always has more to send, so a holder that has credit and is quiet is slow.
     fn watch_history(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
-        let Source::Subscribed(Subscribed { id, node, credit: 1.., quiet_since }) = self.source else {
+        let Supplies { now, endpoints, subscriptions, .. } = supplies;
+        let Source::Subscribed(subscribed @ Subscribed { credit: 1.., .. }) = &self.source else {
             return Instant::NEVER;
         };
-        let mut others = known.holders.iter().filter(|holder| holder.id != node);
-        let has_better = others.any(|holder| supplies.holders.trusts(supplies.now, holder.id));
-        let patience = if has_better {
-            TOO_SLOW
-        } else {
-            TOO_SLOW_EVEN_IF_ALL_ARE * (1 + u32::from(self.rounds.failures()))
-        };
-        let give_up_at = if self.ready { quiet_since + patience } else { Instant::NEVER };
-        if give_up_at > supplies.now {
+        let mut others = known.holders.iter().filter(|holder| holder.id != subscribed.holder.id);
+        let has_better = others.any(|holder| endpoints.score(*now, &holder.address) == Score::Good);
+        // When all of them are slow the cluster is busy, and hopping about would only add to its work.
+        let patience =
+            if has_better { SLOW_AFTER * 2 } else { RECENT * (1 + u32::from(self.rounds.failures())) };
+        let give_up_at =
+            if self.ready { subscribed.late_at(*now, patience, endpoints) } else { Instant::NEVER };
+        if give_up_at > *now {
             return give_up_at;
         }
         marks::reached("reader left a slow holder");
-        supplies.holders.cancel(id);
-        supplies.holders.distrust(supplies.now, node);
+        subscriptions.cancel(subscribed.id);
+        endpoints.suspect(*now, &subscribed.holder.address);
         self.tend(known, supplies)
     }
 
     /// A tail may be quiet for ever, so only pings can show that its holder is gone.
     fn watch_tail(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
-        let Source::Subscribed(Subscribed { node, quiet_since, .. }) = self.source else {
+        let Source::Subscribed(Subscribed { holder: Member { id: node, .. }, quiet_since, .. }) = self.source
+        else {
             return Instant::NEVER;
         };
-        if quiet_since + SETTLED_AFTER <= supplies.now {
+        // A subscription that has stood for as long as a dial may take is working.
+        if quiet_since + CONNECT_TIMEOUT <= supplies.now {
             self.recover();
         }
         let settles_at =
-            if self.failing_since.is_some() { quiet_since + SETTLED_AFTER } else { Instant::NEVER };
+            if self.failing_since.is_some() { quiet_since + CONNECT_TIMEOUT } else { Instant::NEVER };
         settles_at.min(self.heed_hint(node, known, supplies))
     }
 
@@ -289,12 +299,14 @@ impl Feed {
         if self.heed_hints_from > now {
             return self.heed_hints_from;
         }
-        if !supplies.holders.trusts(now, leader.id) || !supplies.holders.probe(leader, supplies.net) {
-            return now + BETWEEN_HINTS;
+        let is_good = supplies.endpoints.score(now, &leader.address) == Score::Good;
+        if !is_good || !supplies.endpoints.probe(now, &leader.address, supplies.net) {
+            return now + BACKOFF;
         }
         marks::reached("reader moved to the leader");
-        self.heed_hints_from = now + BETWEEN_HINTS;
-        self.pause(supplies.holders);
+        // Two replicas may each think that the other leads, and pass the reader back and forth.
+        self.heed_hints_from = now + BACKOFF;
+        self.pause(supplies.subscriptions);
         self.subscribe(leader, supplies);
         Instant::NEVER
     }

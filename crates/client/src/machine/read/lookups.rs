@@ -1,7 +1,6 @@
 //! Questions about lineage that are waiting for their answers.
 
-use std::time::Duration;
-
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{CallId, Request};
 use tidelog_protocol::{HashRange, Instant, PartitionId};
 
@@ -9,8 +8,6 @@ use super::position::Position;
 use crate::machine::{Answer, Endpoints};
 
 const MAX_OPEN: usize = 4;
-/// A node whose map is behind cannot list what is missing, and is not to be asked in a tight loop.
-const BETWEEN_LOOKS_AHEAD: Duration = Duration::from_millis(50);
 /// With this many partitions known, the reader does without looking further ahead.
 const MAX_KNOWN: usize = 16_384;
 
@@ -50,7 +47,8 @@ impl Lookups {
         if self.look_ahead_from > now {
             return self.look_ahead_from;
         }
-        self.look_ahead_from = now + BETWEEN_LOOKS_AHEAD;
+        // A node whose map is behind cannot list what is missing, and is not to be asked in a tight loop.
+        self.look_ahead_from = now + RETRY;
         let after = PartitionId(first.0.saturating_sub(1));
         self.open.push((endpoints.call(Request::Lineage { from: position.checkpoint(range), after }), None));
         Instant::NEVER

@@ -2,18 +2,18 @@
 //!
 //! - [`opening`] finds the stream and the bounds of the read.
 //! - [`position`] knows where each hash is in the lineage, and so what may be delivered.
-//! - [`feed`] gets one partition's pages, over the connections in [`holders`].
+//! - [`feed`] gets one partition's pages, through [`subscriptions`].
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
 mod feed;
-mod holders;
 mod lookups;
 mod opening;
 mod options;
 mod position;
 mod records;
+mod subscriptions;
 mod walk;
 
 use std::task::Poll;
@@ -24,7 +24,7 @@ use tidelog_protocol::{Checkpoint, Instant, Now, Stream};
 pub(crate) use opening::{Bounds, Opening};
 pub use options::{ReaderOptions, Start, Waiting};
 pub use records::Records;
-pub(crate) use walk::{Walk, dispatch};
+pub(crate) use walk::Walk;
 
 use super::Endpoints;
 use crate::Error;
@@ -105,20 +105,25 @@ impl Reader {
             Some((_, walk)) => walk.turn(now, &mut self.endpoints, net)?,
             None => self.opening.due(),
         };
-        Ok(due.min(self.endpoints.tend(now, false, net)))
+        Ok(due.min(self.endpoints.tend_reads(now, net)))
     }
 }
 
 impl Endpoint for Reader {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        dispatch(now, conn, body, &mut self.endpoints, self.open.as_mut().map(|(_, walk)| walk), net);
+        if let (Some(frame), Some((_, walk))) =
+            (self.endpoints.receive(now.instant, conn, body, net), &mut self.open)
+        {
+            walk.on_frame(now.instant, conn, frame, &mut self.endpoints, net);
+        }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.endpoints.on_closed(now, conn, net);
-        if let Some((_, walk)) = &mut self.open {
-            walk.on_closed(now.instant, conn);
-        }
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {

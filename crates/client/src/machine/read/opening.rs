@@ -1,8 +1,8 @@
 //! What has to be known before reading begins: which stream a name means, and where it starts and ends.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
@@ -11,8 +11,6 @@ use crate::Error;
 use crate::machine::{Answer, Endpoints};
 
 const MAX_OPEN_CALLS: usize = 64;
-/// Gives a node whose map is behind some time to catch up.
-const BEFORE_RESOLVING_AGAIN: Duration = Duration::from_millis(100);
 
 /// The bounds of a read.
 #[derive(Clone, Debug)]
@@ -126,7 +124,8 @@ impl Opening {
             }
             (Question::EndOf(_), Err(Refusal::NotFound(_)), _) => {
                 self.asked.clear();
-                self.resolve_at = now + BEFORE_RESOLVING_AGAIN;
+                // The node's map is behind.
+                self.resolve_at = now + RETRY * 2;
             }
             (_, Err(refusal), _) => return Err(refusal.into()),
             _ => return Err(Error::Protocol),

@@ -6,15 +6,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_protocol::codec::{self, Malformed};
+use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
 use super::feed::{Feed, Supplies};
-use super::holders::Holders;
 use super::lookups::Lookups;
 use super::position::{Leg, Position};
+use super::subscriptions::Subscriptions;
 use super::{Records, Waiting};
 use crate::Error;
 use crate::machine::Endpoints;
@@ -38,7 +38,7 @@ pub(crate) struct Walk {
     ready_feeds: usize,
     /// Ready feeds that have news. They take turns, so that a busy one starves no other.
     queue: VecDeque<Leg>,
-    holders: Holders,
+    subscriptions: Subscriptions,
     lookups: Lookups,
     unlisted: Option<PartitionId>,
     buffer_bytes: usize,
@@ -56,7 +56,7 @@ impl Walk {
             feeds: BTreeMap::new(),
             ready_feeds: 0,
             queue: VecDeque::new(),
-            holders: Holders::default(),
+            subscriptions: Subscriptions::default(),
             lookups: Lookups::default(),
             unlisted: None,
             buffer_bytes,
@@ -142,32 +142,25 @@ impl Walk {
         }
     }
 
-    /// Takes in a frame that the entry node connection had no use for.
-    pub fn on_frame(&mut self, now: Instant, conn: ConnId, frame: NodeFrame, net: &mut dyn Network) {
-        if self.holders.heard(conn) {
-            self.sweep_at = AT_ONCE;
-        }
+    /// Takes in a frame that `endpoints` had no use for.
+    pub fn on_frame(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        frame: NodeFrame,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) {
         let is_sound = match frame {
-            NodeFrame::Push(id, push) => self.on_push(now, id, push).is_ok(),
-            NodeFrame::Pong | NodeFrame::Reading => true,
-            NodeFrame::Slow => {
-                self.holders.on_slow(now, conn);
-                true
-            }
+            NodeFrame::Push(id, push) => self.on_push(now, id, push, endpoints).is_ok(),
             _ => false,
         };
         if !is_sound {
-            net.close(conn);
-            self.on_closed(now, conn);
+            endpoints.fail(now, conn, "sends what a reader cannot use", net);
         }
     }
 
-    pub fn on_closed(&mut self, now: Instant, conn: ConnId) {
-        self.holders.lose(now, conn);
-        (self.must_replan, self.sweep_at) = (true, AT_ONCE);
-    }
-
-    /// Does what is due, and says when something next is. The entry node is to be tended afterwards.
+    /// Does what is due, and says when something next is. The endpoints are to be tended afterwards.
     pub fn turn(
         &mut self,
         now: Instant,
@@ -183,23 +176,29 @@ impl Walk {
             }
             self.must_replan = true;
         }
+        if endpoints.take_changed() {
+            self.must_replan |= self.subscriptions.forget_lost(endpoints);
+            self.sweep_at = AT_ONCE;
+        }
         if self.must_replan {
             self.replan();
         }
         if self.sweep_at <= now {
             self.sweep_at = self.sweep(now, endpoints, net);
         }
-        let (wake, silent) = self.holders.tend(now, net);
-        if silent.is_empty() {
-            return Ok(wake.min(self.sweep_at));
-        }
-        silent.into_iter().for_each(|conn| self.on_closed(now, conn));
-        self.turn(now, endpoints, net)
+        self.subscriptions.flush(now, endpoints, net);
+        Ok(self.sweep_at)
     }
 
-    fn on_push(&mut self, now: Instant, id: SubscriptionId, push: Push) -> Result<(), Malformed> {
+    fn on_push(
+        &mut self,
+        now: Instant,
+        id: SubscriptionId,
+        push: Push,
+        endpoints: &mut Endpoints,
+    ) -> Result<(), Malformed> {
         let is_full = self.is_full();
-        let Some(leg) = self.holders.leg_of(id) else { return Ok(()) };
+        let Some(leg) = self.subscriptions.leg_of(id) else { return Ok(()) };
         let (Some(feed), Some(known)) = (self.feeds.get_mut(&leg), self.position.known(leg.partition)) else {
             return Ok(());
         };
@@ -207,11 +206,11 @@ impl Walk {
             // Each subscription may overdraw by a record, and there may be thousands of both.
             Push::Page(_) if is_full => {
                 marks::reached("reader dropped a page for lack of room");
-                feed.pause(&mut self.holders);
+                feed.pause(&mut self.subscriptions);
             }
             Push::Page(page) => {
                 let before = feed.buffered_bytes();
-                feed.on_page(now, page, known, &mut self.holders)?;
+                feed.on_page(now, page, known, endpoints)?;
                 self.buffered_bytes += feed.buffered_bytes() - before;
             }
             Push::Leader(leader) => {
@@ -219,13 +218,13 @@ impl Walk {
                 self.sweep_at = AT_ONCE;
             }
             Push::Finished(succession) => {
-                self.holders.forget(id);
+                self.subscriptions.forget(id);
                 feed.on_finished();
                 self.position.on_succession(leg.partition, succession);
                 self.must_replan = true;
             }
             Push::Elsewhere => {
-                self.holders.forget(id);
+                self.subscriptions.forget(id);
                 self.must_replan = true;
             }
         }
@@ -268,9 +267,11 @@ impl Walk {
         let (ready_window, ahead_window) = (self.window_bytes(true), self.window_bytes(false));
         for (leg, feed) in &mut self.feeds {
             let Some(known) = self.position.known(leg.partition) else { continue };
-            let (holders, random) = (&mut self.holders, endpoints.random());
+            let subscriptions = &mut self.subscriptions;
             let window = if feed.ready { ready_window } else { ahead_window };
-            wake = wake.min(feed.tend(known, &mut Supplies { now, holders, random, net, window, has_room }));
+            wake = wake.min(
+                feed.tend(known, &mut Supplies { now, endpoints, subscriptions, net, window, has_room }),
+            );
             if feed.ready && feed.needs_lookup && self.lookups.place(leg.range, &self.position, endpoints) {
                 feed.needs_lookup = false;
                 // The entry node's own map may be what is out of date.
@@ -296,7 +297,7 @@ impl Walk {
 
     fn drop_feeds(&mut self, unwanted: impl Fn(Leg, &Position) -> bool) {
         for (_, mut feed) in self.feeds.extract_if(.., |leg, _| unwanted(*leg, &self.position)) {
-            feed.pause(&mut self.holders);
+            feed.pause(&mut self.subscriptions);
             self.buffered_bytes -= feed.buffered_bytes();
         }
     }
@@ -322,20 +323,5 @@ fn enqueue(queue: &mut VecDeque<Leg>, leg: Leg, feed: &mut Feed) {
     if feed.ready && feed.has_news() && !feed.queued {
         feed.queued = true;
         queue.push_back(leg);
-    }
-}
-
-/// Hands a frame to whichever of `endpoints` and `walk` it is for.
-pub(crate) fn dispatch(
-    now: Now,
-    conn: ConnId,
-    body: &[u8],
-    endpoints: &mut Endpoints,
-    walk: Option<&mut Walk>,
-    net: &mut dyn Network,
-) {
-    let frame = codec::decode(body).unwrap_or_else(|_| NodeFrame::Goodbye("bytes that make no sense".into()));
-    if let (Some(frame), Some(walk)) = (endpoints.receive(now.instant, conn, frame, net), walk) {
-        walk.on_frame(now.instant, conn, frame, net);
     }
 }

@@ -1,27 +1,31 @@
 //! Questions that are asked again until they are answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::{ACK_TIMEOUT, RETRY};
 use tidelog_protocol::wire::{CallId, ClientFrame, Refusal, Request, Response};
 use tidelog_protocol::{Instant, Random};
 
-use super::Backoff;
+use crate::machine::timing::Backoff;
 
 /// The time allowed for an answer, on top of the backoff. Relayed calls can be lost.
-const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+const ANSWER_WITHIN: Duration = ACK_TIMEOUT.saturating_add(RETRY);
 /// How many repeats may await answers. Calls pile up in an outage, and would crowd out the election that ends it.
 const MAX_REPEATS: usize = 128;
 
 /// The last word on a call. It is never a refusal that asking again could cure.
 pub type Answer = Result<Response, Refusal>;
 
-/// The calls that have no answer yet.
+/// The calls that have no answer yet, and the answers that have not been taken.
 #[derive(Debug, Default)]
 pub(super) struct Calls {
-    next_id: u64,
+    last_id: u64,
+    /// The connection that they were asked on.
+    conn: Option<ConnId>,
     open: BTreeMap<CallId, OpenCall>,
+    answers: VecDeque<(CallId, Answer)>,
 }
 
 #[derive(Debug)]
@@ -37,7 +41,8 @@ struct OpenCall {
 
 impl Calls {
     pub fn open(&mut self, request: Request) -> CallId {
-        let id = self.fresh_id();
+        self.last_id += 1;
+        let id = CallId(self.last_id);
         let call = OpenCall {
             request,
             due: Instant(0),
@@ -49,18 +54,22 @@ impl Calls {
         id
     }
 
-    pub fn fresh_id(&mut self) -> CallId {
-        self.next_id += 1;
-        CallId(self.next_id)
+    pub fn cancel(&mut self, id: CallId) {
+        self.open.remove(&id);
+        self.take_answer(id);
     }
 
-    /// Whether the call was open.
-    pub fn close(&mut self, id: CallId) -> bool {
-        self.open.remove(&id).is_some()
+    pub fn next_answer(&mut self) -> Option<(CallId, Answer)> {
+        self.answers.pop_front()
     }
 
-    pub fn close_all(&mut self) -> impl Iterator<Item = CallId> {
-        std::mem::take(&mut self.open).into_keys()
+    pub fn take_answer(&mut self, id: CallId) -> Option<Answer> {
+        let at = self.answers.iter().position(|(answered, _)| *answered == id)?;
+        self.answers.remove(at).map(|(_, answer)| answer)
+    }
+
+    pub fn refuse_all(&mut self, refusal: &Refusal) {
+        self.answers.extend(std::mem::take(&mut self.open).into_keys().map(|id| (id, Err(refusal.clone()))));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,18 +89,14 @@ impl Calls {
         self.open.entry(id).and_modify(|call| call.asked_at = Some(now));
     }
 
-    /// The answers to later calls may be queued behind this one. Asking again, here or of another
-    /// node, would only lengthen the queue.
-    pub fn on_answer(&mut self, now: Instant, id: CallId) {
-        for (_, call) in self.open.range_mut(id..).filter(|(_, call)| call.is_awaited) {
+    pub fn on_answer(&mut self, now: Instant, id: CallId, answer: Answer) {
+        // The answers to later calls may be queued behind this one. Asking again, here or of another
+        // node, would only lengthen the queue.
+        for (_, call) in self.open.range_mut(id..).filter(|(_, call)| call.is_awaited && answer.is_ok()) {
             (call.due, call.asked_at) = (call.due.max(now + ANSWER_WITHIN), Some(now));
         }
-    }
-
-    /// There is a new connection, which has been asked nothing.
-    pub fn start_over(&mut self) {
-        for call in self.open.values_mut() {
-            (call.due, call.asked_at, call.is_awaited) = (Instant(0), None, false);
+        if self.open.remove(&id).is_some() {
+            self.answers.push_back((id, answer));
         }
     }
 
@@ -101,7 +106,19 @@ impl Calls {
     }
 
     /// Asks whatever is due, and says when something next is.
-    pub fn ask(&mut self, now: Instant, conn: ConnId, random: &mut Random, net: &mut dyn Network) -> Instant {
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        slack: Duration,
+        random: &mut Random,
+        net: &mut dyn Network,
+    ) -> Instant {
+        if self.conn.replace(conn) != Some(conn) {
+            for call in self.open.values_mut() {
+                (call.due, call.asked_at, call.is_awaited) = (Instant(0), None, false);
+            }
+        }
         let awaited =
             self.open.values().filter(|call| call.askings() > 1 && call.is_awaited && call.due > now);
         let mut room = MAX_REPEATS.saturating_sub(awaited.count());
@@ -115,7 +132,7 @@ impl Calls {
             net.send(conn, &ClientFrame::Call(*id, call.request.clone()));
             call.asked_at.get_or_insert(now);
             call.is_awaited = true;
-            call.due = now + ANSWER_WITHIN + call.backoff.next(random);
+            call.due = now + ANSWER_WITHIN + slack + call.backoff.next(random);
         }
         // Those that found no room get it when an answer comes, or when another is due.
         self.open.values().map(|call| call.due).filter(|due| *due > now).min().unwrap_or(Instant::NEVER)

@@ -1,4 +1,4 @@
-//! The nodes that a client knows of, and which of them to try next.
+//! The nodes that a client knows of, its score for each, and which to try next as its entry node.
 //!
 //! Nodes fail together: a zone loses power, or a rack is cut off. Trying neighbour after neighbour would take
 //! as long as the zone is large. So each try is as unlike the last ones as can be. It is in another zone. If the
@@ -12,7 +12,9 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidelog_protocol::wire::{Contact, Members};
-use tidelog_protocol::{Address, Random};
+use tidelog_protocol::{Address, FastMap, Instant, Random};
+
+use crate::machine::timing::FAILURE_MEMORY;
 
 /// How many nodes are remembered besides the seeds.
 const MAX_CONTACTS: usize = 16;
@@ -20,8 +22,21 @@ const MAX_CONTACTS: usize = 16;
 const CONTACTS_A_LAP: usize = MAX_CONTACTS;
 const LONGEST_LAP: usize = 2 * CONTACTS_A_LAP;
 
+/// What a client thinks of a node, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Score {
+    /// Nothing is known against it.
+    Good,
+    /// It has lately failed or been slow. It may only have been busy.
+    Suspect,
+    /// It says itself that the cluster has found it slow.
+    Quarantined,
+}
+
 #[derive(Debug)]
 pub(super) struct Directory {
+    /// The nodes that are not good, and until when.
+    scores: FastMap<Address, (Score, Instant)>,
     seeds: Arc<[Address]>,
     /// The latest to be named come first.
     contacts: Vec<Contact>,
@@ -52,12 +67,25 @@ impl Directory {
     pub fn new(seeds: Arc<[Address]>) -> Self {
         assert!(!seeds.is_empty(), "a client needs at least one seed");
         Self {
+            scores: FastMap::default(),
             seeds,
             contacts: Vec::new(),
             last_named: 0,
             lap: Vec::new(),
             appointed: None,
             recommended: None,
+        }
+    }
+
+    pub fn score(&self, now: Instant, address: &Address) -> Score {
+        self.scores.get(address).filter(|(_, until)| now < *until).map_or(Score::Good, |(score, _)| *score)
+    }
+
+    pub fn demote(&mut self, now: Instant, address: &Address, score: Score) {
+        self.scores.retain(|_, (_, until)| now < *until);
+        if score >= self.score(now, address) {
+            let memory = if score == Score::Quarantined { FAILURE_MEMORY * 6 } else { FAILURE_MEMORY };
+            self.scores.insert(address.clone(), (score, now + memory));
         }
     }
 
@@ -112,22 +140,25 @@ impl Directory {
     }
 
     /// The node to try now.
-    pub fn next(&mut self, random: &mut Random) -> Address {
+    pub fn next(&mut self, now: Instant, random: &mut Random) -> Address {
         let recommended = self.recommended.take().map(|address| Try::new(address, None));
         let next =
-            self.appointed.take().or(recommended).or_else(|| self.untried(random)).unwrap_or_else(|| {
-                if self.lap.len() >= CONTACTS_A_LAP {
-                    self.begin_lap();
-                }
-                self.untried(random).unwrap_or_else(|| Try { is_cut_off: false, ..self.lap.remove(0) })
-            });
+            self.appointed.take().or(recommended).or_else(|| self.untried(now, random)).unwrap_or_else(
+                || {
+                    if self.lap.len() >= CONTACTS_A_LAP {
+                        self.begin_lap();
+                    }
+                    self.untried(now, random)
+                        .unwrap_or_else(|| Try { is_cut_off: false, ..self.lap.remove(0) })
+                },
+            );
         let address = next.address.clone();
         self.lap.push(next);
         address
     }
 
     /// Seeds come last, or the clients of every node that failed would gather on those few.
-    fn untried(&self, random: &mut Random) -> Option<Try> {
+    fn untried(&self, now: Instant, random: &mut Random) -> Option<Try> {
         let is_new = |address: &Address| self.lap.iter().all(|tried| tried.address != *address);
         let wants_in_reach = !self.is_entry_node_cut_off() && !self.lap.len().is_multiple_of(3);
         let contacts = self
@@ -138,6 +169,7 @@ impl Directory {
         let contact = contacts.min_by_key(|(place, it)| {
             let zone_tried_at = self.lap.iter().rposition(|tried| tried.zone.as_ref() == Some(&it.zone));
             (
+                self.score(now, &it.address),
                 zone_tried_at,
                 *place >= self.last_named,
                 it.is_in_reach != wants_in_reach,
@@ -163,7 +195,7 @@ mod tests {
     fn once_every_node_has_failed_the_one_that_failed_longest_ago_is_next() {
         let seeds: Vec<_> = (0..8).map(|node| Address::from(&*format!("n{node}:1"))).collect();
         let (mut directory, mut random) = (Directory::new(seeds.into()), Random::seed_from_u64(1));
-        let mut lap = || (0..8).map(|_| directory.next(&mut random)).collect::<Vec<_>>();
+        let mut lap = || (0..8).map(|_| directory.next(Instant(0), &mut random)).collect::<Vec<_>>();
         assert_eq!(lap(), lap());
     }
 }

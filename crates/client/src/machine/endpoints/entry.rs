@@ -1,0 +1,193 @@
+//! Keeping a connection to "any node".
+//!
+//! Every node relays every write and call, so a client needs only one, its *entry node*. It moves to another when
+//! the connection closes, when the node falls silent or says that it is slow, and when the node answers but gets
+//! nothing done, as one does that is cut off from the rest. Moving is always safe: calls are asked again, and the
+//! owner is told of the change.
+//!
+//! A node that has not yet spoken is dead or busy, and a client cannot tell which. Hanging up on a busy one wastes
+//! its handshake, so dials are *hedged*: the last few stay open, and whichever node speaks first is the entry node.
+
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::wire::{CallId, ClientFrame, Members, Request};
+use tidelog_protocol::{Instant, Random, marks};
+
+use super::directory::Directory;
+use super::links::{Links, Purpose};
+use super::patience::Patience;
+use crate::machine::timing::{Backoff, FAILURE_MEMORY, PING_TIMEOUT, SLOW_AFTER};
+
+const MAX_HEDGED_DIALS: usize = 3;
+/// This many failures in a row count as every node having failed, however many there are.
+const MAX_LAP: usize = 6;
+/// The question about the cluster's nodes, which the entry node answers again whenever they change.
+pub(super) const MEMBERS_CALL: CallId = CallId(0);
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub conn: Option<ConnId>,
+    pub patience: Patience,
+    /// Counts the connections lost since a node last answered.
+    pub backoff: Backoff,
+    pub discovery: Discovery,
+    pub is_hasty: bool,
+    /// It is left as soon as it has named the other nodes once more.
+    is_leaving: bool,
+    dialled_at: Instant,
+    redial_at: Instant,
+    /// A slow node may be the only one in reach, so it is not left again before this.
+    may_escape_at: Instant,
+}
+
+/// What is done with the cluster's list of its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Discovery {
+    /// It is not asked for.
+    Off,
+    /// The client moves to one at random, or else all clients would sit on the seeds.
+    Spread,
+    /// It is kept for the next failure.
+    Remember,
+}
+
+impl Entry {
+    pub fn new(random: &mut Random) -> Self {
+        let (conn, backoff, is_hasty, is_leaving, dialled_at, redial_at, may_escape_at) = Default::default();
+        let (patience, discovery) = (Patience::new(random), Discovery::Spread);
+        Self {
+            conn,
+            patience,
+            backoff,
+            discovery,
+            is_hasty,
+            is_leaving,
+            dialled_at,
+            redial_at,
+            may_escape_at,
+        }
+    }
+
+    /// When to dial, if there is no entry node.
+    pub fn dial_due(&self) -> Instant {
+        if self.conn.is_none() { self.redial_at } else { Instant::NEVER }
+    }
+
+    pub fn dial(
+        &mut self,
+        now: Instant,
+        directory: &mut Directory,
+        links: &mut Links,
+        random: &mut Random,
+        net: &mut dyn Network,
+    ) {
+        if now - std::mem::replace(&mut self.dialled_at, now) >= FAILURE_MEMORY {
+            directory.begin_lap();
+        }
+        let address = directory.next(now, random);
+        // A recent dial is as good as a new one. In an older one, TCP's own retries have thinned out.
+        let is_stale = |opened_at| now - opened_at >= RECENT;
+        let hedged: Vec<_> = links.with_purpose(Purpose::Entry).collect();
+        let surplus = hedged.len().saturating_sub(MAX_HEDGED_DIALS);
+        let stale = hedged.iter().filter(|link| link.address == address && is_stale(link.opened_at));
+        for conn in hedged[..surplus].iter().chain(stale).map(|link| link.conn).collect::<Vec<_>>() {
+            links.close(conn, net);
+        }
+        let link = links.find_or_dial(now, &address, Purpose::Entry, net);
+        // Until every node has failed, it is likelier that some are down than that the network is slow.
+        let laps = usize::from(self.backoff.failures()) / directory.len().min(MAX_LAP);
+        let is_hasty = self.is_hasty && directory.len() > 1;
+        link.ping_timeout = if is_hasty { SLOW_AFTER } else { PING_TIMEOUT * (2 + laps.min(4) as u32) / 2 };
+        // Where one node has just been lost, others often have.
+        if is_hasty || self.is_leaving || self.backoff.failures() > 0 {
+            link.ping(now, net);
+        }
+        self.move_in(link.conn, net);
+    }
+
+    /// The node at the end of `conn` is the first of those that were dialled to speak.
+    pub fn on_first_words(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        directory: &mut Directory,
+        links: &mut Links,
+        net: &mut dyn Network,
+    ) {
+        let dialled = links.with_purpose(Purpose::Entry).map(|link| link.conn);
+        for other in dialled.filter(|other| *other != conn).collect::<Vec<_>>() {
+            links.close(other, net);
+        }
+        let link = links.get_mut(conn).expect("it has just spoken");
+        link.ping_timeout = link.ping_timeout.max(PING_TIMEOUT);
+        self.patience.excused_at = now;
+        if self.conn != Some(conn) {
+            marks::reached("client went back to a node that it had passed over");
+            directory.return_to(&link.address);
+            self.move_in(conn, net);
+        }
+    }
+
+    /// Takes in the entry node's list of nodes, and says whether to hang up on it.
+    pub fn on_members(&mut self, members: Members, directory: &mut Directory) -> bool {
+        let drawn = members.contacts.iter().find(|contact| contact.is_in_reach).cloned();
+        if !members.is_cut_off {
+            self.patience.quick_moves = 0;
+        }
+        directory.learn(members);
+        if let Some(drawn) = drawn
+            && std::mem::replace(&mut self.discovery, Discovery::Remember) == Discovery::Spread
+            && !directory.is_seed(&drawn.address)
+        {
+            directory.appoint(drawn);
+            return true;
+        }
+        self.is_leaving
+    }
+
+    /// The entry node says that it is slow. This says whether to hang up on it.
+    pub fn on_slow(&mut self, now: Instant, directory: &mut Directory) -> bool {
+        let escapes = now >= self.may_escape_at && directory.len() > 1;
+        if escapes {
+            marks::reached("client left a slow entry node");
+            self.may_escape_at = now + FAILURE_MEMORY / 2;
+            directory.begin_lap();
+        }
+        escapes
+    }
+
+    pub fn on_stall(
+        &mut self,
+        now: Instant,
+        since: Instant,
+        slack: Duration,
+        directory: &Directory,
+        net: &mut dyn Network,
+    ) {
+        let is_cut_off = directory.is_entry_node_cut_off();
+        if !self.is_leaving && directory.len() > 1 && self.patience.runs_out(now, since, slack, is_cut_off) {
+            marks::reached("client left an entry node that got nothing done");
+            // By now it knows which nodes it cannot reach, and those may be the way out.
+            self.is_leaving = true;
+            self.ask_for_members(net);
+        }
+    }
+
+    pub fn on_failure(&mut self, now: Instant, random: &mut Random) {
+        // The time that the attempt itself took counts towards the wait.
+        (self.conn, self.redial_at) = (None, now.max(self.dialled_at + self.backoff.next(random)));
+    }
+
+    fn move_in(&mut self, conn: ConnId, net: &mut dyn Network) {
+        (self.conn, self.is_leaving) = (Some(conn), false);
+        self.ask_for_members(net);
+    }
+
+    fn ask_for_members(&self, net: &mut dyn Network) {
+        if let Some(conn) = self.conn.filter(|_| self.discovery != Discovery::Off) {
+            net.send(conn, &ClientFrame::Call(MEMBERS_CALL, Request::Members));
+        }
+    }
+}

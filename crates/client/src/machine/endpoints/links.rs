@@ -1,0 +1,206 @@
+//! The pool of connections, each watched for silence.
+//!
+//! A paused or cut-off node closes nothing, so only silence gives it away. Any bytes are a sign of life. An idle
+//! connection costs nothing: it is pinged only while somebody waits on it.
+
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT, RETRY};
+use tidelog_protocol::wire::{ClientFrame, Greeting, Role};
+use tidelog_protocol::{Address, Instant};
+
+use crate::machine::timing::{PING_TIMEOUT, SLOW_AFTER};
+
+/// What a connection is for. Each has its own, so that no heartbeat waits behind a megabyte of pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// Calls and writes, or a hedged dial that may yet carry them.
+    Entry,
+    /// Writes that the entry node cannot deliver.
+    Detour,
+    Reads,
+}
+
+/// A connection that has been dialled and greeted.
+#[derive(Debug)]
+pub(super) struct Link {
+    pub conn: ConnId,
+    pub address: Address,
+    pub purpose: Purpose,
+    pub opened_at: Instant,
+    pub has_spoken: bool,
+    /// How many wait on it.
+    pub users: usize,
+    pub close_at: Instant,
+    pub ping_timeout: Duration,
+    /// The last time that it was too narrow for what the node was sending.
+    pub congested_at: Instant,
+    watch: Watch,
+    round_trip: Duration,
+    /// When the frame that is still arriving began to.
+    frame_began_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Watch {
+    Idle,
+    QuietSince(Instant),
+    PingedAt(Instant),
+}
+
+impl Link {
+    pub fn ping(&mut self, now: Instant, net: &mut dyn Network) {
+        net.send(self.conn, &ClientFrame::Ping);
+        self.watch = Watch::PingedAt(now);
+    }
+
+    /// When it will have been silent for too long, or else needs a ping.
+    fn watch(&mut self, now: Instant, slack: Duration, net: &mut dyn Network) -> Instant {
+        match self.watch {
+            _ if self.users == 0 && self.has_spoken => self.watch = Watch::Idle,
+            Watch::Idle if self.users > 0 => self.watch = Watch::QuietSince(now),
+            Watch::QuietSince(since) if now - since >= SLOW_AFTER => self.ping(now, net),
+            _ => {}
+        }
+        match self.watch {
+            Watch::Idle => Instant::NEVER,
+            Watch::QuietSince(since) => since + SLOW_AFTER,
+            Watch::PingedAt(at) => at + self.ping_timeout + self.round_trip + slack,
+        }
+    }
+
+    /// Keeps it open in case its node speaks, and waits for that no longer.
+    pub fn set_aside(&mut self) {
+        self.watch = Watch::Idle;
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    /// Oldest first.
+    open: Vec<Link>,
+    /// Connections share the client's own network, so one that is congested may be starving the others.
+    congested_until: Instant,
+}
+
+impl Links {
+    /// Dials `address`. The connection can be written to at once.
+    pub fn dial(
+        &mut self,
+        now: Instant,
+        address: &Address,
+        purpose: Purpose,
+        net: &mut dyn Network,
+    ) -> &mut Link {
+        // A group's member loses its place without an entry node.
+        let conn = if purpose == Purpose::Entry { net.dial_urgently(address) } else { net.dial(address) };
+        net.send(conn, &Greeting::from(Role::Client));
+        // Most clients never have a second, and a process may have thousands of clients.
+        self.open.reserve_exact(1);
+        self.open.push_mut(Link {
+            conn,
+            address: address.clone(),
+            purpose,
+            opened_at: now,
+            has_spoken: false,
+            users: 0,
+            close_at: Instant::NEVER,
+            ping_timeout: PING_TIMEOUT,
+            congested_at: Instant(0),
+            watch: Watch::Idle,
+            round_trip: Duration::ZERO,
+            frame_began_at: None,
+        })
+    }
+
+    pub fn get(&self, conn: ConnId) -> Option<&Link> {
+        self.open.iter().find(|link| link.conn == conn)
+    }
+
+    pub fn get_mut(&mut self, conn: ConnId) -> Option<&mut Link> {
+        self.open.iter_mut().find(|link| link.conn == conn)
+    }
+
+    /// Oldest first.
+    pub fn with_purpose(&self, purpose: Purpose) -> impl Iterator<Item = &Link> {
+        self.open.iter().filter(move |link| link.purpose == purpose)
+    }
+
+    pub fn find(&self, address: &Address, purpose: Purpose) -> Option<&Link> {
+        self.with_purpose(purpose).find(|link| link.address == *address)
+    }
+
+    pub fn find_or_dial(
+        &mut self,
+        now: Instant,
+        address: &Address,
+        purpose: Purpose,
+        net: &mut dyn Network,
+    ) -> &mut Link {
+        match self.open.iter().position(|link| link.purpose == purpose && link.address == *address) {
+            Some(at) => &mut self.open[at],
+            None => self.dial(now, address, purpose, net),
+        }
+    }
+
+    /// Says which entry connection is waited on, if any, and whether the detours are.
+    pub fn await_writes(&mut self, entry: Option<ConnId>, on_detours: bool) {
+        for link in &mut self.open {
+            match link.purpose {
+                Purpose::Entry => link.users = usize::from(entry == Some(link.conn)),
+                Purpose::Detour => link.users = usize::from(on_detours),
+                Purpose::Reads => {}
+            }
+        }
+    }
+
+    pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) -> Option<Link> {
+        net.close(conn);
+        self.open.extract_if(.., |link| link.conn == conn).next()
+    }
+
+    /// Part of a frame has arrived.
+    pub fn on_bytes(&mut self, now: Instant, conn: ConnId) {
+        let Some(link) = self.get_mut(conn) else { return };
+        link.watch = Watch::Idle;
+        if now - *link.frame_began_at.get_or_insert(now) >= RETRY {
+            link.congested_at = now;
+            self.congested_until = now + RECENT;
+        }
+    }
+
+    /// A frame has arrived. It gives the connection, and whether these are its first words.
+    pub fn on_frame(&mut self, now: Instant, conn: ConnId, is_pong: bool) -> Option<(&Link, bool)> {
+        let link = self.get_mut(conn)?;
+        let is_first = !std::mem::replace(&mut link.has_spoken, true);
+        // The least that is seen, since the rest is time spent in queues. A dial takes two round trips.
+        if is_first {
+            link.round_trip = ACK_TIMEOUT.min((now - link.opened_at) / 2);
+        }
+        if let (Watch::PingedAt(at), true) = (link.watch, is_pong) {
+            link.round_trip = link.round_trip.min(now - at);
+        }
+        (link.watch, link.frame_began_at) = (Watch::Idle, None);
+        Some((link, is_first))
+    }
+
+    pub fn slack(&self, now: Instant, conn: ConnId) -> Duration {
+        self.get(conn).map_or(Duration::ZERO, |link| link.round_trip) + self.congestion_slack(now)
+    }
+
+    /// Pings as is due. It gives when it next needs to, and a connection that is silent or has had its time.
+    pub fn tend(&mut self, now: Instant, net: &mut dyn Network) -> (Instant, Option<ConnId>) {
+        let (slack, mut wake, mut silent) = (self.congestion_slack(now), Instant::NEVER, None);
+        for link in &mut self.open {
+            let due = link.watch(now, slack, net).min(link.close_at);
+            silent = silent.or((due <= now).then_some(link.conn));
+            wake = wake.min(due);
+        }
+        (wake, silent)
+    }
+
+    fn congestion_slack(&self, now: Instant) -> Duration {
+        if now < self.congested_until { RECENT } else { Duration::ZERO }
+    }
+}

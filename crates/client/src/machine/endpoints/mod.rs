@@ -1,0 +1,409 @@
+//! All of a client's connections, and its one opinion of each node.
+//!
+//! - [`links`] is the pool of connections. It measures them, and finds the silent ones.
+//! - [`directory`] knows the nodes, and has a [`Score`] for each.
+//! - [`entry`] keeps one connection for calls and writes, for as long as [`patience`] lasts.
+//! - [`calls`] are asked there until they are answered.
+//! - [`detours`] carry the writes that the entry node cannot deliver.
+//!
+//! Whatever a connection was for, its failure is dealt with in one place, and counts against its node for every purpose.
+
+#![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
+
+mod calls;
+mod detours;
+mod directory;
+mod entry;
+mod links;
+mod patience;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::wire::{CallId, NodeFrame, Refusal, Request, Response};
+use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
+
+pub use calls::Answer;
+use calls::Calls;
+use detours::Detours;
+use directory::Directory;
+pub use directory::Score;
+use entry::{Discovery, Entry, MEMBERS_CALL};
+use links::{Links, Purpose};
+
+/// A client's way into the cluster.
+///
+/// A machine built on it hands it all that the network brings, and calls [`tend`](Self::tend) in every turn. By
+/// itself it is an [`Endpoint`] that only makes calls.
+#[derive(Debug)]
+pub struct Endpoints {
+    links: Links,
+    directory: Directory,
+    entry: Entry,
+    calls: Calls,
+    detours: Detours,
+    has_changed: bool,
+    trouble: Option<String>,
+    random: Random,
+}
+
+impl Endpoints {
+    /// Finds the cluster through `seeds`. It connects only once there is something to wait for.
+    ///
+    /// # Panics
+    /// If there are no seeds.
+    pub fn new(seeds: impl Into<Arc<[Address]>>, mut random: Random) -> Self {
+        let (links, calls, detours, has_changed, trouble) = Default::default();
+        let (directory, entry) = (Directory::new(seeds.into()), Entry::new(&mut random));
+        Self { links, directory, entry, calls, detours, has_changed, trouble, random }
+    }
+
+    /// Calls and writes through this one node and no other.
+    pub fn pinned(address: Address, random: Random) -> Self {
+        let mut endpoints = Self::new([address], random);
+        endpoints.entry.discovery = Discovery::Off;
+        endpoints
+    }
+
+    /// For an owner that begins with several questions in a row, and would pay for a slow node with each.
+    /// It passes over a node that is late with its first words. It does so only once, as all may be far or busy.
+    #[must_use]
+    pub fn hasty(mut self) -> Self {
+        self.entry.is_hasty = true;
+        self
+    }
+
+    /// The last thing that went wrong with an entry node, in words for a person.
+    pub fn trouble(&self) -> &str {
+        self.trouble.as_deref().unwrap_or("the node has not answered yet")
+    }
+
+    /// Randomness, for the machine that is built on this.
+    pub fn random(&mut self) -> &mut Random {
+        &mut self.random
+    }
+
+    /// Whether a connection has become usable, or one that was in use has been lost, since this was last asked.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// How much longer than on a quick network an answer on `conn` may take.
+    pub fn slack(&self, now: Instant, conn: ConnId) -> Duration {
+        self.links.slack(now, conn)
+    }
+
+    /// Takes in a frame. It gives back what is the owner's business: acks, pushes and denials.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        body: &[u8],
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
+        let frame =
+            codec::decode(body).unwrap_or_else(|_| NodeFrame::Goodbye("bytes that make no sense".into()));
+        let (link, is_first) = self.links.on_frame(now, conn, matches!(frame, NodeFrame::Pong))?;
+        let is_entry = link.purpose == Purpose::Entry;
+        if let NodeFrame::Slow = frame {
+            self.directory.demote(now, &link.address, Score::Quarantined);
+        }
+        self.has_changed |= is_first;
+        if is_first && is_entry {
+            self.entry.on_first_words(now, conn, &mut self.directory, &mut self.links, net);
+        }
+        match frame {
+            NodeFrame::Goodbye(reason) => self.fail(now, conn, &format!("said: {reason}"), net),
+            NodeFrame::Reply(_, Err(refusal @ Refusal::NoCluster)) => {
+                self.fail(now, conn, &format!("said: {refusal}"), net)
+            }
+            NodeFrame::Denied(ref reason) => {
+                self.fail(now, conn, &format!("said: {reason}"), net);
+                if is_entry {
+                    self.calls.refuse_all(&Refusal::Denied(reason.clone()));
+                }
+                return Some(frame);
+            }
+            frame if is_entry => return self.on_entry_frame(now, conn, frame, net),
+            NodeFrame::Pong | NodeFrame::Reading | NodeFrame::Slow => {}
+            frame => return Some(frame),
+        }
+        None
+    }
+
+    /// Gives up on a connection, and holds that against its node.
+    pub fn fail(&mut self, now: Instant, conn: ConnId, why: &str, net: &mut dyn Network) {
+        self.blame(now, conn, why);
+        self.close(conn, net);
+    }
+
+    /// Connects, asks and pings as is due, and says when it next needs a turn. `is_writing` tells it that the owner
+    /// has records to send, or acks to hear.
+    pub fn tend(&mut self, now: Instant, is_writing: bool, net: &mut dyn Network) -> Instant {
+        if let Some(since) = self.calls.owed_since() {
+            self.complain(now, since, net);
+        }
+        let is_waiting = is_writing || !self.calls.is_empty();
+        if is_waiting && self.entry.dial_due() <= now {
+            self.entry.dial(now, &mut self.directory, &mut self.links, &mut self.random, net);
+        }
+        self.links.await_writes(self.entry.conn.filter(|_| is_waiting), is_writing);
+        let (links_due, overdue) = self.links.tend(now, net);
+        if let Some(conn) = overdue {
+            self.on_overdue(now, conn, net);
+            return self.tend(now, is_writing, net);
+        }
+        let entry_due = match self.entry.conn {
+            Some(conn) => self.calls.ask(now, conn, self.links.slack(now, conn), &mut self.random, net),
+            None if is_waiting => self.entry.dial_due(),
+            None => Instant::NEVER,
+        };
+        links_due.min(entry_due)
+    }
+
+    fn on_entry_frame(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        frame: NodeFrame,
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
+        if !matches!(frame, NodeFrame::Slow) {
+            self.entry.backoff.reset();
+        }
+        match frame {
+            NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))) => {
+                if self.entry.on_members(members, &mut self.directory) {
+                    self.close(conn, net);
+                }
+            }
+            NodeFrame::Reply(id, Err(Refusal::Unavailable(reason))) => {
+                self.trouble = Some(reason);
+                self.calls.retry_soon(now, id, &mut self.random);
+            }
+            NodeFrame::Reply(id, answer) => self.calls.on_answer(now, id, answer),
+            NodeFrame::Pending(id) => self.calls.on_pending(now, id),
+            NodeFrame::Reading => self.entry.patience.excused_at = now,
+            NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),
+            NodeFrame::Slow if self.entry.on_slow(now, &mut self.directory) => self.close(conn, net),
+            NodeFrame::Pong | NodeFrame::Referral(_) | NodeFrame::Slow => {}
+            frame => return Some(frame),
+        }
+        None
+    }
+
+    fn on_overdue(&mut self, now: Instant, conn: ConnId, net: &mut dyn Network) {
+        let Some(link) = self.links.get_mut(conn) else { return };
+        if link.close_at <= now {
+            return self.close(conn, net);
+        }
+        match link.purpose {
+            Purpose::Reads => marks::reached("reader left a silent holder"),
+            Purpose::Entry | Purpose::Detour => marks::reached("client left a silent entry node"),
+        }
+        if link.purpose == Purpose::Entry && !link.has_spoken {
+            link.set_aside();
+            self.entry.is_hasty = false;
+            self.blame(now, conn, "does not answer");
+        } else {
+            self.fail(now, conn, "does not answer", net);
+        }
+    }
+
+    fn blame(&mut self, now: Instant, conn: ConnId, why: &str) {
+        let Some(link) = self.links.get(conn) else { return };
+        tracing::debug!(node = %link.address, why, "leaving a node");
+        self.directory.demote(now, &link.address, Score::Suspect);
+        if self.entry.conn == Some(conn) {
+            self.trouble = Some(format!("{} {why}", link.address));
+            self.entry.on_failure(now, &mut self.random);
+        }
+    }
+
+    fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
+        let Some(link) = self.links.close(conn, net) else { return };
+        self.entry.conn.take_if(|entry| *entry == conn);
+        self.detours.on_closed(conn);
+        self.has_changed |= match link.purpose {
+            Purpose::Entry => false,
+            Purpose::Detour => link.has_spoken,
+            Purpose::Reads => link.users > 0,
+        };
+    }
+
+    fn may_roam(&self) -> bool {
+        self.entry.discovery != Discovery::Off
+    }
+}
+
+/// Calls.
+impl Endpoints {
+    /// Asks `request`, again and again and of other nodes if need be, until it is answered or cancelled.
+    pub fn call(&mut self, request: Request) -> CallId {
+        self.calls.open(request)
+    }
+
+    /// Stops asking. No answer to the call will be given.
+    pub fn cancel(&mut self, id: CallId) {
+        self.calls.cancel(id);
+    }
+
+    /// The oldest answer that has not been taken.
+    pub fn next_answer(&mut self) -> Option<(CallId, Answer)> {
+        self.calls.next_answer()
+    }
+
+    /// The answer to one call, if it has come.
+    pub fn take_answer(&mut self, id: CallId) -> Option<Answer> {
+        self.calls.take_answer(id)
+    }
+
+    /// Says that something sent through the entry node has got nowhere `since` then. Enough of that, and it moves.
+    pub fn complain(&mut self, now: Instant, since: Instant, net: &mut dyn Network) {
+        if let Some(conn) = self.entry_conn() {
+            self.entry.on_stall(now, since, self.slack(now, conn), &self.directory, net);
+        }
+    }
+}
+
+/// Writes.
+impl Endpoints {
+    /// The connection to the entry node, once that has spoken. What was sent before then would be in doubt even if
+    /// the node turned out to be dead.
+    pub fn entry_conn(&self) -> Option<ConnId> {
+        self.entry.conn.filter(|conn| self.has_spoken(*conn))
+    }
+
+    /// The connection for this partition's writes, if that is not the entry node's.
+    pub fn detour(&self, partition: PartitionId) -> Option<ConnId> {
+        self.detours.of(partition).filter(|conn| self.has_spoken(*conn))
+    }
+
+    /// An ack on `conn` says that records were saved.
+    pub fn on_saved(&mut self, now: Instant, conn: ConnId, is_overloaded: bool) {
+        if self.entry.conn == Some(conn) {
+            self.entry.patience.on_saved(now, is_overloaded);
+        }
+    }
+
+    /// The node at the end of `conn` cannot reach the partition, and names one that may. This says whether the
+    /// partition has another detour now. Back at the entry node it should wait as usual, or it would go round for ever.
+    pub fn on_referral(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        partition: PartitionId,
+        address: &Address,
+        net: &mut dyn Network,
+    ) -> bool {
+        let has_moved_since = self.detours.of(partition).or(self.entry.conn) != Some(conn);
+        if has_moved_since || !self.may_roam() {
+            return false;
+        }
+        // The node may simply be dead, and then every partition of its own names it.
+        if self.score(now, address) != Score::Suspect {
+            self.detours.extend(now, partition, address, &mut self.links, net);
+        }
+        self.detours.move_on(now, partition, &self.links);
+        self.detour(partition).is_some()
+    }
+
+    /// The partition's leader has answered on `conn`, whatever was advised meanwhile.
+    pub fn on_leader_found(&mut self, now: Instant, conn: ConnId, partition: PartitionId) {
+        self.detours.put(now, partition, Some(conn).filter(|_| self.entry.conn != Some(conn)));
+    }
+
+    /// Writes to this partition have got nowhere `since` then.
+    pub fn on_stall(&mut self, now: Instant, partition: PartitionId, since: Instant, net: &mut dyn Network) {
+        self.detours.on_stall(now, partition, since, &self.links);
+        self.complain(now, since, net);
+    }
+}
+
+/// Reads.
+impl Endpoints {
+    /// As [`tend`](Self::tend), for an owner that has had its turn. It gets another at once if it has lost a connection.
+    pub fn tend_reads(&mut self, now: Instant, net: &mut dyn Network) -> Instant {
+        self.has_changed = false;
+        let due = self.tend(now, false, net);
+        if self.has_changed { now } else { due }
+    }
+
+    /// What the client thinks of the node at `address`.
+    pub fn score(&self, now: Instant, address: &Address) -> Score {
+        self.directory.score(now, address)
+    }
+
+    /// Puts the node at `address` behind the others for a while.
+    pub fn suspect(&mut self, now: Instant, address: &Address) {
+        self.directory.demote(now, address, Score::Suspect);
+    }
+
+    /// The connection for reads from `address`, if there is one.
+    pub fn read_conn(&self, address: &Address) -> Option<ConnId> {
+        self.links.find(address, Purpose::Reads).map(|link| link.conn)
+    }
+
+    /// The same, dialled if need be. It is watched, and kept open, until it is [released](Self::release).
+    pub fn acquire(&mut self, now: Instant, address: &Address, net: &mut dyn Network) -> ConnId {
+        let link = self.links.find_or_dial(now, address, Purpose::Reads, net);
+        (link.users, link.close_at) = (link.users + 1, Instant::NEVER);
+        link.conn
+    }
+
+    /// Undoes one [`acquire`](Self::acquire). The connection is kept a little longer, for the next partition.
+    pub fn release(&mut self, now: Instant, conn: ConnId) {
+        if let Some(link) = self.links.get_mut(conn) {
+            link.users -= 1;
+            link.close_at = if link.users == 0 { now + RECENT } else { Instant::NEVER };
+        }
+    }
+
+    /// Whether `address` has answered on a connection for reads. If there is none, it is dialled and pinged.
+    pub fn probe(&mut self, now: Instant, address: &Address, net: &mut dyn Network) -> bool {
+        if let Some(conn) = self.read_conn(address) {
+            return self.has_spoken(conn);
+        }
+        let link = self.links.dial(now, address, Purpose::Reads, net);
+        link.ping(now, net);
+        link.close_at = now + RECENT;
+        false
+    }
+
+    /// Whether `conn` has not been lost or closed.
+    pub fn is_open(&self, conn: ConnId) -> bool {
+        self.links.get(conn).is_some()
+    }
+
+    /// The last time that `conn` was too narrow for what its node was sending. Waits until then are not the node's fault.
+    pub fn congested_at(&self, conn: ConnId) -> Instant {
+        self.links.get(conn).map_or(Instant(0), |link| link.congested_at)
+    }
+
+    fn has_spoken(&self, conn: ConnId) -> bool {
+        self.links.get(conn).is_some_and(|link| link.has_spoken)
+    }
+}
+
+impl Endpoint for Endpoints {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.links.on_bytes(now.instant, conn);
+    }
+
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        self.receive(now.instant, conn, body, net);
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        let why = "cannot be reached: check that it is running, and that this is its --listen port";
+        self.fail(now.instant, conn, why, net);
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        self.tend(now.instant, false, net)
+    }
+}

@@ -1,0 +1,178 @@
+use std::collections::BTreeMap;
+
+use rand::SeedableRng;
+use tidelog_protocol::wire::{Contact, Members};
+
+use super::*;
+
+const P1: PartitionId = PartitionId(1);
+
+/// Endpoints, and a network on which nothing happens unless the test says so.
+struct Rig {
+    endpoints: Endpoints,
+    net: Net,
+    now: Now,
+}
+
+#[derive(Default)]
+struct Net {
+    dialled: Vec<Address>,
+    open: BTreeMap<ConnId, Vec<u8>>,
+}
+
+impl Network for Net {
+    fn dial(&mut self, address: &Address) -> ConnId {
+        self.dialled.push(address.clone());
+        let conn = ConnId(self.dialled.len() as u64);
+        self.open.insert(conn, Vec::new());
+        conn
+    }
+
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        self.open.get_mut(&conn)
+    }
+
+    fn backlog(&self, _: ConnId) -> usize {
+        0
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.open.remove(&conn);
+    }
+}
+
+impl Rig {
+    fn new(seeds: &[&str]) -> Self {
+        let seeds: Vec<_> = seeds.iter().copied().map(Address::from).collect();
+        Self {
+            endpoints: Endpoints::new(seeds, Random::seed_from_u64(1)),
+            net: Net::default(),
+            now: Now::default(),
+        }
+    }
+
+    /// Its entry node is `a`, on the first connection, and has named `b` and `c`.
+    fn connected() -> Self {
+        let mut rig = Self::new(&["a"]);
+        rig.wait(1, true);
+        let contact = |it: &str| Contact { address: it.into(), zone: String::new(), is_in_reach: true };
+        let members =
+            Members { zone: String::new(), is_cut_off: false, contacts: ["a", "b", "c"].map(contact).into() };
+        rig.hear(ConnId(1), &NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))));
+        rig
+    }
+
+    fn wait(&mut self, ms: u64, is_writing: bool) {
+        for _ in 0..ms {
+            self.now.instant = self.now.instant + Duration::from_millis(1);
+            self.endpoints.tend(self.now.instant, is_writing, &mut self.net);
+        }
+    }
+
+    fn hear(&mut self, conn: ConnId, frame: &NodeFrame) {
+        self.endpoints.on_frame(self.now, conn, &codec::encode(frame), &mut self.net);
+    }
+
+    fn read_from(&mut self, address: &str) -> ConnId {
+        self.endpoints.acquire(self.now.instant, &address.into(), &mut self.net)
+    }
+
+    fn refer(&mut self, conn: ConnId, to: &str) -> bool {
+        self.endpoints.on_referral(self.now.instant, conn, P1, &to.into(), &mut self.net)
+    }
+}
+
+#[test]
+fn the_first_of_several_dials_to_be_answered_is_the_entry_node() {
+    let mut rig = Rig::new(&["a", "b", "c"]);
+    rig.wait(1200, true);
+    assert_eq!((rig.net.open.len(), rig.endpoints.entry_conn()), (3, None));
+    rig.hear(ConnId(1), &NodeFrame::Pong);
+    assert_eq!((rig.net.open.len(), rig.endpoints.entry_conn()), (1, Some(ConnId(1))));
+}
+
+#[test]
+fn a_node_that_failed_a_read_is_not_the_next_entry_node() {
+    for failed in ["b", "c"] {
+        let mut rig = Rig::connected();
+        let conn = rig.read_from(failed);
+        rig.wait(700, false);
+        assert!(!rig.endpoints.is_open(conn));
+        rig.endpoints.on_closed(rig.now, ConnId(1), &mut rig.net);
+        rig.wait(1, true);
+        assert!(!["a", failed].contains(&rig.net.dialled[2].as_str()));
+    }
+}
+
+#[test]
+fn a_score_recovers_with_time() {
+    let mut rig = Rig::connected();
+    let conn = rig.read_from("b");
+    rig.hear(conn, &NodeFrame::Slow);
+    rig.endpoints.on_closed(rig.now, conn, &mut rig.net);
+    let score_after = |s| rig.endpoints.score(rig.now.instant + Duration::from_secs(s), &"b".into());
+    assert_eq!([score_after(30), score_after(60)], [Score::Quarantined, Score::Good]);
+}
+
+#[test]
+fn a_frame_that_trickles_in_keeps_its_connection_and_excuses_the_others_for_a_while() {
+    let mut rig = Rig::connected();
+    let (trickling, starved) = (rig.read_from("b"), rig.read_from("c"));
+    for tenth in 0..100 {
+        rig.endpoints.on_bytes(rig.now, trickling);
+        rig.wait(100, false);
+        assert!(rig.endpoints.is_open(trickling));
+        assert_eq!(rig.endpoints.is_open(starved), tenth < 36);
+    }
+    rig.wait(4000, false);
+    assert!(!rig.endpoints.is_open(trickling));
+}
+
+#[test]
+fn a_far_node_gets_longer_to_answer_a_ping() {
+    for (first_words_ms, is_kept) in [(1, false), (320, true)] {
+        let mut rig = Rig::connected();
+        let conn = rig.read_from("b");
+        rig.wait(first_words_ms, false);
+        rig.hear(conn, &NodeFrame::Reading);
+        rig.wait(750, false);
+        assert_eq!(rig.endpoints.is_open(conn), is_kept);
+    }
+}
+
+#[test]
+fn a_connection_that_nobody_waits_on_is_not_pinged_and_is_soon_closed() {
+    let mut rig = Rig::connected();
+    let conn = rig.read_from("b");
+    rig.hear(conn, &NodeFrame::Pong);
+    rig.endpoints.release(rig.now.instant, conn);
+    let sent = rig.net.open.clone();
+    rig.wait(2900, false);
+    assert_eq!(rig.net.open, sent);
+    rig.wait(200, false);
+    assert_eq!(rig.net.open.keys().collect::<Vec<_>>(), [&ConnId(1)]);
+    assert_eq!(rig.endpoints.score(rig.now.instant, &"b".into()), Score::Good);
+}
+
+#[test]
+fn a_referred_partition_goes_through_each_detour_and_back() {
+    let mut rig = Rig::connected();
+    assert!(!rig.refer(ConnId(1), "b"), "a node that may be dead is sent nothing");
+    rig.hear(ConnId(2), &NodeFrame::Pong);
+    assert_eq!((rig.endpoints.detour(P1), rig.endpoints.detour(PartitionId(2))), (Some(ConnId(2)), None));
+    rig.refer(ConnId(1), "c");
+    assert_eq!(rig.net.dialled.len(), 2, "the partition had moved on since");
+    rig.refer(ConnId(2), "b");
+    assert_eq!(rig.endpoints.detour(P1), None);
+    assert!(rig.refer(ConnId(1), "c"));
+    assert_eq!(rig.endpoints.detour(P1), Some(ConnId(2)));
+}
+
+#[test]
+fn a_dead_node_is_dialled_once_however_often_it_is_named() {
+    let mut rig = Rig::connected();
+    rig.refer(ConnId(1), "b");
+    rig.endpoints.on_closed(rig.now, ConnId(2), &mut rig.net);
+    rig.refer(ConnId(1), "b");
+    assert_eq!(rig.net.dialled.len(), 2);
+}
