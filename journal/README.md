@@ -5,7 +5,8 @@ that were wrong. Each was written when its decision was made, unless it says oth
 [the docs](../README.md#more) win where they differ.
 Most timings here were taken on a busy machine: [performance](../docs/performance.md) has the careful ones.
 
-[The glossary](../docs/glossary.md) has the words that entries take for granted. *Earlier measurements* are those of small
+[The glossary](../docs/glossary.md) has the words that entries take for granted, and older ones use
+[words that have since been replaced](the-fields-words.md). *Earlier measurements* are those of small
 experiments that came before this code, and *the starting design* is the plan that they led to. A *load average* is that of
 the whole 32-core machine, other work included.
 
@@ -43,6 +44,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [The key table, and how children inherit it](key-table.md)
 - [Fifty thousand producers in one process](producer-pool.md)
 - [One congestion window](one-congestion-window.md)
+- [One pool of endpoints, with one score](one-pool-of-endpoints.md)
 - Bugs:
   - [A restart could make one replica's sealed file differ](bugs/key-table-clock-lost-in-snapshot.md)
   - [A new producer was told "unknown" by a node that had just started](bugs/routes-older-than-retention.md)

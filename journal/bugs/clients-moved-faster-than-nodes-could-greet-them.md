@@ -10,7 +10,7 @@ silent, 7,115 had **never said a word**. So most dials were not moves at all. Th
 ## Four loops
 
 **1. A late dial was thrown away.** A greeting takes a node several turns, which here was a second or so. A client allowed 0.45 to 1.35 s, hung up, and joined the back
-of another queue. Now it [goes on to the next node and leaves the dial open](../../crates/client/src/machine/latecomers.rs). Whichever speaks first is its home.
+of another queue. Now it [goes on to the next node and leaves the dial open](../../crates/client/src/machine/endpoints/entry.rs). Whichever speaks first is its home.
 A dead node costs no more time than before, and a busy one is dialled once in 3 s at most.
 
 **2. The greeting counted against the home.** A home has a second to get something done, and that ran from the dial. A client could decide to leave before the node had

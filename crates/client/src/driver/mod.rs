@@ -189,3 +189,50 @@ impl<E> fmt::Debug for Driver<E> {
         f.debug_struct("Driver").finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::net::{ConnId, Network};
+    use tidelog_protocol::{Address, frame};
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    struct Listener {
+        to_dial: Option<Address>,
+        heard: Vec<&'static str>,
+    }
+
+    impl Endpoint for Listener {
+        fn on_bytes(&mut self, _: Now, _: ConnId) {
+            self.heard.push("bytes");
+        }
+
+        fn on_frame(&mut self, _: Now, _: ConnId, _: &[u8], _: &mut dyn Network) {
+            self.heard.push("frame");
+        }
+
+        fn on_closed(&mut self, _: Now, _: ConnId, _: &mut dyn Network) {}
+
+        fn turn(&mut self, _: Now, net: &mut dyn Network) -> Instant {
+            self.to_dial.take().iter().for_each(|address| _ = net.dial(address));
+            Instant::NEVER
+        }
+    }
+
+    #[tokio::test]
+    async fn a_machine_hears_of_a_frame_before_all_of_it_has_arrived() {
+        let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = node.local_addr().unwrap().to_string();
+        let listener = Listener { to_dial: Some(address.as_str().into()), heard: Vec::new() };
+        let driver = Driver::spawn(&Client::new(&address).unwrap(), listener);
+        let (mut socket, mut bytes) = (node.accept().await.unwrap().0, Vec::new());
+        frame::write("a page", &mut bytes);
+        for (half, heard) in bytes.chunks(10).zip(["bytes", "frame"]) {
+            socket.write_all(half).await.unwrap();
+            let next = driver.poll(|it, _| it.heard.pop().map_or(Poll::Pending, Poll::Ready), |_, _| false);
+            assert_eq!(tokio::time::timeout(Duration::from_secs(30), next).await, Ok(heard));
+        }
+    }
+}
