@@ -22,18 +22,21 @@ the mistakes that other systems made. Nor does it tell a broken promise from a s
 
 ## What we chose
 
-[`tests/mutants.toml`](../tests/mutants.toml) has 66 entries of about five lines. [`scripts/mutants`](../scripts/mutants) copies the source,
+[`tests/mutants.toml`](../tests/mutants.toml) has 72 entries of about five lines. [`scripts/mutants`](../scripts/mutants) copies the source,
 and turns each quoted expression into `if chosen { mutated } else { original }`. So the switches still exist, but only in a generated copy.
-All 66 were killed in the first run. Each test is also run on that copy with no mutant chosen, and must pass.
+All 72 are killed, and an entry that changed nothing was reported as surviving. Each test is also run on that copy with no mutant chosen, and must pass.
 
 An entry names a crate and no file, and is matched without regard to white space, so moving or reformatting code does not disturb it.
 Renaming does: three entries needed mending within minutes, when the producer's types were renamed. So `scripts/test` checks in two
 seconds that every quotation is still there, and prints how to mend one that is not. It cannot tell that a replacement has stopped compiling, or
 that a mutant now survives. Only the full run does.
 
+The switches were removed by script. To see that nothing else changed, we ran 1,000 seeds before and after: the counts of faults, writes
+and partitions, and of every rare branch, were identical.
+
 ## What was given up
 
-The other 64 switches guarded against stalls, or kept placement, balance and health reports sensible. Their scenarios still run, with the same
+The other 58 switches guarded against stalls, or kept placement, balance and health reports sensible. Their scenarios still run, with the same
 seeds and limits, but nothing now shows that each would fail without its rule. Those rules are policy, and change often.
 Commit `f1b8aec` has every switch, and its scenarios say which rule each one needed.
 
@@ -44,7 +47,7 @@ Commit `f1b8aec` has every switch, and its scenarios say which rule each one nee
 
 ## Assertions
 
-The core had twelve assertions. We added 25, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one
+The core had twelve assertions. We added 31, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one
 in the code that applies a committed entry would abort every replica, again at each start. So we kept to two kinds:
 
 - what a part's own structures guarantee whatever it is sent, such as "a partition is in one reshard at a time";
