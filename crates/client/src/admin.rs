@@ -218,7 +218,7 @@ impl Admin {
 
     /// Makes any change, once.
     pub async fn change(&self, change: AdminChange) -> Result<AdminResponse, Error> {
-        self.ask(AdminRequest::Change(Nonce(fresh_random().random()), change)).await
+        self.ask(AdminRequest::Change(Nonce(fresh_random().random()), change, None)).await
     }
 
     /// Asks any question.

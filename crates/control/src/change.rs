@@ -23,8 +23,9 @@ pub enum Change {
     /// Drops a node, if nothing names it any more.
     Forget(NodeId),
     /// What a client asked for, or why it cannot be had. Refusals go through the log too, or a late
-    /// duplicate of the request could succeed after the client had been told no.
-    Asked(Nonce, Result<Edit, Refusal>),
+    /// duplicate of the request could succeed after the client had been told no. It is refused if the
+    /// client's credential has been revoked by then.
+    Asked(Nonce, Result<Edit, Refusal>, Option<CredentialId>),
     /// Begins a reshard that nobody asked for.
     Reshard(Plan),
     /// Ends an intent with what its deciding parent made of it.

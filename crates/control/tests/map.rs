@@ -37,7 +37,7 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
     let plan = |reshard, children| {
         Change::Reshard(Plan { stream, reshard, replicas: vec![group.clone(); children] })
     };
-    let asked = |edit| Change::Asked(Nonce(c.index(1000) as u64), Ok(edit));
+    let asked = |edit| Change::Asked(Nonce(c.index(1000) as u64), Ok(edit), None);
     let intent = map.intents().nth(a.index(map.intents().len() + 1));
     let publish = |decision| Change::Publish {
         intent: intent.map_or(IntentId(1), |it| it.id),

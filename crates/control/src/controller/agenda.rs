@@ -62,7 +62,7 @@ impl Agenda {
     /// The reshards that have been proposed, and are not intents yet.
     pub fn plans(&self) -> impl Iterator<Item = &Plan> {
         self.proposals().filter_map(|change| match change {
-            Change::Reshard(plan) | Change::Asked(_, Ok(Edit::Reshard(plan))) => Some(plan),
+            Change::Reshard(plan) | Change::Asked(_, Ok(Edit::Reshard(plan)), _) => Some(plan),
             _ => None,
         })
     }
@@ -152,7 +152,7 @@ impl Agenda {
 fn has_same_subject(one: &Change, other: &Change) -> bool {
     match (one, other) {
         (Change::Register(one), Change::Register(other)) => one.boot == other.boot,
-        (Change::Asked(one, _), Change::Asked(other, _)) => one == other,
+        (Change::Asked(one, ..), Change::Asked(other, ..)) => one == other,
         (Change::Publish { intent: one, .. }, Change::Publish { intent: other, .. }) => one == other,
         (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. }) => one == other,
         (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,

@@ -84,7 +84,7 @@ impl Placer {
             plan.replicas.iter().for_each(|replicas| self.add_new(replicas, weight));
         }
         for change in survey.agenda.proposals() {
-            if let Change::Asked(_, Ok(Edit::CreateStream(new))) = change {
+            if let Change::Asked(_, Ok(Edit::CreateStream(new)), _) = change {
                 new.replicas.iter().for_each(|replicas| self.add_new(replicas, IDLE_WEIGHT));
             }
         }

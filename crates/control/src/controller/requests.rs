@@ -107,14 +107,14 @@ impl Controller {
                 Some(force_seal::assess(&survey, stream, *id).map(AdminResponse::Risks))
             }
             AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
-            AdminRequest::Change(nonce, change) => match map.answer(*nonce) {
+            AdminRequest::Change(nonce, change, by) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),
                 None if !is_ready_for(&survey, change) => None,
                 None => {
                     let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
                     let edit = edits::edit(&survey, placer, change.clone());
-                    self.agenda.propose(now.instant, Change::Asked(*nonce, edit), orders);
+                    self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
                     return self.requests.wait(*nonce, held.call);
                 }
             },

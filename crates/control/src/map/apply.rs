@@ -19,7 +19,10 @@ impl Map {
             Change::Register(claim) => self.roster.register(index, claim),
             Change::Forget(node) if self.needs(*node) => {}
             Change::Forget(node) => self.roster.forget(*node),
-            Change::Asked(nonce, edit) => self.grant(*nonce, edit, &mut applied),
+            Change::Asked(nonce, _, Some(by)) if self.is_revoked(*by) => {
+                self.grant(*nonce, &Err(Refusal::revoked()), &mut applied)
+            }
+            Change::Asked(nonce, edit, _) => self.grant(*nonce, edit, &mut applied),
             // If it no longer fits, the controller will think again.
             Change::Reshard(plan) => _ = self.begin(plan, None, &mut applied),
             // Its partitions' logs will say what it came to.

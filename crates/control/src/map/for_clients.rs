@@ -30,6 +30,12 @@ impl Map {
         Some(Routes { epoch: since_epoch, partitions })
     }
 
+    /// How many partitions describing the stream with this name would list.
+    pub fn count_partitions(&self, name: &str, sealed_too: bool) -> usize {
+        let lineage = self.stream_named(name).and_then(|stream| self.streams.get(&stream.id));
+        lineage.map_or(0, |it| it.open().len() + if sealed_too { it.sealed().len() } else { 0 })
+    }
+
     /// A partition with its replicas' addresses. Superseded nodes have none.
     pub fn locate(&self, partition: &Partition) -> Located {
         let nodes = partition.replicas.iter().filter_map(|id| self.node(*id));

@@ -62,6 +62,11 @@ impl Map {
         self.keyring.by_id.get(&id)
     }
 
+    /// Whether a credential is known to be revoked.
+    pub fn is_revoked(&self, id: CredentialId) -> bool {
+        self.credential(id).is_some_and(|credential| credential.revoked)
+    }
+
     /// Every credential, revoked or not.
     pub fn credentials(&self) -> impl Iterator<Item = &Credential> {
         self.keyring.by_id.values()

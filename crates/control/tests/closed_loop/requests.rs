@@ -3,12 +3,14 @@
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, Nonce, Refusal, Reshard, ReshardOutcome,
 };
-use tidelog_protocol::{HashFunction, KeyHash, PartitionId, StreamSettings};
+use tidelog_protocol::{
+    Credential, CredentialId, Grant, HashFunction, KeyHash, PartitionId, Right, StreamSettings,
+};
 
 use crate::cluster::{Cluster, STREAM};
 
 fn reshard(nonce: u64, reshard: Reshard) -> AdminRequest {
-    AdminRequest::Change(Nonce(nonce), AdminChange::Reshard(STREAM.into(), reshard))
+    AdminRequest::Change(Nonce(nonce), AdminChange::Reshard(STREAM.into(), reshard), None)
 }
 
 fn split(id: u64) -> Reshard {
@@ -95,4 +97,20 @@ fn a_description_names_the_leaders_of_children_that_have_only_just_opened() {
     let Ok(AdminResponse::Description(description)) = answer else { panic!("{answer:?}") };
     let led: Vec<_> = description.partitions.iter().map(|status| status.leader.is_some()).collect();
     assert_eq!((description.epoch, led), (2, vec![false, true, true]));
+}
+
+#[test]
+fn a_revoked_credential_changes_nothing_even_through_a_node_that_has_not_heard() {
+    let mut cluster = Cluster::bootstrap(3, 1);
+    let issue = |id| {
+        let grants = vec![Grant { right: Right::Admin, stream: None }];
+        AdminChange::Issue(Credential { id: CredentialId(id), name: "ops".into(), grants, revoked: false })
+    };
+    let by_first = |nonce, change| AdminRequest::Change(Nonce(nonce), change, Some(CredentialId::FIRST));
+    cluster.ask(by_first(1, issue(1))).unwrap();
+
+    // The revocation is still on its way through the log when the controller takes the next request.
+    cluster.send(by_first(2, AdminChange::Revoke(CredentialId::FIRST)));
+    assert_eq!(cluster.ask(by_first(3, issue(2))), Err(Refusal::revoked()));
+    assert_eq!(cluster.map.credential(CredentialId(2)), None);
 }

@@ -59,7 +59,7 @@ impl Node {
     }
 
     /// Whether the map may be from long before this start, and is likely to be current in a moment.
-    fn is_map_catching_up(&self) -> bool {
+    pub fn is_map_catching_up(&self) -> bool {
         self.base.now.instant - self.started_at < CATCHING_UP_TIME
             && registered_at(self.map.map(), &self.base.store).is_none()
     }

@@ -24,8 +24,9 @@ pub enum AdminRequest {
         /// Whether sealed partitions are wanted too.
         lineage: bool,
     },
-    /// Makes a change, once.
-    Change(Nonce, AdminChange),
+    /// Makes a change, once. A secured node fills in whose it is, so that the metadata group can refuse a credential
+    /// that the node does not yet know to be revoked.
+    Change(Nonce, AdminChange, Option<CredentialId>),
     /// What [`AdminChange::ForceSeal`] would put at risk. Answered with [`AdminResponse::Risks`].
     AssessForceSeal(String, PartitionId),
     /// Answered with [`AdminResponse::Credentials`].

@@ -174,3 +174,10 @@ pub enum Refusal {
     #[error("{0}")]
     Denied(String),
 }
+
+impl Refusal {
+    /// What the holder of a revoked credential is told.
+    pub fn revoked() -> Self {
+        Self::Denied("these credentials have been revoked".into())
+    }
+}

@@ -3,21 +3,29 @@
 //! The node itself knows nothing of rights. With security off no connection is restricted, and every
 //! frame goes straight through.
 
+mod allowance;
 mod rules;
 
 use tidelog_node::Node;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::wire::{AdminRequest, AdminResponse, ClientFrame, NodeFrame, Request, Response};
+use tidelog_protocol::wire::{
+    AdminRequest, AdminResponse, ClientFrame, NodeFrame, Refusal, Request, Response,
+};
 use tidelog_protocol::{CredentialId, FastMap, Hidden, Instant, Now, codec};
 use tidelog_security::{ClusterKey, Secret};
 
 use crate::net::Service;
+use allowance::Allowance;
 use rules::Bearer;
 
 pub(crate) struct Gate {
     pub node: Node,
     cluster_key: Option<ClusterKey>,
     restricted: FastMap<ConnId, CredentialId>,
+    /// Only credentials that the cluster's key has signed get this far.
+    allowances: FastMap<CredentialId, Allowance>,
+    /// Whether the map has ever shown this node. A new node's first map has `admin.toml` as it was at the start.
+    has_joined: bool,
     /// The node closes connections without telling us, so they are looked for when there are this many.
     prune_at: usize,
     /// The map's count of revocations when the connections were last looked over.
@@ -26,7 +34,8 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub fn new(node: Node, cluster_key: Option<ClusterKey>) -> Self {
-        Self { node, cluster_key, restricted: FastMap::default(), prune_at: 0, revocations: 0 }
+        let (restricted, allowances) = Default::default();
+        Self { node, cluster_key, restricted, allowances, has_joined: false, prune_at: 0, revocations: 0 }
     }
 
     fn on_restricted_frame(
@@ -37,21 +46,26 @@ impl Gate {
         body: &[u8],
         net: &mut dyn Network,
     ) {
-        if self.is_revoked(id) {
+        if self.node.map().is_revoked(id) {
             return self.expel(now, conn, &revoked(), net);
         }
         let Ok(frame) = codec::decode(body) else {
             return self.expel(now, conn, &NodeFrame::Goodbye("that frame makes no sense".into()), net);
         };
         let mut refusals = Vec::new();
-        let allowed = Bearer::new(self.node.map(), id).screen(frame, &mut refusals);
+        let (map, allowance) = (self.node.map(), self.allowances.entry(id).or_default());
+        let is_map_old = !self.has_joined || self.node.is_map_catching_up();
+        let allowed =
+            Bearer { map, is_map_old, id, allowance, now: now.instant }.screen(frame, &mut refusals);
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         match (allowed, &self.cluster_key) {
             (Some(ClientFrame::Call(call, Request::Admin(AdminRequest::Claim(ticket)))), Some(key)) => {
                 let secret = AdminResponse::Secret(Hidden(key.secret_of(Secret(ticket.0).claims()).0));
                 net.send(conn, &NodeFrame::Reply(call, Ok(Response::Admin(secret))));
             }
-            (Some(_), _) if refusals.is_empty() => self.node.on_frame(now, conn, body, net),
+            (Some(ClientFrame::Produce(_)), _) if refusals.is_empty() => {
+                self.node.on_frame(now, conn, body, net)
+            }
             (Some(rest), _) => self.node.on_frame(now, conn, &codec::encode(&rest), net),
             (None, _) => {}
         }
@@ -59,7 +73,7 @@ impl Gate {
 
     /// A subscriber need never send another frame, so waiting for one will not do.
     fn expel_revoked(&mut self, now: Now, net: &mut dyn Network) {
-        let bearers = self.restricted.iter().filter(|&(_, &id)| self.is_revoked(id));
+        let bearers = self.restricted.iter().filter(|&(_, &id)| self.node.map().is_revoked(id));
         for conn in bearers.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.expel(now, conn, &revoked(), net);
         }
@@ -70,14 +84,10 @@ impl Gate {
         net.close(conn);
         self.on_closed(now, conn, net);
     }
-
-    fn is_revoked(&self, id: CredentialId) -> bool {
-        self.node.map().credential(id).is_some_and(|credential| credential.revoked)
-    }
 }
 
 fn revoked() -> NodeFrame {
-    NodeFrame::Denied("these credentials have been revoked".into())
+    NodeFrame::Denied(Refusal::revoked().to_string())
 }
 
 impl Endpoint for Gate {
@@ -95,6 +105,7 @@ impl Endpoint for Gate {
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         let due = self.node.turn(now, net);
+        self.has_joined = self.has_joined || self.node.is_ready();
         if self.restricted.len() > self.prune_at {
             self.restricted.retain(|&conn, _| net.outbox(conn).is_some());
             self.prune_at = 2 * self.restricted.len();

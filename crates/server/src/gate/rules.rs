@@ -8,30 +8,33 @@ use tidelog_protocol::wire::{
     Ack, AckStatus, AdminChange, AdminRequest, Batch, ClientFrame, GroupChange, GroupRequest, NodeFrame,
     Push, Refusal, Request,
 };
-use tidelog_protocol::{Credential, CredentialId, PartitionId, Right, StreamId};
+use tidelog_protocol::{Credential, CredentialId, Instant, PartitionId, Right, StreamId};
+
+use super::allowance::{Allowance, answer_bytes, redirect_bytes};
 
 /// The holder of a credential, as one map sees it.
 pub(super) struct Bearer<'a> {
-    map: &'a Map,
-    credential: Option<&'a Credential>,
+    pub map: &'a Map,
+    /// The map is from before this node started, so the credential may have been revoked long ago.
+    pub is_map_old: bool,
+    pub id: CredentialId,
+    pub allowance: &'a mut Allowance,
+    pub now: Instant,
 }
 
 impl<'a> Bearer<'a> {
-    pub fn new(map: &'a Map, id: CredentialId) -> Self {
-        Self { map, credential: map.credential(id) }
-    }
-
     /// Gives what is allowed of `frame`, and adds the answers to the rest to `refusals`.
-    pub fn screen(&self, mut frame: ClientFrame, refusals: &mut Vec<NodeFrame>) -> Option<ClientFrame> {
+    pub fn screen(&mut self, mut frame: ClientFrame, refusals: &mut Vec<NodeFrame>) -> Option<ClientFrame> {
         let refusal = match &mut frame {
             ClientFrame::Produce(batches) => {
                 batches.retain(|batch| {
-                    self.may_produce(batch).map_err(|why| refusals.push(ack(batch, why))).is_ok()
+                    let refused = |status| NodeFrame::Ack(Ack { session: batch.session, status });
+                    self.admit_batch(batch).map_err(|status| refusals.push(refused(status))).is_ok()
                 });
                 None
             }
             ClientFrame::Call(id, request) => {
-                self.may_ask(request).err().map(|why| NodeFrame::Reply(*id, Err(why)))
+                self.admit_call(request).err().map(|why| NodeFrame::Reply(*id, Err(why)))
             }
             ClientFrame::Subscribe(wanted) => {
                 let refused = self.on_partition(Right::Consume, wanted.partition).is_err();
@@ -47,9 +50,35 @@ impl<'a> Bearer<'a> {
         allowed
     }
 
+    fn admit_batch(&mut self, batch: &Batch) -> Result<(), AckStatus> {
+        self.may_produce(batch).map_err(|why| match why {
+            // Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
+            Refusal::Denied(reason) => AckStatus::Denied(reason),
+            _ => AckStatus::Unavailable,
+        })?;
+        let may_be_redirected = self.map.settled_since(batch.session.partition).is_none();
+        if may_be_redirected && !self.allowance.spend(self.now, || redirect_bytes(self.map, batch)) {
+            return Err(AckStatus::Busy);
+        }
+        Ok(())
+    }
+
+    fn admit_call(&mut self, request: &mut Request) -> Result<(), Refusal> {
+        self.may_ask(request)?;
+        if !self.allowance.spend(self.now, || answer_bytes(self.map, request)) {
+            return Err(Refusal::Unavailable("this credential is asking too often".into()));
+        }
+        if let Request::Admin(AdminRequest::Change(.., by)) = request {
+            *by = Some(self.id);
+        }
+        Ok(())
+    }
+
     /// The stream that a batch names is the client's word, so its partition is checked as well.
     fn may_produce(&self, batch: &Batch) -> Result<(), Refusal> {
-        self.on_stream(Right::Produce, batch.stream)?;
+        if !self.map.has_deleted(batch.stream) {
+            self.on_stream(Right::Produce, batch.stream)?;
+        }
         self.on_partition(Right::Produce, batch.session.partition)
     }
 
@@ -84,7 +113,12 @@ impl<'a> Bearer<'a> {
                 | AdminChange::ConfigureStream(name, _)
                 | AdminChange::DeleteStream(name)
                 | AdminChange::Reshard(name, _),
+                _,
             )) => self.on_name(Right::Admin, Some(name)),
+            // Until there is a cluster, there is no newer map to wait for.
+            Request::Bootstrap(_) if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST => {
+                Ok(())
+            }
             Request::Admin(_) | Request::Bootstrap(_) => self.on_name(Right::Admin, None),
         }
     }
@@ -104,7 +138,10 @@ impl<'a> Bearer<'a> {
     fn on_stream(&self, right: Right, id: StreamId) -> Result<(), Refusal> {
         match self.map.stream(id) {
             Some(stream) => self.on_name(right, Some(&stream.name)),
-            None if self.map.has_deleted(id) => self.credential().map(drop),
+            // Its name is forgotten, so nobody has a right on it.
+            None if self.map.has_deleted(id) => {
+                self.credential().and(Err(Refusal::UnknownStream(format!("#{id}"))))
+            }
             None => self.on_name(right, None).map_err(|_| behind()),
         }
     }
@@ -121,18 +158,14 @@ impl<'a> Bearer<'a> {
     }
 
     fn credential(&self) -> Result<&'a Credential, Refusal> {
-        self.credential
-            .ok_or_else(|| Refusal::Unavailable("this node has not heard of that credential".into()))
+        if self.is_map_old {
+            return Err(behind());
+        }
+        let unknown = || Refusal::Unavailable("this node has not heard of that credential".into());
+        self.map.credential(self.id).ok_or_else(unknown)
     }
 }
 
 fn behind() -> Refusal {
     Refusal::Unavailable("this node's map is behind".into())
-}
-
-/// Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
-fn ack(batch: &Batch, why: Refusal) -> NodeFrame {
-    let status =
-        if let Refusal::Denied(reason) = why { AckStatus::Denied(reason) } else { AckStatus::Unavailable };
-    NodeFrame::Ack(Ack { session: batch.session, status })
 }

@@ -70,14 +70,14 @@ impl World {
     pub fn change(&mut self, change: AdminChange) -> CallId {
         self.checker.lineage.is_force_allowed |= matches!(change, AdminChange::ForceSeal(..));
         let nonce = Nonce(self.random.random());
-        self.call(Request::Admin(AdminRequest::Change(nonce, change)))
+        self.call(Request::Admin(AdminRequest::Change(nonce, change, None)))
     }
 
     /// Makes a stream, and waits until that is done.
     pub fn create_stream(&mut self, name: &str, partitions: u32, settings: StreamSettings) -> Checked {
         let change =
             AdminChange::CreateStream { name: name.into(), partitions, hash: HashFunction::Xxh3, settings };
-        let request = Request::Admin(AdminRequest::Change(Nonce(self.random.random()), change));
+        let request = Request::Admin(AdminRequest::Change(Nonce(self.random.random()), change, None));
         let answer = self.ask(request)?;
         require!(Sanity, answer.is_ok(), "stream {name} is not created: {answer:?}");
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -10,43 +10,16 @@ use base64::engine::general_purpose::STANDARD;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Serialize;
 use tidelog_protocol::wire::{
-    Batch, ClientFrame, Greeting, NodeFrame, Role, Session, Subscription, SubscriptionId,
+    AdminRequest, Batch, CallId, ClientFrame, Greeting, GroupChange, GroupKey, GroupRequest, NodeFrame,
+    Refusal, Request, Role, Session, Subscription, SubscriptionId,
 };
-use tidelog_protocol::{HashFunction, HashRange, PartitionId, ProducerId, Record, StreamId, codec, frame};
+use tidelog_protocol::{
+    HashFunction, HashRange, Hidden, PartitionId, ProducerId, RangeMap, Record, StreamId, frame,
+};
 use tidelog_security::{Credentials, NodeIdentity, Proof, Secret, node_name};
 
+use crate::support::secured::{Connection, file_of, issue, make_certs, secured};
 use crate::support::{Load, PATIENCE, Run, TestCluster, eventually, exchange, http_request, tidelog};
-
-fn make_certs(dir: &Path) -> PathBuf {
-    tidelog(&format!("certs --dir {} --hosts 127.0.0.1", dir.display())).succeeds();
-    dir.into()
-}
-
-/// A secured cluster with the streams `s` and `other`.
-fn secured(nodes: usize) -> TestCluster {
-    let mut cluster = TestCluster::planned(nodes);
-    let certs = make_certs(cluster.folder());
-    for node in cluster.nodes_mut() {
-        node.flags =
-            vec![format!("--identity={}", certs.join("node-127.0.0.1.toml").display()), "--log=debug".into()];
-    }
-    cluster.use_credentials(certs.join("admin.toml"));
-    cluster.up().unwrap();
-    for stream in ["s", "other"] {
-        cluster.tidelog(&format!("stream create {stream} --replicas {nodes}")).succeeds();
-    }
-    cluster
-}
-
-fn file_of(cluster: &TestCluster, name: &str) -> PathBuf {
-    cluster.folder().join(format!("{name}.toml"))
-}
-
-fn issue(cluster: &TestCluster, name: &str, rights: &str) -> Credentials {
-    let file = file_of(cluster, name);
-    cluster.tidelog(&format!("credential create {name} --out {} {rights}", file.display())).succeeds();
-    Credentials::load(file).unwrap()
-}
 
 fn run_as(cluster: &TestCluster, name: &str, args: &str) -> Run {
     cluster.tidelog(args).env("TIDELOG_CREDENTIALS", file_of(cluster, name))
@@ -135,25 +108,42 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         Batch { session, stream: StreamId(2), epoch: 0, first_seq: 0, fresh: true, records: records.into() };
     let subscription =
         Subscription { id: SubscriptionId(1), partition, range: HashRange::ALL, from: 0, credit: 9999 };
-    let frames = [
-        framed(ours.proof()),
-        framed(&Greeting::from(Role::Client)),
-        framed(&ClientFrame::Produce(vec![batch])),
-        framed(&ClientFrame::Subscribe(subscription)),
-    ];
-    let socket = TcpStream::connect(&cluster.nodes()[0].listen).unwrap();
-    let mut stream = StreamOwned::new(ClientConnection::new(ours.tls(), node_name()).unwrap(), socket);
-    stream.write_all(&frames.concat()).unwrap();
-    let mut next_frame = || {
-        let mut header = [0; frame::HEADER_BYTES];
-        stream.read_exact(&mut header).unwrap();
-        let mut body = vec![0; u32::from_le_bytes(*header.first_chunk().unwrap()) as usize];
-        stream.read_exact(&mut body).unwrap();
-        format!("{:?}", codec::decode::<NodeFrame>(&body).unwrap())
-    };
+    let mut connection = Connection::open(&cluster.nodes()[0].listen, &ours).unwrap();
+    connection.send(&ClientFrame::Produce(vec![batch])).unwrap();
+    connection.send(&ClientFrame::Subscribe(subscription)).unwrap();
+    let mut next_frame = || format!("{:?}", connection.receive().unwrap());
     assert!(next_frame().contains("lacks the right produce:s"));
     assert!(next_frame().contains("Elsewhere"));
     assert_eq!(cluster.tidelog("consume s --until-end").succeeds(), "van\tprivate");
+}
+
+#[test]
+fn a_new_node_honours_no_credential_until_it_has_the_map() {
+    let mut cluster = secured(1);
+    issue(&cluster, "ops", "--admin *");
+    cluster.tidelog("credential revoke 0").succeeds();
+    cluster.add_nodes(1).unwrap();
+    cluster.nodes_mut()[1].flags = cluster.nodes()[0].flags.clone();
+    cluster.kill(0).unwrap();
+    cluster.start(1).unwrap();
+
+    let revoked = Credentials::load(file_of(&cluster, "admin")).unwrap();
+    let mut connection =
+        eventually("it listens", || Connection::open(&cluster.nodes()[1].listen, &revoked).ok());
+    let claim = Request::Admin(AdminRequest::Claim(Hidden([7; 32])));
+    connection.send(&ClientFrame::Call(CallId(1), claim)).unwrap();
+    assert!(matches!(connection.receive().unwrap(), NodeFrame::Reply(_, Err(Refusal::Unavailable(_)))));
+}
+
+#[test]
+fn a_stream_that_does_not_exist_has_no_groups_to_change() {
+    let cluster = secured(1);
+    let mut connection =
+        Connection::open(&cluster.nodes()[0].listen, &issue(&cluster, "m", "--monitor")).unwrap();
+    let key = GroupKey { stream: StreamId(0), name: "g".into() };
+    let create = Request::Group(GroupRequest::Change(key, GroupChange::Create(RangeMap::default())));
+    connection.send(&ClientFrame::Call(CallId(1), create)).unwrap();
+    assert!(matches!(connection.receive().unwrap(), NodeFrame::Reply(_, Err(Refusal::UnknownStream(_)))));
 }
 
 #[test]

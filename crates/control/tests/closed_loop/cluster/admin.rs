@@ -30,7 +30,7 @@ impl Cluster {
 
     pub fn change(&mut self, change: AdminChange) -> Result<AdminResponse, Refusal> {
         let nonce = Nonce(self.random.random());
-        self.ask(AdminRequest::Change(nonce, change))
+        self.ask(AdminRequest::Change(nonce, change, None))
     }
 
     pub fn create(&mut self, partitions: u32, settings: StreamSettings) -> Result<AdminResponse, Refusal> {
@@ -48,7 +48,7 @@ impl Cluster {
             let parents = self.open();
             let roll = |open: Partition| {
                 let change = AdminChange::Reshard(STREAM.into(), Reshard::Roll(open.id));
-                self.send(AdminRequest::Change(Nonce(open.id.0), change))
+                self.send(AdminRequest::Change(Nonce(open.id.0), change, None))
             };
             let calls: Vec<_> = parents.into_iter().map(roll).collect();
             calls.into_iter().for_each(|call| _ = self.receive(call));

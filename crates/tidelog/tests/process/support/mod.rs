@@ -5,6 +5,7 @@ mod history;
 mod load;
 mod numbers;
 mod run;
+pub mod secured;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -1,0 +1,81 @@
+//! How much each credential may have the cluster say.
+//!
+//! A request of ten bytes can have an answer of megabytes, which takes a node's time to make and its memory to send.
+//! So each credential has a rate, in bytes of such answers. Records do not count: a reader's are under its credit.
+
+use std::time::Duration;
+
+use tidelog_control::Map;
+use tidelog_protocol::wire::{AdminRequest, Batch, Request};
+use tidelog_protocol::{Instant, codec};
+
+/// At each node. Making this much takes about a tenth of a core.
+const BYTES_PER_MICROSECOND: u64 = 64;
+const BURST_BYTES: u64 = 8 << 20;
+
+const CALL_BYTES: usize = 256;
+const ROUTE_BYTES: usize = 20;
+/// Of a partition, a node or a credential.
+const DESCRIPTION_BYTES: usize = 200;
+/// A change is synced by the metadata group, and sent to every node.
+const CHANGE_BYTES: usize = 16 << 10;
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Allowance {
+    full_at: Instant,
+}
+
+impl Allowance {
+    /// Takes `bytes`, unless none are left. It may overdraw, so no answer is too large to be had.
+    pub fn spend(&mut self, now: Instant, bytes: impl FnOnce() -> usize) -> bool {
+        let time_for = |bytes: u64| Duration::from_micros(bytes / BYTES_PER_MICROSECOND);
+        let has_some = self.full_at < now + time_for(BURST_BYTES);
+        if has_some {
+            self.full_at = self.full_at.max(now) + time_for(bytes() as u64);
+        }
+        has_some
+    }
+}
+
+/// About how long the answer is. Lineage, history and groups are paced by the parts that answer them.
+pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
+    let beyond_any_call = match request {
+        Request::Resolve(stream) | Request::ResolveAfresh(stream) => {
+            ROUTE_BYTES * map.count_partitions(stream, false)
+        }
+        Request::Members => DESCRIPTION_BYTES * 4 + map.nodes().len(),
+        Request::Admin(AdminRequest::Describe { stream, lineage }) => {
+            DESCRIPTION_BYTES * map.count_partitions(stream, *lineage)
+        }
+        // The controller looks at every open partition, to say whether the cluster is healthy.
+        Request::Admin(AdminRequest::Status) => {
+            DESCRIPTION_BYTES * map.nodes().len() + ROUTE_BYTES * map.count_open()
+        }
+        Request::Admin(AdminRequest::ListStreams) => map.streams().map(codec::encoded_bytes).sum(),
+        Request::Admin(AdminRequest::ListCredentials) => DESCRIPTION_BYTES * map.credentials().count(),
+        Request::Admin(AdminRequest::Change(..)) => CHANGE_BYTES,
+        _ => 0,
+    };
+    CALL_BYTES + codec::encoded_bytes(request) + beyond_any_call
+}
+
+/// About how long the redirect of a batch is.
+pub(super) fn redirect_bytes(map: &Map, batch: &Batch) -> usize {
+    let routes = map.routes_from(batch.stream, batch.session.partition, batch.epoch);
+    CALL_BYTES + ROUTE_BYTES * routes.map_or(0, |routes| routes.partitions.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_allowed_and_then_a_steady_rate() {
+        let (mut allowance, start) = (Allowance::default(), Instant(0) + Duration::from_secs(60));
+        let mut megabytes_at = |now| (0..).take_while(|_| allowance.spend(now, || 1 << 20)).count();
+        assert_eq!(megabytes_at(start), 8);
+        let in_a_second: usize = (1..=1000).map(|ms| megabytes_at(start + Duration::from_millis(ms))).sum();
+        assert_eq!(in_a_second, 62);
+    }
+}
