@@ -127,6 +127,15 @@ def test_a_stream_that_is_made_again_is_another(kinesis, stream):
         kinesis.put_records(StreamName=stream, Records=[{"PartitionKey": "k", "Data": b""}])
 
 
+def test_a_whole_request_goes_to_the_stream_that_has_the_name_now(kinesis, name):
+    records = [{"PartitionKey": f"van-{n % 10}", "Data": str(n)} for n in range(500)]
+    for _ in range(8):
+        kinesis.create_stream(StreamName=name, ShardCount=1)
+        assert kinesis.put_records(StreamName=name, Records=records)["FailedRecordCount"] == 0
+        assert [int(it["Data"]) for it in Consumer(kinesis, name).drain()] == list(range(500))
+        kinesis.delete_stream(StreamName=name)
+
+
 def test_each_key_stays_in_order_through_splits_merges_and_a_death(tmp_path):
     keys, stop = [f"van-{n}" for n in range(40)], threading.Event()
     saved = defaultdict(list)

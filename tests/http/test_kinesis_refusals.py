@@ -1,5 +1,6 @@
 """Each way in which a request is turned away."""
 
+import contextlib
 import json
 import socket
 import ssl
@@ -25,9 +26,9 @@ LIST_STREAMS = {"Content-Type": JSON, "X-Amz-Target": "Kinesis_20131202.ListStre
 RECORD = {"PartitionKey": "k", "Data": b""}
 
 
-def post(nodes, headers, body=b"{}"):
+def post(nodes, headers, body=b"{}", path="/"):
     """The error's name if it has one, and otherwise the status."""
-    request = urllib.request.Request(nodes.url() + "/", body, headers)
+    request = urllib.request.Request(nodes.url() + path, body, headers)
     try:
         return urllib.request.urlopen(
             request, context=ssl.create_default_context(cafile=nodes.authority)
@@ -159,6 +160,9 @@ def test_a_signature_covers_the_whole_request(secured, monkeypatch):
     assert post(secured, {**signed(), "X-Amz-Target": "Kinesis_20131202.DeleteStream"}) == invalid
     assert post(secured, {**signed(), "Host": "elsewhere"}) == invalid
     assert post(secured, signed(service="s3")) == invalid
+    assert post(secured, signed({**LIST_STREAMS, "X-Spaced": " a   b "})) == 200
+    # AWS's own library panics at this query, which is too long once it is escaped.
+    assert post(secured, signed(), path="/?" + "!" * 22_000) == "ValidationException"
     for credential in [(key, "0" * 64), ("1" * 32, secret), ("AKIAEXAMPLE", secret)]:
         assert post(secured, signed(credential=credential)) == invalid
     assert post(secured, {**LIST_STREAMS, **signed({"Content-Type": JSON})}) == "IncompleteSignatureException"
@@ -169,6 +173,23 @@ def test_a_signature_covers_the_whole_request(secured, monkeypatch):
         then = datetime.now(UTC) + timedelta(minutes=minutes)
         monkeypatch.setattr("botocore.auth.get_current_datetime", lambda then=then: then)
         assert post(secured, signed()) == invalid
+
+
+def test_strangers_who_never_send_their_bodies_hold_up_no_caller(secured):
+    kinesis = secured.kinesis(credential=secured.admin, read_timeout=60)
+    kinesis.list_streams()
+    tls, (host, port) = (
+        ssl.create_default_context(cafile=secured.authority),
+        secured.nodes[0]["http"].split(":"),
+    )
+    with contextlib.ExitStack() as strangers:
+        for _ in range(50):
+            stranger = tls.wrap_socket(socket.create_connection((host, port)), server_hostname=host)
+            strangers.enter_context(stranger)
+            stranger.sendall(
+                f"POST / HTTP/1.1\r\nContent-Type: {JSON}\r\nContent-Length: 8000000\r\n\r\n".encode()
+            )
+        kinesis.list_streams()
 
 
 def test_a_credential_has_just_its_rights_until_it_is_revoked(secured, name):

@@ -42,6 +42,12 @@ impl<S: From<Client>> Deputy<S> {
         session
     }
 
+    /// The session of a caller who has had one lately.
+    pub fn existing_session(&self, caller: Caller) -> Option<Arc<S>> {
+        let sessions = self.sessions.lock().unwrap_or_else(PoisonError::into_inner);
+        sessions.iter().find(|(id, _)| *id == caller).map(|(_, session)| session.clone())
+    }
+
     /// A client that ends up without credentials is one that a secured cluster lets do nothing.
     fn client_of(&self, caller: Caller) -> Client {
         let credentials = caller.and_then(|id| self.identity.as_ref()?.credentials_of(id).ok());

@@ -96,17 +96,33 @@ impl Producer {
     pub async fn send(&self, write: Write<'_>) -> Delivery {
         let _first_in_line = self.shared.wait_in_line().await;
         consume_budget().await;
-        let submit = |Dispatcher(pool): &mut Dispatcher, now: Now| {
-            if pool.is_full() {
-                return None;
-            }
-            let ((sender, outcome), ticket) = (oneshot::channel(), self.tally.on_sent());
-            let taken =
-                pool.submit(now.instant, self.handle, Waiter { sender, ticket: ticket.clone() }, write);
-            assert!(taken.is_ok(), "a pool that is not full takes a record");
-            Some(Delivery { outcome, ticket, _connection: self.shared.clone() })
-        };
-        self.shared.driver.wait(submit).await
+        self.shared.driver.wait(|Dispatcher(pool), now| self.submit(pool, now, write)).await
+    }
+
+    /// Takes records in order, with no other sender's between them, and all in one moment if the buffer has room.
+    /// If this is cancelled, the first few may have been taken.
+    pub async fn send_all(&self, writes: &[Write<'_>]) -> Vec<Delivery> {
+        let _first_in_line = self.shared.wait_in_line().await;
+        let mut deliveries = Vec::with_capacity(writes.len());
+        while deliveries.len() < writes.len() {
+            let submit = |Dispatcher(pool): &mut Dispatcher, now: Now| {
+                let taken = deliveries.len();
+                deliveries.extend(writes[taken..].iter().map_while(|write| self.submit(pool, now, *write)));
+                (deliveries.len() > taken).then_some(())
+            };
+            self.shared.driver.wait(submit).await;
+        }
+        deliveries
+    }
+
+    fn submit(&self, pool: &mut Pool<Waiter>, now: Now, write: Write<'_>) -> Option<Delivery> {
+        if pool.is_full() {
+            return None;
+        }
+        let ((sender, outcome), ticket) = (oneshot::channel(), self.tally.on_sent());
+        let taken = pool.submit(now.instant, self.handle, Waiter { sender, ticket: ticket.clone() }, write);
+        assert!(taken.is_ok(), "a pool that is not full takes a record");
+        Some(Delivery { outcome, ticket, _connection: self.shared.clone() })
     }
 
     /// Waits until every record sent so far has its outcome. Further sends go on meanwhile. Cancelling this

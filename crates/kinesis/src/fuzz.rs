@@ -1,5 +1,4 @@
-//! Every decoder that faces the network is fed noise, and well-formed requests that have been damaged. A
-//! panic would take the whole node down.
+//! Every decoder that faces the network is fed noise, and well-formed requests that have been damaged.
 
 use std::time::{Duration, SystemTime};
 
@@ -80,10 +79,10 @@ proptest! {
     }
 
     #[test]
-    fn no_forged_signature_passes(of_header in damage(), of_date in damage(), other: Vec<u8>, query in "[ -~]{0,20}") {
+    fn no_forged_signature_passes(of_header in damage(), of_date in damage(), other: Vec<u8>) {
         static IDENTITY: std::sync::LazyLock<tidelog_security::NodeIdentity> =
             std::sync::LazyLock::new(|| Authority::generate().unwrap().issue("node").unwrap());
-        let request = Request::post(format!("/?{query}"))
+        let request = Request::post("/")
             .header("authorization", damaged(AUTHORIZATION, &of_header))
             .header("x-amz-date", damaged(DATE, &of_date))
             .header("x-other", other.into_iter().filter(|byte| *byte >= b' ' && *byte != 0x7f).collect::<Vec<_>>());
@@ -91,7 +90,7 @@ proptest! {
             && let Ok(signature) = Signature::parse(&head.headers)
         {
             let now = SystemTime::UNIX_EPOCH + Duration::from_secs(DATE_IN_SECONDS);
-            prop_assert!(signature.verify(&head, b"body", IDENTITY.cluster_key(), now).is_err());
+            prop_assert!(signature.verify(&head.headers, b"body", IDENTITY.cluster_key(), now).is_err());
         }
     }
 

@@ -10,7 +10,7 @@
 //! | `encoding`, `names`, `token`, `error` | how Kinesis spells things |
 //! | `operations` | what each request means |
 //! | `view` | where a shard begins and ends, and what is in it |
-//! | `session`, `pages` | one caller's connections |
+//! | `session`, `pages`, `room` | one caller's connections and memory |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and requests are dated by the real clock")]
 
@@ -21,6 +21,7 @@ mod fuzz;
 mod names;
 mod operations;
 mod pages;
+mod room;
 mod session;
 mod signature;
 mod token;
@@ -30,28 +31,23 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_security::{ClusterKey, NodeIdentity};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use encoding::Encoding;
 use error::{Kind, Result};
 use operations::{Context, Operation, Subject};
+use room::{MAX_BODY_BYTES, Room};
 use session::Session;
 use signature::Signature;
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the SDKs' own timeouts.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// The most records that one request may carry take this much as base64.
-const MAX_BODY_BYTES: usize = 8 << 20;
-/// Requests wait their turn while those in hand have this much between them.
-const ALL_BODIES_BYTES: usize = 2 * MAX_BODY_BYTES;
-const BODY_TIME: Duration = Duration::from_secs(10);
 /// A region means nothing here. It is only echoed in ARNs.
 const DEFAULT_REGION: &str = "us-east-1";
 
@@ -59,7 +55,8 @@ struct Service {
     deputy: Deputy<Session>,
     /// With it, requests must be signed.
     key: Option<ClusterKey>,
-    room: Semaphore,
+    /// For the requests of anyone who has no session, since who they are is known only once the body is in.
+    strangers: Room,
 }
 
 /// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature.
@@ -69,7 +66,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
     let service = Service {
         deputy: Deputy::new(client, identity.cloned()),
         key: identity.map(|identity| identity.cluster_key().clone()),
-        room: Semaphore::new(ALL_BODIES_BYTES),
+        strangers: Room::default(),
     };
     Router::new().route("/", post(serve)).with_state(Arc::new(service))
 }
@@ -85,7 +82,7 @@ async fn serve(State(service): State<Arc<Service>>, request: Request) -> Respons
     let encoding = encoding.unwrap_or(Encoding::Json);
     let (status, body) = match answer {
         Ok(body) => (StatusCode::OK, body),
-        Err(error) => (error.status(), encoding.encode(&error)),
+        Err(error) => (error.status(), encoding.encode(&error).into()),
     };
     let request_id = format!("{:032x}", rand::random::<u128>());
     (status, [("content-type", encoding.content_type()), ("x-amzn-requestid", &request_id)], body)
@@ -93,12 +90,17 @@ async fn serve(State(service): State<Arc<Service>>, request: Request) -> Respons
 }
 
 impl Service {
-    async fn answer(&self, encoding: Encoding, request: Request) -> Result<Vec<u8>> {
+    async fn answer(&self, encoding: Encoding, request: Request) -> Result<Body> {
         let (head, body) = request.into_parts();
-        let (body, _room) = self.receive(body).await?;
         let signature = Signature::parse(&head.headers);
+        let claimed = self.key.as_ref().and(signature.as_ref().ok().and_then(Signature::claimed_by));
+        let known = self.deputy.existing_session(claimed);
+        let (body, _space) =
+            known.as_ref().map_or(&self.strangers, |it| &it.requests).receive(&head, body).await?;
+        Kind::Validation
+            .unless(head.uri.query().is_none_or(str::is_empty), "a request has no query string")?;
         let caller = match &self.key {
-            Some(key) => Some(signature.clone()?.verify(&head, &body, key, SystemTime::now())?),
+            Some(key) => Some(signature.clone()?.verify(&head.headers, &body, key, SystemTime::now())?),
             None => None,
         };
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
@@ -106,17 +108,7 @@ impl Service {
         let subject: Subject = encoding.decode(&body)?;
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation.run(&Context { session: &self.deputy.session(caller), subject, region }, encoding).await
-    }
-
-    async fn receive(&self, body: Body) -> Result<(Bytes, SemaphorePermit<'_>)> {
-        let expected_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
-        let room = self.room.acquire_many(expected_bytes as u32).await.expect("it is never closed");
-        match tokio::time::timeout(BODY_TIME, axum::body::to_bytes(body, MAX_BODY_BYTES)).await {
-            Ok(Ok(body)) => Ok((body, room)),
-            Ok(Err(_)) => Err(Kind::Validation.because("the request is cut short, or is over 8 MiB")),
-            Err(_) => Err(Kind::RequestTimeout.because("the request took too long to arrive")),
-        }
+        operation.run(Context::new(self.deputy.session(caller), subject, region), encoding).await
     }
 }
 

@@ -7,6 +7,7 @@ use tidelog_client::{Admin, Client, Producer};
 
 use crate::error::Result;
 use crate::pages::Pages;
+use crate::room::Room;
 
 /// With more streams than this in use, some are looked up again.
 const MAX_PRODUCERS: usize = 1024;
@@ -14,13 +15,16 @@ const MAX_PRODUCERS: usize = 1024;
 pub(crate) struct Session {
     pub admin: Admin,
     pub pages: Pages,
+    pub requests: Room,
+    pub answers: Room,
     client: Client,
     producers: Mutex<BTreeMap<String, Arc<Producer>>>,
 }
 
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
-        Self { admin: client.admin(), pages: Pages::new(&client), client, producers: Mutex::default() }
+        let (requests, answers, producers) = Default::default();
+        Self { admin: client.admin(), pages: Pages::new(&client), requests, answers, client, producers }
     }
 }
 

@@ -53,7 +53,9 @@ impl NodeIdentity {
 
     /// For the HTTP port, where asking for a certificate would only puzzle a browser.
     pub fn http_acceptor(&self) -> Result<Arc<ServerConfig>, Error> {
-        self.server(Arc::new(NoClientAuth))
+        let mut config = Arc::unwrap_or_clone(self.server(Arc::new(NoClientAuth))?);
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Arc::new(config))
     }
 
     /// For dialling other nodes.

@@ -5,7 +5,8 @@
 //! | the caller's | the node's loop: every socket of the protocol's port, and the node itself |
 //! | `wal`, `chunks`, `write`, `read` | the store's jobs |
 //! | `writer_thread` | a crowd of clients' socket writes, which the loop has prepared |
-//! | `side` | HTTP, signals and name look-ups |
+//! | `http` | the HTTP port, and the services on it |
+//! | `side` | signals and name look-ups |
 //!
 //! The others reach the loop only through its mailbox. All of them sleep until there is work.
 

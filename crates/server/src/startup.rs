@@ -22,20 +22,21 @@ use crate::{NodeHandle, Options, Routes, Security, http, process};
 
 /// A process that has just been killed takes a moment to let go of its folder and its ports.
 const PREDECESSOR_TIME: Duration = Duration::from_secs(1);
-/// What connections must leave for the store's files and for HTTP.
-const RESERVED_DESCRIPTORS: usize = 600 + http::MAX_CONNECTIONS;
+/// What connections must leave for the store's files.
+const FILE_DESCRIPTORS: usize = 600;
 /// What clients must leave for other nodes.
 const NODE_CONNECTIONS: usize = 512;
 
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
-/// over: a panic on any thread aborts it.
+/// over: a panic on any thread but HTTP's aborts it.
 pub fn run(options: Options, routes: Routes) -> Result<()> {
     let Options { dir, listen, http, security, beat, pace, node: config } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
     process::make_room_for_descriptors(descriptors);
-    let limits = limits(descriptors, config.memory_bytes);
+    let http_places = http::Places::within(descriptors, config.memory_bytes);
+    let limits = limits(descriptors, http_places, config.memory_bytes);
     let identity = security.identity();
     let keys = identity.map(Keys::new).transpose()?;
     let listener = claim_port(&listen, "--listen", &security)?;
@@ -48,10 +49,9 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let side = start_side_thread()?;
     let signalled = mailbox.clone();
     side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
-    if let Some(listener) = http_listener {
-        let handle = NodeHandle(mailbox.clone());
-        side.block_on(async { http::start(listener, identity, routes, handle) })?;
-    }
+    let serve_http = |socket| http::start(socket, http_places, identity, routes, NodeHandle(mailbox.clone()));
+    // Dropping it would wait for any name look-up that a request has begun.
+    std::mem::forget(http_listener.map(serve_http).transpose()?);
 
     let (clock, advertise) = (Clock::new(), config.advertise.clone());
     let node = Node::start(config, Arc::new(disk), Random::from_os_rng(), clock.now())
@@ -79,11 +79,12 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     node_loop.run()
 }
 
-fn limits(descriptors: usize, memory_bytes: usize) -> Limits {
-    if descriptors < 4 * RESERVED_DESCRIPTORS {
+fn limits(descriptors: usize, http_places: http::Places, memory_bytes: usize) -> Limits {
+    if descriptors < 5 * FILE_DESCRIPTORS {
         tracing::warn!(descriptors, "few files may be open at once: raise `ulimit -n` or LimitNOFILE");
     }
-    let connections = descriptors.saturating_sub(RESERVED_DESCRIPTORS).max(descriptors / 4);
+    let connections =
+        descriptors.saturating_sub(FILE_DESCRIPTORS + http_places.descriptors()).max(descriptors / 4);
     Limits {
         connections,
         connections_for_clients: connections - NODE_CONNECTIONS.min(connections / 4),

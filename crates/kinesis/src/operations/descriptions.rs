@@ -31,12 +31,13 @@ pub(super) struct Streams {
 }
 
 impl ListStreams {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Streams> {
+    pub(super) async fn run(self, context: &Context) -> Result<Streams> {
         let size = page_size(self.limit, 100)?;
         let after = match &self.next_token {
             Some(token) => Some(token::decode("NextToken", token)?),
             None => self.exclusive_start_stream_name,
         };
+        context.make_room().await?;
         let all = context.session.admin.streams().await?;
         let (streams, has_more_streams) = page(all.iter().filter(|it| Some(&it.name) > after.as_ref()), size);
         Ok(Streams {
@@ -62,7 +63,7 @@ struct Outline {
 }
 
 impl Outline {
-    fn of(stream: &Stream, context: &Context<'_>) -> Self {
+    fn of(stream: &Stream, context: &Context) -> Self {
         let stream_mode =
             if stream.settings.autoscale.is_some() { Mode::OnDemand } else { Mode::Provisioned };
         Self {
@@ -94,7 +95,7 @@ struct Monitoring {
 }
 
 impl<T> Details<T> {
-    fn of(stream: &Stream, context: &Context<'_>, rest: T) -> Self {
+    fn of(stream: &Stream, context: &Context, rest: T) -> Self {
         Self {
             outline: Outline::of(stream, context),
             retention_period_hours: retention::hours(&stream.settings),
@@ -126,8 +127,9 @@ pub(super) struct Shards {
 }
 
 impl DescribeStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Described> {
+    pub(super) async fn run(self, context: &Context) -> Result<Described> {
         let (size, after) = (page_size(self.limit, 100)?, self.exclusive_start_shard_id.map(|shard| shard.0));
+        context.make_room().await?;
         let Description { stream, partitions, .. } =
             context.session.admin.describe(context.stream()?, true).await?;
         let later = partitions.iter().map(|status| &status.partition).filter(|it| Some(it.id) > after);
@@ -147,7 +149,7 @@ pub(super) struct Counts {
 }
 
 impl DescribeStreamSummary {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Described> {
+    pub(super) async fn run(self, context: &Context) -> Result<Described> {
         let Description { stream, partitions, .. } =
             context.session.admin.describe(context.stream()?, false).await?;
         let counts = Counts { open_shard_count: partitions.len(), consumer_count: 0 };

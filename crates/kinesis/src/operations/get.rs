@@ -7,15 +7,13 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Located, Page, PartitionId, SavedRecord, Timestamp};
 
 use super::iterators::ShardIterator;
-use super::{Context, page_size};
+use super::{Context, LONG_ANSWER_BYTES, page_size};
 use crate::encoding::{Blob, Time};
 use crate::error::{Error, Kind, Result};
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
 use crate::token;
 use crate::view::View;
 
-/// An answer stops at the record that brings it to this size.
-const MAX_BYTES: usize = 1 << 20;
 /// Keeps a small `Limit` from fetching a whole answer's worth.
 const BYTES_PER_WANTED_RECORD: usize = 16 << 10;
 
@@ -59,20 +57,25 @@ struct ChildShard {
 }
 
 impl GetRecords {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Records> {
+    pub(super) async fn run(self, context: &Context) -> Result<Records> {
         let limit = page_size(self.limit, 10_000)?;
         let ShardIterator { stream, partition, next, not_before } =
             token::decode("ShardIterator", &self.shard_iterator)?;
         context.check_stream_is(&stream)?;
-        let mut shard = match View::of(context.session, &stream, partition).await {
+        let mut shard = match View::of(&context.session, &stream, partition).await {
             Ok(shard) => shard,
             Err(error) => return Err(explain(error, &stream, context).await),
         };
 
         let from = next.max(shard.offsets.start);
         let offsets = from..shard.offsets.end.min(from.saturating_add(limit as u64));
-        let max_bytes = MAX_BYTES.min(limit * BYTES_PER_WANTED_RECORD) as u32;
-        let pages = if offsets.is_empty() { Vec::new() } else { shard.read(offsets, max_bytes).await? };
+        let max_bytes = LONG_ANSWER_BYTES.min(limit * BYTES_PER_WANTED_RECORD) as u32;
+        let pages = if offsets.is_empty() {
+            Vec::new()
+        } else {
+            context.make_room().await?;
+            shard.read(offsets, max_bytes).await?
+        };
         let read: Vec<_> = pages.iter().flat_map(Page::iter).map_while(|it| it.ok()).take(limit).collect();
         let wanted = read.iter().skip_while(|saved| saved.saved_at < not_before);
         let records: Vec<_> = wanted.map(|saved| Record::new(partition, saved)).collect();
@@ -92,7 +95,7 @@ impl GetRecords {
 }
 
 /// If the shard is gone and its stream is not, it is the iterator that has expired.
-async fn explain(error: Error, stream: &str, context: &Context<'_>) -> Error {
+async fn explain(error: Error, stream: &str, context: &Context) -> Error {
     if error.kind == Kind::ResourceNotFound && context.session.admin.describe(stream, false).await.is_ok() {
         return Kind::ExpiredIterator.because("the iterator's shard has been deleted");
     }

@@ -46,9 +46,9 @@ pub(super) struct Token {
 }
 
 impl GetShardIterator {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Token> {
+    pub(super) async fn run(self, context: &Context) -> Result<Token> {
         let (stream, partition) = (context.stream()?, self.shard_id.0);
-        let mut shard = View::of(context.session, stream, partition).await?;
+        let mut shard = View::of(&context.session, stream, partition).await?;
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
             let is_here = number.partition == partition && number.offset <= shard.offsets.end;

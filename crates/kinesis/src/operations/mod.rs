@@ -10,17 +10,23 @@ mod shards;
 mod streams;
 mod tags;
 
+use std::sync::{Arc, OnceLock};
+
+use axum::body::Body;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Stream, StreamSettings};
 
 use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
 use crate::names;
+use crate::room::Space;
 use crate::session::Session;
 
 const TARGET_PREFIX: &str = "Kinesis_20131202.";
 /// For any request that carries no records. Short strings take many times their size once decoded.
 const MAX_SMALL_BODY_BYTES: usize = 256 << 10;
+/// An answer stops at the record that brings it to this size.
+const LONG_ANSWER_BYTES: usize = 1 << 20;
 
 macro_rules! operations {
     ($($module:ident::{$($name:ident),*}),* $(,)?) => {
@@ -39,10 +45,14 @@ macro_rules! operations {
                 }
             }
 
-            pub async fn run(self, context: &Context<'_>, encoding: Encoding) -> Result<Vec<u8>> {
-                match self {
-                    $($(Self::$name(request) => Ok(encoding.encode(&request.run(context).await?)),)*)*
-                }
+            pub async fn run(self, context: Context, encoding: Encoding) -> Result<Body> {
+                let answer = match self {
+                    $($(Self::$name(request) => encoding.encode(&Box::pin(request.run(&context)).await?),)*)*
+                };
+                Ok(match context.space.into_inner() {
+                    Some(space) => space.hold(answer).into(),
+                    None => answer.into(),
+                })
             }
         }
     };
@@ -100,13 +110,26 @@ impl Subject {
 }
 
 /// What an operation has to work with, besides its own fields.
-pub(crate) struct Context<'a> {
-    pub session: &'a Session,
-    pub subject: Subject,
-    pub region: &'a str,
+pub(crate) struct Context {
+    session: Arc<Session>,
+    subject: Subject,
+    region: String,
+    /// For an answer that may be long.
+    space: OnceLock<Space>,
 }
 
-impl Context<'_> {
+impl Context {
+    pub fn new(session: Arc<Session>, subject: Subject, region: &str) -> Self {
+        Self { session, subject, region: region.into(), space: OnceLock::new() }
+    }
+
+    /// An operation calls this before it fetches what may make a long answer.
+    async fn make_room(&self) -> Result<()> {
+        let space = self.session.answers.reserve(LONG_ANSWER_BYTES).await?;
+        self.space.get_or_init(|| space);
+        Ok(())
+    }
+
     fn stream(&self) -> Result<&str> {
         self.subject.stream()?.ok_or_else(|| Kind::InvalidArgument.because("give StreamName or StreamARN"))
     }
@@ -118,7 +141,7 @@ impl Context<'_> {
     }
 
     fn arn(&self, stream: &str) -> String {
-        names::arn(self.region, stream)
+        names::arn(&self.region, stream)
     }
 
     async fn settings(&self) -> Result<StreamSettings> {

@@ -32,7 +32,7 @@ pub(super) struct Placed {
 }
 
 impl PutRecord {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Placed> {
+    pub(super) async fn run(self, context: &Context) -> Result<Placed> {
         put(&[self], context).await?.pop().expect("each record has its result")
     }
 
@@ -73,7 +73,7 @@ enum Entry {
 }
 
 impl PutRecords {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Results> {
+    pub(super) async fn run(self, context: &Context) -> Result<Results> {
         Kind::Validation.unless((1..=MAX_RECORDS).contains(&self.records.len()), "give 1 to 500 records")?;
         let bytes: usize = self.records.iter().map(|it| it.partition_key.len() + it.data.0.len()).sum();
         Kind::InvalidArgument.unless(bytes <= MAX_TOTAL_BYTES, "a request's records are at most 5 MiB")?;
@@ -94,7 +94,7 @@ impl PutRecords {
     }
 }
 
-async fn put(records: &[PutRecord], context: &Context<'_>) -> Result<Vec<Result<Placed>>> {
+async fn put(records: &[PutRecord], context: &Context) -> Result<Vec<Result<Placed>>> {
     records.iter().try_for_each(PutRecord::check)?;
     let producer = context.session.producer(context.stream()?).await?;
     let mut outcomes = send(records, &producer, context).await?;
@@ -113,20 +113,19 @@ async fn put(records: &[PutRecord], context: &Context<'_>) -> Result<Vec<Result<
     Ok(results)
 }
 
-async fn send(records: &[PutRecord], producer: &Producer, context: &Context<'_>) -> Result<Vec<Outcome>> {
+async fn send(records: &[PutRecord], producer: &Producer, context: &Context) -> Result<Vec<Outcome>> {
     if records.iter().any(|record| record.explicit_hash_key.is_some()) {
         check_hashes_with_md5(producer, context).await?;
     }
-    let mut deliveries = Vec::new();
-    for record in records {
-        deliveries.push(producer.send(record.write()).await);
-    }
+    // Taken together, they all go to the same stream, even if it turns out to have been deleted.
+    let writes: Vec<_> = records.iter().map(PutRecord::write).collect();
+    let deliveries = producer.send_all(&writes).await;
     Ok(futures_util::future::join_all(deliveries).await)
 }
 
 /// The KPL gives some of a key's records an explicit hash, which it works out with MD5, and leaves the rest to us.
 /// Only on a stream that hashes the same way do they all meet in one shard.
-async fn check_hashes_with_md5(producer: &Producer, context: &Context<'_>) -> Result<()> {
+async fn check_hashes_with_md5(producer: &Producer, context: &Context) -> Result<()> {
     let stream = context.stream()?;
     // A refusal stores nothing, so it would never show the producer that the stream has been made again.
     let is_md5 = producer.hash_function() == Some(HashFunction::Md5)
@@ -141,7 +140,7 @@ async fn check_hashes_with_md5(producer: &Producer, context: &Context<'_>) -> Re
 async fn sequence_number(
     outcome: Outcome,
     bounds: &mut Vec<SequenceNumber>,
-    context: &Context<'_>,
+    context: &Context,
 ) -> Result<SequenceNumber> {
     match outcome {
         Outcome::Saved { partition, offset: Some(offset) } => Ok(SequenceNumber::of(partition, offset)),
@@ -158,11 +157,7 @@ async fn sequence_number(
 
 /// For a record whose ack was lost, which is known to be saved but not where. The shard's present end is
 /// above it and below all later records, so a writer still sees its numbers rise.
-async fn upper_bound(
-    id: PartitionId,
-    known: &mut Vec<SequenceNumber>,
-    context: &Context<'_>,
-) -> SequenceNumber {
+async fn upper_bound(id: PartitionId, known: &mut Vec<SequenceNumber>, context: &Context) -> SequenceNumber {
     if let Some(bound) = known.iter().find(|bound| bound.partition == id) {
         return *bound;
     }

@@ -27,7 +27,7 @@ pub(crate) struct SplitShard {
 }
 
 impl SplitShard {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         let (parent, at) = (self.shard_to_split.0, self.new_starting_hash_key.hash());
         reshard(context, &[parent], Reshard::Split(parent, Some(at))).await
     }
@@ -41,13 +41,13 @@ pub(crate) struct MergeShards {
 }
 
 impl MergeShards {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         let (one, other) = (self.shard_to_merge.0, self.adjacent_shard_to_merge.0);
         reshard(context, &[one, other], Reshard::Merge(one, other)).await
     }
 }
 
-async fn reshard(context: &Context<'_>, parents: &[PartitionId], reshard: Reshard) -> Result<Done> {
+async fn reshard(context: &Context, parents: &[PartitionId], reshard: Reshard) -> Result<Done> {
     let (admin, stream) = (&context.session.admin, context.stream()?);
     match admin.reshard(stream, reshard).await {
         Ok(ReshardOutcome::Done(_)) => Ok(Done {}),
@@ -92,7 +92,7 @@ pub(super) struct Rescaled {
 }
 
 impl UpdateShardCount {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Rescaled> {
+    pub(super) async fn run(self, context: &Context) -> Result<Rescaled> {
         let Self { target_shard_count, scaling_type: ScalingType::UniformScaling } = self;
         check_shard_count(target_shard_count)?;
         let (admin, stream) = (&context.session.admin, context.stream()?);

@@ -17,11 +17,7 @@ pub(super) fn hours(settings: &StreamSettings) -> u64 {
 }
 
 /// Sets the retention, if `is_allowed(new, old)`.
-async fn retain(
-    context: &Context<'_>,
-    hours: u32,
-    is_allowed: fn(&Duration, &Duration) -> bool,
-) -> Result<Done> {
+async fn retain(context: &Context, hours: u32, is_allowed: fn(&Duration, &Duration) -> bool) -> Result<Done> {
     let age = Duration::from_hours(hours.into());
     let is_in_range = (SHORTEST..=LONGEST).contains(&age);
     Kind::InvalidArgument.unless(is_in_range, "the retention period is from 24 to 8760 hours")?;
@@ -45,7 +41,7 @@ pub(crate) struct IncreaseStreamRetentionPeriod {
 }
 
 impl IncreaseStreamRetentionPeriod {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         retain(context, self.retention_period_hours, Duration::ge).await
     }
 }
@@ -57,7 +53,7 @@ pub(crate) struct DecreaseStreamRetentionPeriod {
 }
 
 impl DecreaseStreamRetentionPeriod {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         retain(context, self.retention_period_hours, Duration::le).await
     }
 }

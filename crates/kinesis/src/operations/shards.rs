@@ -104,9 +104,10 @@ pub(super) struct Shards {
 }
 
 impl ListShards {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Shards> {
+    pub(super) async fn run(self, context: &Context) -> Result<Shards> {
         let size = page_size(self.max_results, 1000)?;
         let Listing { stream, created_at, wanted, after } = self.listing(context)?;
+        context.make_room().await?;
         let description = context.session.admin.describe(&stream, wanted != Wanted::Open).await?;
         let is_same = created_at.is_none_or(|at| at == description.stream.created_at);
         Kind::ResourceNotFound.unless(is_same, "the stream of that name was made at another time")?;
@@ -121,7 +122,7 @@ impl ListShards {
     }
 
     /// Kinesis refuses a token that comes with the first page's fields. Paginators send them, so we do not.
-    fn listing(&self, context: &Context<'_>) -> Result<Listing> {
+    fn listing(&self, context: &Context) -> Result<Listing> {
         if let Some(token) = &self.next_token {
             let listing: Listing = token::decode("NextToken", token)?;
             return context.check_stream_is(&listing.stream).map(|()| listing);

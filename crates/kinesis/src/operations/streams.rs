@@ -39,7 +39,7 @@ pub(crate) struct CreateStream {
 }
 
 impl CreateStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         let (name, admin) = (context.stream()?, &context.session.admin);
         let (shards, autoscale) = match (self.shard_count, self.stream_mode_details.map(|it| it.stream_mode))
         {
@@ -72,7 +72,7 @@ pub(super) fn check_shard_count(shards: u32) -> Result<()> {
 pub(crate) struct DeleteStream {}
 
 impl DeleteStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         context.session.admin.delete_stream(context.stream()?).await?;
         Ok(Done {})
     }

@@ -31,7 +31,7 @@ pub(crate) struct AddTagsToStream {
 }
 
 impl AddTagsToStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         context.configure(|settings| add(settings, self.tags)).await
     }
 }
@@ -45,7 +45,7 @@ pub(crate) struct RemoveTagsFromStream {
 }
 
 impl RemoveTagsFromStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<Done> {
+    pub(super) async fn run(self, context: &Context) -> Result<Done> {
         context
             .configure(|settings| {
                 settings.tags.retain(|key, _| !self.tag_keys.contains(key));
@@ -79,7 +79,7 @@ struct Tag {
 }
 
 impl ListTagsForStream {
-    pub(super) async fn run(self, context: &Context<'_>) -> Result<TagList> {
+    pub(super) async fn run(self, context: &Context) -> Result<TagList> {
         let (size, after) = (page_size(self.limit, MAX_TAGS)?, self.exclusive_start_tag_key.as_ref());
         let all = context.settings().await?.tags.into_iter().map(|(key, value)| Tag { key, value });
         let (tags, has_more_tags) = page(all.filter(|tag| Some(&tag.key) > after), size);

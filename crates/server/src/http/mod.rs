@@ -1,32 +1,28 @@
 //! The HTTP port: health checks, metrics, and whatever routes the caller adds.
 
+mod connection;
 mod guard;
 mod health;
+mod listener;
 mod metrics;
-
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
+use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use tidelog_security::NodeIdentity;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 use tokio_rustls::TlsAcceptor;
 
 use crate::NodeHandle;
+use listener::Listener;
+pub(crate) use listener::Places;
 
-/// More wait in the backlog, so that HTTP cannot take the descriptors that the node needs.
-pub(crate) const MAX_CONNECTIONS: usize = 128;
-/// How long a handshake may take, and how long a connection may be without a whole request's headers.
-const PATIENCE: Duration = Duration::from_secs(10);
-const MAX_HEADER_BYTES: usize = 64 << 10;
+/// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
+pub(crate) const THREAD_NAME: &str = "http";
+const MAX_THREADS: usize = 4;
 
 /// What is served beside health checks and metrics. Pages of other websites can reach none of it.
 #[derive(Debug, Default)]
@@ -38,13 +34,14 @@ pub struct Routes {
     pub self_guarding: Router,
 }
 
-/// Serves on the current runtime.
+/// Serves on threads of its own, for as long as their runtime is kept.
 pub(crate) fn start(
-    listener: std::net::TcpListener,
+    socket: std::net::TcpListener,
+    places: Places,
     identity: Option<&NodeIdentity>,
     extra: Routes,
     node: NodeHandle,
-) -> Result<()> {
+) -> Result<Runtime> {
     let mut routes =
         Router::new().route("/metrics", get(metrics::serve)).with_state(node.clone()).merge(extra.guarded);
     if let Some(identity) = identity {
@@ -52,46 +49,20 @@ pub(crate) fn start(
         routes = routes.layer(from_fn_with_state(state, guard::require_credential));
     }
     let checks = Router::new().route("/healthz", get(health::alive)).route("/readyz", get(health::ready));
-    routes = checks
-        .with_state(node)
-        .merge(extra.self_guarding)
-        .merge(routes)
-        .layer(from_fn(guard::refuse_other_sites));
-    if identity.is_none() && listener.local_addr()?.ip().is_loopback() {
+    let checks = checks.with_state(node);
+    routes =
+        checks.clone().merge(extra.self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
+    if identity.is_none() && socket.local_addr()?.ip().is_loopback() {
         routes = routes.layer(from_fn(guard::refuse_other_hosts));
     }
+    let full = (StatusCode::SERVICE_UNAVAILABLE, "this node has too many HTTP connections\n");
+    let overflow_routes = checks.fallback(async move || full);
     let tls = identity.map(NodeIdentity::http_acceptor).transpose()?.map(TlsAcceptor::from);
-    tokio::spawn(accept(TcpListener::from_std(listener)?, tls, routes));
-    Ok(())
-}
 
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            continue;
-        };
-        let connection = serve(socket, tls.clone(), routes.clone());
-        tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%error, "an HTTP connection has failed");
-            }
-            drop(place);
-        });
-    }
-}
-
-async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, routes: Router) -> Result<()> {
-    socket.set_nodelay(true)?;
-    match tls {
-        Some(tls) => speak_http(tokio::time::timeout(PATIENCE, tls.accept(socket)).await??, routes).await,
-        None => speak_http(socket, routes).await,
-    }
-}
-
-async fn speak_http(pipe: impl AsyncRead + AsyncWrite + Unpin, routes: Router) -> Result<()> {
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEADER_BYTES);
-    Ok(http.serve_connection(TokioIo::new(pipe), TowerToHyperService::new(routes)).await?)
+    let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
+    let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
+    runtime.spawn(Listener { socket, places, tls, routes, overflow_routes }.run());
+    Ok(runtime)
 }

@@ -1,0 +1,89 @@
+//! One connection, which speaks HTTP/1.1 or HTTP/2, plain or in TLS.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Result, anyhow, ensure};
+use axum::Router;
+use axum::http::{HeaderValue, Request, header};
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use tidelog_protocol::wire::GREETING_TIME;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectWriter;
+
+const MAX_HEADER_BYTES: u32 = 32 << 10;
+const MAX_REQUESTS_AT_ONCE: u32 = 100;
+
+pub(super) struct Connection {
+    pub routes: Router,
+    /// It is closed after its first request.
+    pub is_overflow: bool,
+}
+
+impl Connection {
+    pub async fn serve(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> Result<()> {
+        socket.set_nodelay(true)?;
+        match tls {
+            Some(tls) => self.speak(timeout(GREETING_TIME, tls.accept(socket)).await??).await,
+            None => self.speak(socket).await,
+        }
+    }
+
+    /// A client that neither asks nor reads is asked to leave, and then shown out. That frees what it has not read.
+    async fn speak(self, pipe: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<()> {
+        // Each request holds a clone until its answer begins.
+        let asked = Arc::new(Notify::new());
+        let (routes, requests) = (TowerToHyperService::new(self.routes), Arc::downgrade(&asked));
+        let service = service_fn(move |request| {
+            let in_hand = requests.upgrade().inspect(|asked| asked.notify_one());
+            let answering = routes.call(with_host(request));
+            async move { (answering.await, in_hand).0 }
+        });
+        let has_written = Arc::new(AtomicBool::new(false));
+        let written = has_written.clone();
+        let pipe = InspectWriter::new(pipe, move |_| written.store(true, Ordering::Relaxed));
+
+        let builder = builder();
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(pipe), service));
+        let mut was_idle = false;
+        loop {
+            tokio::select! {
+                ending = &mut connection => return ending.map_err(|error| anyhow!(error)),
+                () = asked.notified(), if self.is_overflow => connection.as_mut().graceful_shutdown(),
+                () = sleep(GREETING_TIME) => {
+                    let is_idle = !has_written.swap(false, Ordering::Relaxed) && Arc::strong_count(&asked) == 1;
+                    ensure!(!(is_idle && was_idle), "the client is not reading");
+                    if is_idle {
+                        was_idle = true;
+                        connection.as_mut().graceful_shutdown();
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn builder() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    let mut http1 = builder.http1();
+    http1.timer(TokioTimer::new()).header_read_timeout(GREETING_TIME).max_buf_size(MAX_HEADER_BYTES as usize);
+    builder.http2().max_header_list_size(MAX_HEADER_BYTES).max_concurrent_streams(MAX_REQUESTS_AT_ONCE);
+    builder
+}
+
+/// HTTP/2 has `:authority` where HTTP/1.1 has `Host`. The routes need know only the one.
+fn with_host(mut request: Request<Incoming>) -> Request<Incoming> {
+    if let Some(Ok(host)) = request.uri().authority().map(|it| HeaderValue::from_str(it.as_str())) {
+        request.headers_mut().insert(header::HOST, host);
+    }
+    request
+}

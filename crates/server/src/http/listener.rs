@@ -1,0 +1,81 @@
+//! Accepting connections. Nobody is left in the backlog, where a health check would wait behind everyone else.
+//!
+//! Beyond the limit, a connection is *overflow*: it may make one request, and is told 503 unless that is a health
+//! check. When there are too many of those as well, the oldest is closed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use axum::Router;
+use tidelog_protocol::timing::RETRY;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
+
+use super::connection::Connection;
+
+/// A place for each so much of `--memory`. A connection's buffers come to half of it at worst.
+const BYTES_PER_PLACE: usize = 128 << 10;
+const MAX_OVERFLOW: usize = 256;
+
+/// How many connections there may be.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Places {
+    served: usize,
+    overflow: usize,
+}
+
+impl Places {
+    /// HTTP must not take the descriptors or the memory that the node needs.
+    pub fn within(descriptors: usize, memory_bytes: usize) -> Self {
+        let served = (descriptors / 8).min(memory_bytes / BYTES_PER_PLACE);
+        Self { served, overflow: MAX_OVERFLOW.min(served / 2) }
+    }
+
+    pub fn descriptors(self) -> usize {
+        self.served + self.overflow
+    }
+}
+
+pub(super) struct Listener {
+    pub socket: TcpListener,
+    pub places: Places,
+    pub tls: Option<TlsAcceptor>,
+    pub routes: Router,
+    pub overflow_routes: Router,
+}
+
+impl Listener {
+    pub async fn run(self) {
+        let places = Arc::new(Semaphore::new(self.places.served));
+        let mut overflow = VecDeque::<JoinHandle<()>>::new();
+        loop {
+            let Ok((socket, _)) = self.socket.accept().await else {
+                tokio::time::sleep(RETRY).await;
+                continue;
+            };
+            let place = places.clone().try_acquire_owned().ok();
+            let is_overflow = place.is_none();
+            let routes = if is_overflow { &self.overflow_routes } else { &self.routes }.clone();
+            let serving = Connection { routes, is_overflow }.serve(socket, self.tls.clone());
+            let task = tokio::spawn(async move {
+                if let Err(error) = serving.await {
+                    tracing::debug!(%error, "an HTTP connection has failed");
+                }
+                drop(place);
+            });
+            if is_overflow {
+                overflow.retain(|task| !task.is_finished());
+                overflow.push_back(task);
+            }
+            if overflow.len() > self.places.overflow
+                && let Some(oldest) = overflow.pop_front()
+            {
+                oldest.abort();
+                // Only then is its descriptor free.
+                let _ = oldest.await;
+            }
+        }
+    }
+}
