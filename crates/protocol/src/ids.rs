@@ -75,7 +75,7 @@ random_id! {
     BootId(u64)
 }
 random_id! {
-    /// One producer's session with one partition.
+    /// One producer, until it restarts or gives up on all its records.
     ProducerId(u128)
 }
 random_id! {

@@ -13,8 +13,12 @@ use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Record
 
 use crate::Outlook;
 use crate::keys::Span;
+use crate::producers::Advances;
 use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
+
+/// A producer chooses where its numbers start, and they must not wrap.
+const MAX_SEQ: u64 = u64::MAX / 2;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -39,7 +43,7 @@ struct InFlight {
 /// An entry in the making.
 pub(crate) struct Draft {
     block: BlockWriter,
-    sessions: Vec<(ProducerId, u64)>,
+    advances: Advances,
     has_key_seqs: bool,
     refuses_new_keys: bool,
     may_forget_keys: bool,
@@ -57,7 +61,7 @@ impl Appender {
         }
         Draft {
             block: BlockWriter::new(self.next_offset, bytes),
-            sessions: Vec::new(),
+            advances: Advances::default(),
             has_key_seqs: false,
             refuses_new_keys: outlook.refuses_new_keys,
             // The map may be older than the table.
@@ -77,11 +81,15 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) -> Result<(), AckStatus> {
         let producer = batch.session.producer;
-        let known = self.ahead.get(&producer).or_else(|| state.producers.get(&producer));
-        let expected_seq = known.copied().unwrap_or(0);
+        let row = state.producers.get(producer);
+        let known = self.ahead.get(&producer).copied().or(row.map(|row| row.next_seq));
+        let expected_seq = batch.expected_seq(known.unwrap_or(0));
         if batch.first_seq > expected_seq {
             marks::reached("batch left a gap");
             return Err(AckStatus::Gap { expected_seq });
+        }
+        if batch.first_seq > MAX_SEQ {
+            return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
         }
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
 
@@ -113,7 +121,7 @@ impl Appender {
         }
         if next_seq > expected_seq {
             self.ahead.insert(producer, next_seq);
-            draft.sessions.push((producer, next_seq));
+            draft.advances.push(producer, row, next_seq);
         }
         let (leader, is_overloaded) = (around.store.node(), false);
         let status = AckStatus::Committed {
@@ -155,12 +163,12 @@ impl Appender {
     /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its acks
     /// wait for the originals.
     pub fn propose(&mut self, draft: Draft, since: Instant, group: &mut Group, around: &Surroundings<'_>) {
-        let Draft { block, sessions, has_key_seqs, acks, .. } = draft;
+        let Draft { block, advances, has_key_seqs, acks, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
-        let index = if has_records || !sessions.is_empty() {
+        let index = if has_records || !advances.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
-            group.propose(&codec::encode(&Command::Append { sessions, has_key_seqs }), block)
+            group.propose(&codec::encode(&Command::Append { advances, has_key_seqs }), block)
         } else {
             // A repeat is answered only when the original has committed.
             self.in_flight.back().map_or(0, |last| last.index)

@@ -11,6 +11,7 @@ mod feeds;
 mod keys;
 mod load;
 mod piece;
+mod producers;
 mod replica;
 mod request;
 mod reshard;

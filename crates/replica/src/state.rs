@@ -7,22 +7,21 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Committed;
-use tidelog_protocol::{
-    Block, Decision, Digest, Ending, FastMap, Intent, IntentId, LogPosition, Offset, ProducerId, Timestamp,
-};
+use tidelog_protocol::{Block, Decision, Digest, Ending, Intent, IntentId, LogPosition, Offset, Timestamp};
 use tidelog_protocol::{Partition, codec, marks};
 use tidelog_storage::Store;
 
 use crate::keys::KeyTable;
 use crate::piece::{Piece, Source};
+use crate::producers::{Advances, ProducerTable};
 
 pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
 
 /// An entry of a partition's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// The entry's block holds records, which bring these sessions up to these next numbers.
-    Append { sessions: Vec<(ProducerId, u64)>, has_key_seqs: bool },
+    /// The entry's block holds records, which bring these producers up to these next numbers.
+    Append { advances: Advances, has_key_seqs: bool },
     /// A reserved child takes in some of a parent's key table.
     Inherit(Piece),
     /// A child starts taking writes, at this offset, if the last piece from each parent leaves no gap.
@@ -64,8 +63,7 @@ pub(crate) struct State {
     pub digest: Digest,
     pub bytes: u64,
     last_saved_at: Timestamp,
-    /// Each session's next number. Nothing is ever removed: the partition rolls instead.
-    pub producers: FastMap<ProducerId, u64>,
+    pub producers: ProducerTable,
     pub keys: KeyTable,
     /// How far it has got in each stream of its parents' keys.
     inherited: BTreeMap<Source, u64>,
@@ -93,14 +91,14 @@ impl State {
     /// Starts turning the log into the partition's sealed file, if this is what was published. The key table
     /// goes with it, since it may be too large to copy.
     pub fn finalize(&mut self, partition: &Partition, store: &mut Store) -> bool {
-        let producers = || self.producers.iter().map(|(id, count)| (*id, *count)).collect();
+        let producers = || self.producers.iter().collect();
         partition.ending.is_some_and(|ending| ending.digest == self.digest)
             && store.seal(partition, producers(), std::mem::take(&mut self.keys).into_encoded())
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
         match command {
-            Command::Append { sessions, has_key_seqs } => self.append(sessions, has_key_seqs, block),
+            Command::Append { advances, has_key_seqs } => self.append(advances, has_key_seqs, block),
             Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
             Command::Open(start, last_pieces) if last_pieces.iter().all(|piece| self.may_inherit(piece)) => {
                 assert!(self.phase == Phase::Reserved, "a partition opens once");
@@ -130,13 +128,9 @@ impl State {
         }
     }
 
-    fn append(&mut self, sessions: Vec<(ProducerId, u64)>, has_key_seqs: bool, block: &[u8]) {
+    fn append(&mut self, advances: Advances, has_key_seqs: bool, block: &[u8]) {
         assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
-        debug_assert!(
-            sessions.iter().all(|(id, next_seq)| self.producers.get(id) < Some(next_seq)),
-            "a session's numbers only rise"
-        );
-        self.producers.extend(sessions);
+        self.producers.apply(advances);
         if let Ok(header) = Block::parse(block) {
             assert_eq!(header.first_offset, self.next_offset, "offsets run without a gap");
             self.next_offset = header.end_offset();

@@ -33,7 +33,7 @@ pub struct Key {
 /// One worker's keys.
 #[derive(Debug)]
 pub struct Keys {
-    /// In hash order.
+    /// The busiest first.
     pub own: Vec<Key>,
     /// For each of the worker's producers, which of its clients it uses.
     pub client_of: Vec<u32>,
@@ -59,6 +59,13 @@ impl Keys {
         let own = ranked.iter().zip(0..).filter_map(|(&(_, serial), lane)| {
             Some(Key { serial, lane, producer: own_number[(serial % producers) as usize]?, sent: 0 })
         });
-        Self { own: own.collect(), client_of, hashes: ranked.iter().map(|(hash, _)| *hash).collect() }
+        let mut own: Vec<Key> = own.collect();
+        own.sort_unstable_by_key(|key| key.serial);
+        Self { own, client_of, hashes: ranked.iter().map(|(hash, _)| *hash).collect() }
+    }
+
+    /// Where in `own` the keys are whose lanes are `chosen`.
+    pub fn positions(&self, chosen: impl Fn(usize) -> bool) -> Vec<usize> {
+        (0..self.own.len()).filter(|at| chosen(self.own[*at].lane as usize)).collect()
     }
 }

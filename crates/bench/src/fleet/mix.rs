@@ -8,16 +8,20 @@ use std::ops::Range;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
-use tidelog_protocol::Random;
+use tidelog_protocol::{FastSet, Random};
 
-use super::{Keys, Lane, random_for};
+use super::{Keys, random_for};
 use crate::workload::{HotKeys, HotRange, Workload};
+
+/// The weights of one band's keys are within this ratio.
+const BAND_RATIO: f64 = 1.01;
 
 /// Draws positions in [`Keys::own`].
 #[derive(Debug)]
 pub struct Mix {
-    keys: usize,
-    /// `None` if the keys are equally busy.
+    /// Runs of keys that are equally busy, or as good as. A table of every key would miss the cache at each draw.
+    bands: Vec<Range<usize>>,
+    /// `None` if the worker has no keys.
     skew: Option<WeightedAliasIndex<f64>>,
     usual_share: f64,
     phases: Vec<PhaseMix>,
@@ -28,7 +32,7 @@ pub struct Mix {
 struct PhaseMix {
     hot_keys: Vec<usize>,
     hot_keys_share: f64,
-    hot_range: Range<usize>,
+    hot_range: Vec<usize>,
     hot_range_share: f64,
     share: f64,
 }
@@ -47,8 +51,15 @@ impl Mix {
             mix.share = (1.0 - heated) * usual_share + mix.hot_keys_share + mix.hot_range_share;
             mix
         });
-        let skew = (zipf > 0.0).then(|| WeightedAliasIndex::new(weights).ok()).flatten();
-        Self { keys: keys.own.len(), skew, usual_share, phases: phases.collect() }
+        let (mut bands, mut start) = (Vec::new(), 0);
+        while let Some(busiest) = weights.get(start) {
+            let end = weights.partition_point(|weight| weight * BAND_RATIO >= *busiest);
+            bands.push(std::mem::replace(&mut start, end)..end);
+        }
+        let skew =
+            WeightedAliasIndex::new(bands.iter().map(|band| weights[band.clone()].iter().sum()).collect())
+                .ok();
+        Self { bands, skew, usual_share, phases: phases.collect() }
     }
 
     /// The part of the fleet's records that are this worker's, in a phase or outside any.
@@ -63,13 +74,11 @@ impl Mix {
             if point < mix.hot_keys_share {
                 return mix.hot_keys[random.random_range(0..mix.hot_keys.len())];
             } else if point < mix.hot_keys_share + mix.hot_range_share {
-                return random.random_range(mix.hot_range.clone());
+                return mix.hot_range[random.random_range(0..mix.hot_range.len())];
             }
         }
-        match &self.skew {
-            Some(skew) => skew.sample(random),
-            None => random.random_range(0..self.keys),
-        }
+        let band = self.skew.as_ref().expect("a worker with no keys has no share").sample(random);
+        random.random_range(self.bands[band].clone())
     }
 }
 
@@ -78,8 +87,8 @@ impl PhaseMix {
     fn heat_keys(&mut self, hot: HotKeys, keys: &Keys, random: &mut Random) -> f64 {
         let count = keys.hashes.len().min(hot.keys as usize);
         let lanes = rand::seq::index::sample(random, keys.hashes.len(), count);
-        let position = |lane| keys.own.binary_search_by_key(&(lane as Lane), |key| key.lane).ok();
-        self.hot_keys = lanes.into_iter().filter_map(position).collect();
+        let lanes: FastSet<usize> = lanes.into_iter().collect();
+        self.hot_keys = keys.positions(|lane| lanes.contains(&lane));
         self.hot_keys_share = hot.share * self.hot_keys.len() as f64 / count as f64;
         hot.share
     }
@@ -90,8 +99,7 @@ impl PhaseMix {
         // A slice so thin that it holds no key gets the nearest one.
         let first = lane_at(start).min(keys.hashes.len() - 1);
         let end = lane_at(start + hot.width).max(first + 1);
-        let position = |lane| keys.own.partition_point(|key| (key.lane as usize) < lane);
-        self.hot_range = position(first)..position(end);
+        self.hot_range = keys.positions(|lane| (first..end).contains(&lane));
         self.hot_range_share = hot.share * self.hot_range.len() as f64 / (end - first) as f64;
         hot.share
     }

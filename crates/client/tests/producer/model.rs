@@ -129,10 +129,10 @@ impl Model {
             let routes =
                 if well_informed { self.routes() } else { Routes { epoch: batch.epoch, partitions } };
             AckStatus::Sealed { next_seq, routes }
-        } else if batch.first_seq > next_seq {
-            AckStatus::Gap { expected_seq: next_seq }
+        } else if batch.first_seq > batch.expected_seq(next_seq) {
+            AckStatus::Gap { expected_seq: batch.expected_seq(next_seq) }
         } else {
-            self.commit(batch, next_seq)
+            self.commit(batch, batch.expected_seq(next_seq))
         }
     }
 
@@ -144,7 +144,9 @@ impl Model {
             skipped.extend(self.store(id, record.unwrap().0).err().map(|skip| (next_seq, skip)));
             next_seq += 1;
         }
-        self.partitions.get_mut(&id).unwrap().decided.insert(batch.session.producer, next_seq);
+        if next_seq > first_seq {
+            self.partitions.get_mut(&id).unwrap().decided.insert(batch.session.producer, next_seq);
+        }
         AckStatus::Committed {
             first_seq,
             next_seq,

@@ -5,14 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, HashRange, NodeId, Offset, PartitionId, ProducerId, StreamId};
 
-/// One producer's dealings with one partition, in which its records are numbered from 0.
+/// One producer's dealings with one partition, in which its records are numbered consecutively. The numbers
+/// start above all that the producer has used there before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session {
     /// Means nothing to nodes. It lets a shared connection find the producer that an ack is for.
     pub tag: u32,
     /// The partition.
     pub partition: PartitionId,
-    /// Drawn afresh each time the producer starts on a partition.
+    /// Drawn afresh each time the producer starts.
     pub producer: ProducerId,
 }
 
@@ -30,10 +31,20 @@ pub struct Batch {
     pub epoch: u64,
     /// The number of the first record.
     pub first_seq: u64,
+    /// How many of the numbers just below it have yet to be settled. All below those are decided, or were never used
+    /// in this partition.
+    pub unsettled: u32,
     /// Every lower number is known to be decided, and these records have never been sent before.
     pub fresh: bool,
     /// The encoded records, end to end.
     pub records: Bytes,
+}
+
+impl Batch {
+    /// The number that a partition should append next, if it has got the producer's up to `next_seq`.
+    pub fn expected_seq(&self, next_seq: u64) -> u64 {
+        next_seq.max(self.first_seq.saturating_sub(self.unsettled.into()))
+    }
 }
 
 /// The answer to a [`Batch`]. Acks may be lost, repeated or reordered.

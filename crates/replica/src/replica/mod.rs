@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
-use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, ProducerId, codec};
+use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, codec};
 
 use crate::appender::Appender;
 use crate::reshard::{Resharding, Turn};
@@ -189,8 +189,7 @@ impl Replica {
 
     /// The memory that its table of sessions holds.
     pub fn producer_table_bytes(&self) -> usize {
-        // A hash table has a byte beside each slot, and keeps an eighth of them free.
-        self.state.producers.capacity() * (size_of::<(ProducerId, u64)>() + 1) * 8 / 7
+        self.state.producers.memory_bytes()
     }
 
     /// The memory that its table of keys holds.

@@ -78,6 +78,7 @@ fn any_batch(random: &mut Random) -> ClientFrame {
         stream: StreamId(if random.random_bool(0.9) { 1 } else { edge(random) }),
         epoch: edge(random),
         first_seq: edge(random),
+        unsettled: edge(random) as u32,
         fresh: random.random(),
         records: records.into(),
     }])

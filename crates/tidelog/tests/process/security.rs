@@ -104,8 +104,15 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
     let mut records = Vec::new();
     Record::new(HashFunction::Xxh3.hash(b"van"), b"van", b"forged").encode_into(&mut records);
     let session = Session { tag: 0, partition, producer: ProducerId(1) };
-    let batch =
-        Batch { session, stream: StreamId(2), epoch: 0, first_seq: 0, fresh: true, records: records.into() };
+    let batch = Batch {
+        session,
+        stream: StreamId(2),
+        epoch: 0,
+        first_seq: 0,
+        unsettled: 0,
+        fresh: true,
+        records: records.into(),
+    };
     let subscription =
         Subscription { id: SubscriptionId(1), partition, range: HashRange::ALL, from: 0, credit: 9999 };
     let mut connection = Connection::open(&cluster.nodes()[0].listen, &ours).unwrap();

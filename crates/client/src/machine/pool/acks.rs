@@ -52,13 +52,13 @@ impl<T> Pool<T> {
             AckStatus::Referral(address) => {
                 if self.endpoints.on_referral(now, conn, session.partition, &address, net) {
                     queue.probe();
-                    self.send_at = now;
+                    self.hurry(now);
                 }
             }
             AckStatus::Gap { expected_seq } => {
                 queue.rewind(expected_seq);
                 self.endpoints.on_leader_found(now, conn, session.partition);
-                self.send_at = now;
+                self.hurry(now);
             }
             AckStatus::Sealed { next_seq, routes } => {
                 if next_seq > queue.next_seq() {
@@ -109,8 +109,7 @@ impl<T> Pool<T> {
     /// The queue's partition will never store what is left in the queue.
     fn redirect(&mut self, now: Instant, slot: Slot, routes: &Routes) {
         self.stats.redirects += 1;
-        // Its records have lingered once already.
-        self.send_at = now;
+        self.hurry(now);
         let owner = self.queues[slot].owner;
         self.learn(owner, routes);
         let (producer, queue) = (&mut self.producers[owner], &mut self.queues[slot]);
@@ -135,7 +134,7 @@ impl<T> Pool<T> {
     /// Fails all of a producer's records. Its next one starts from the stream's name.
     pub(super) fn abandon(&mut self, owner: ProducerHandle, reason: &Reason, refusal: Refusal) {
         let producer = &mut self.producers[owner];
-        producer.abandon(reason, &mut self.queues, &mut self.buffer);
+        producer.abandon(reason, &mut self.queues, &mut self.buffer, self.endpoints.random());
         producer.standing = Standing::Unresolved(refusal);
     }
 }

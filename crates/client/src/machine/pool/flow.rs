@@ -8,11 +8,12 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, marks};
 
 /// About sixteen small records.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
+const SENDS_A_ROUND_TRIP: u32 = 4;
 /// The round trip is an average over about this many acks.
 const AVERAGED_OVER: u32 = 16;
 
@@ -38,6 +39,12 @@ impl Flow {
 
     pub fn window_bytes(&self) -> usize {
         self.window_bytes
+    }
+
+    /// The time between two sends while anything is in flight. A packet costs as much as dozens of small records,
+    /// and a few in each round trip are enough to keep the cluster busy.
+    pub fn pacing(&self) -> Duration {
+        (self.round_trip / SENDS_A_ROUND_TRIP).min(POLL / 2)
     }
 
     /// So many `bytes` were acknowledged after they had `waited`, while so many were `in_flight`.

@@ -74,6 +74,8 @@ pub struct Pool<T = u64> {
     linger: Duration,
     /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the entry node.
     send_at: Instant,
+    /// Nor before this, while anything is in flight.
+    paced_at: Instant,
     producers: Producers<T>,
     queues: Queues<T>,
     buffer: Buffer<T>,
@@ -93,6 +95,7 @@ impl<T> Pool<T> {
             endpoints,
             linger: options.linger,
             send_at: Instant(0),
+            paced_at: Instant(0),
             producers: Producers::new(),
             queues: Queues::new(),
             buffer: Buffer::new(options.buffer_bytes),
@@ -145,7 +148,7 @@ impl<T> Pool<T> {
         let function = producer.target().map(|target| target.hash).unwrap_or_default();
         let record = self.buffer.admit(now, token, write, function);
         self.next_deadline = self.next_deadline.min(record.deadline);
-        producer.place(now, record, &mut self.queues, self.endpoints.random());
+        producer.place(now, record, &mut self.queues);
         Ok(())
     }
 
@@ -167,7 +170,12 @@ impl<T> Pool<T> {
     /// Makes the producer lose all that it knows, as a restart would. Its records are answered with
     /// [`Reason::Stopped`], and those in doubt are in no order with its later ones.
     pub fn reset(&mut self, producer: ProducerHandle) {
-        self.producers[producer].abandon(&Reason::Stopped, &mut self.queues, &mut self.buffer);
+        self.producers[producer].abandon(
+            &Reason::Stopped,
+            &mut self.queues,
+            &mut self.buffer,
+            self.endpoints.random(),
+        );
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.endpoints);
         }
@@ -270,7 +278,7 @@ impl<T> Endpoint for Pool<T> {
             self.sweep(now, net);
         }
         while let Some(producer) = self.producers.next_to_reroute() {
-            self.producers[producer].reroute(now, &mut self.queues, self.endpoints.random());
+            self.producers[producer].reroute(now, &mut self.queues);
             self.producers.remove_if_finished(producer);
         }
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
@@ -280,7 +288,7 @@ impl<T> Endpoint for Pool<T> {
         if let Some(conn) = self.endpoints.entry_conn() {
             if self.endpoints.take_changed() {
                 self.queues.probe_all();
-                self.send_at = now;
+                self.hurry(now);
             }
             wake = wake.min(self.send_when_due(now, conn, net));
         }

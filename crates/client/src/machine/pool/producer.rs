@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidelog_protocol::wire::{Refusal, Routes};
-use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, ProducerId, Random, StreamId, marks};
+use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, Random, StreamId, marks};
 
 use super::ProducerHandle;
 use super::pending::{Buffer, Pending};
@@ -44,13 +44,13 @@ pub(super) enum Standing {
 }
 
 impl<T> Producer<T> {
-    pub fn new(handle: ProducerHandle, name: Arc<str>) -> Self {
+    pub fn new(handle: ProducerHandle, name: Arc<str>, random: &mut Random) -> Self {
         Self {
             handle,
             name,
             standing: Standing::Resolving,
             deleted: None,
-            sessions: Sessions::default(),
+            sessions: Sessions::new(random),
             held: Vec::new(),
             in_doubt: FastSet::default(),
             needs_reroute: false,
@@ -70,7 +70,7 @@ impl<T> Producer<T> {
     }
 
     /// Gives `record` to the queue for its hash, or holds it.
-    pub fn place(&mut self, now: Instant, record: Pending<T>, queues: &mut Queues<T>, random: &mut Random) {
+    pub fn place(&mut self, now: Instant, record: Pending<T>, queues: &mut Queues<T>) {
         let Some(target) = self.target().filter(|_| !self.needs_reroute) else {
             return self.held.push(record);
         };
@@ -79,11 +79,8 @@ impl<T> Producer<T> {
             return self.held.push(record);
         }
         let (owner, partition) = (self.handle, target.route(record.hash));
-        let slot = self.sessions.activate(partition, |resting| {
-            // A session that was forgotten starts again from 0, which under its old id would be a repeat.
-            let (id, next_seq) = resting.unwrap_or_else(|| (ProducerId::random(random), 0));
-            queues.insert(Queue::new(now, owner, partition, id, next_seq))
-        });
+        let open = |id, first_seq| queues.insert(Queue::new(now, owner, partition, id, first_seq));
+        let slot = self.sessions.get_or_open(partition, open);
         queues[slot].push(record);
         queues.schedule(slot);
     }
@@ -97,7 +94,7 @@ impl<T> Producer<T> {
     pub fn learn(&mut self, routes: &Routes, latest: &mut RouteMap, queues: &mut Queues<T>) {
         let Standing::Resolved(target) = &mut self.standing else { return };
         for partition in target.learn(routes, latest) {
-            if let Some(slot) = self.sessions.supersede(partition) {
+            if let Some(slot) = self.sessions.get(partition) {
                 queues[slot].superseded = true;
             }
         }
@@ -106,23 +103,19 @@ impl<T> Producer<T> {
     /// Closes a queue that has no records left.
     pub fn rest(&mut self, slot: Slot, queues: &mut Queues<T>) {
         let queue = queues.remove(slot);
-        if queue.superseded {
-            self.sessions.forget(queue.partition);
-        } else {
-            self.sessions.rest(queue.partition, queue.id, queue.next_seq());
-        }
+        self.sessions.close(queue.partition, queue.end_seq());
     }
 
     /// Closes a queue whose partition is known to have none of its records, which go to the children.
     pub fn withdraw(&mut self, slot: Slot, queues: &mut Queues<T>) {
         let queue = queues.remove(slot);
-        self.sessions.forget(queue.partition);
+        self.sessions.close(queue.partition, queue.end_seq());
         self.held
             .extend(queue.into_records().map(|(record, _)| record).filter(|record| !record.is_answered()));
     }
 
     /// Works out anew which keys are in doubt, and lets the others' held records go on.
-    pub fn reroute(&mut self, now: Instant, queues: &mut Queues<T>, random: &mut Random) {
+    pub fn reroute(&mut self, now: Instant, queues: &mut Queues<T>) {
         self.needs_reroute = false;
         let superseded = self.sessions.slots().filter(|slot| queues[*slot].superseded);
         let (superseded, unsent): (Vec<Slot>, Vec<Slot>) =
@@ -137,13 +130,20 @@ impl<T> Producer<T> {
         let mut held = std::mem::take(&mut self.held);
         held.sort_by_key(|record| record.serial);
         for record in held {
-            self.place(now, record, queues, random);
+            self.place(now, record, queues);
         }
     }
 
     /// Gives up on every record, and forgets all that it knew.
-    pub fn abandon(&mut self, reason: &Reason, queues: &mut Queues<T>, buffer: &mut Buffer<T>) {
-        let sessions = std::mem::take(&mut self.sessions);
+    pub fn abandon(
+        &mut self,
+        reason: &Reason,
+        queues: &mut Queues<T>,
+        buffer: &mut Buffer<T>,
+        random: &mut Random,
+    ) {
+        // Under the old id, records that are still on their way could be taken for later ones.
+        let sessions = std::mem::replace(&mut self.sessions, Sessions::new(random));
         let in_queues = sessions.slots().flat_map(|slot| queues.remove(slot).into_records());
         for (mut record, was_sent) in in_queues.chain(self.held.drain(..).map(|record| (record, false))) {
             buffer.give_up(&mut record, was_sent, reason.clone());

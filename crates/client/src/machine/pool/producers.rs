@@ -37,7 +37,7 @@ impl<T> Producers<T> {
             self.slots.push(None);
             ProducerHandle(self.slots.len() as u32 - 1)
         });
-        self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into()));
+        self.slots[handle.0 as usize] = Some(Producer::new(handle, name.into(), endpoints.random()));
         self.look_up(handle, endpoints);
         handle
     }

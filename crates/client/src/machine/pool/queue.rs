@@ -71,6 +71,7 @@ enum State {
 /// A queue's part of a batch.
 pub(super) struct Cargo {
     pub first_seq: u64,
+    pub unsettled: u32,
     pub fresh: bool,
     pub records: Bytes,
 }
@@ -151,6 +152,11 @@ impl<T> Queue<T> {
         self.next_seq
     }
 
+    /// One past the last number that it has sent.
+    pub fn end_seq(&self) -> u64 {
+        self.next_seq + self.numbered as u64
+    }
+
     pub fn due(&self) -> Instant {
         self.due
     }
@@ -199,7 +205,7 @@ impl<T> Queue<T> {
 
     /// The next batch, which is a probe if one is owed. `scratch` lends it its memory.
     pub fn next_batch(&mut self, now: Instant, scratch: &mut BytesMut, random: &mut Random) -> Cargo {
-        let first_seq = self.next_seq + self.cursor as u64;
+        let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
         let is_probe = self.owes_probe();
         let fresh = self.numbered == 0;
         if fresh {
@@ -216,7 +222,7 @@ impl<T> Queue<T> {
             self.due = now + ACK_TIMEOUT + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
-        Cargo { first_seq, fresh, records: scratch.split().freeze() }
+        Cargo { first_seq, unsettled, fresh, records: scratch.split().freeze() }
     }
 
     fn load(&mut self, batch: &mut BytesMut) {

@@ -37,17 +37,25 @@ impl<T> Pool<T> {
         if !self.queues.any_ready() {
             return Instant::NEVER;
         }
-        if now < self.send_at {
-            return self.send_at;
+        // With nothing in flight there is nothing to pace.
+        let send_at =
+            if self.queues.flowing_bytes() > 0 { self.send_at.max(self.paced_at) } else { self.send_at };
+        if now < send_at {
+            return send_at;
         }
         if !self.send_ready(now, entry, net) {
             return now + POLL;
         }
         // Any that are left wait for the window, which opens only with an ack or a timeout.
         if !self.queues.any_ready() {
-            self.send_at = now + self.linger;
+            (self.send_at, self.paced_at) = (now + self.linger, now + self.flow.pacing());
         }
         Instant::NEVER
+    }
+
+    /// What is ready has waited once already, so it goes without lingering or pacing.
+    pub(super) fn hurry(&mut self, now: Instant) {
+        (self.send_at, self.paced_at) = (now, now);
     }
 
     /// Says whether the connections had room for all that could be sent.
@@ -83,8 +91,17 @@ impl<T> Pool<T> {
         let queue = &mut self.queues[slot];
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let session = Session { tag: slot, partition: queue.partition, producer: queue.id };
-        let Cargo { first_seq, fresh, records } = queue.next_batch(now, scratch, self.endpoints.random());
-        let batch = Batch { session, stream: target.stream, epoch: target.epoch, first_seq, fresh, records };
+        let Cargo { first_seq, unsettled, fresh, records } =
+            queue.next_batch(now, scratch, self.endpoints.random());
+        let batch = Batch {
+            session,
+            stream: target.stream,
+            epoch: target.epoch,
+            first_seq,
+            unsettled,
+            fresh,
+            records,
+        };
         self.queues.schedule(slot);
         batch
     }
@@ -101,8 +118,8 @@ impl<T> Pool<T> {
             if queue.time_out(self.endpoints.random()) {
                 self.stats.timeouts += 1;
             }
-            self.send_at = now;
             self.endpoints.on_stall(now, queue.partition, queue.stalled_since(), net);
+            self.hurry(now);
             self.queues.open_breaker(slot);
             self.queues.schedule(slot);
         }

@@ -1,84 +1,58 @@
-//! A producer's sessions, one for each partition that it has written to.
+//! A producer's identity, and its sessions: one with each partition that it has records for.
 //!
-//! A gateway has dozens, nearly all at rest, so one at rest is no more than an id and a number.
-//! Forgetting it is always safe: the next record starts a session with a fresh id.
+//! A session numbers its records consecutively, from above every number that the producer's finished sessions
+//! used. So a partition sees one producer's numbers only rise, and a session needs no memory once its records are
+//! settled. A gateway writes to dozens of partitions, and has records for one or two at a time.
 
-use tidelog_protocol::{PartitionId, ProducerId};
+use smallvec::SmallVec;
+use tidelog_protocol::{PartitionId, ProducerId, Random};
 
 use super::queue::Slot;
 
-/// Sessions are added a few at a time rather than by doubling, which would waste a third of the memory.
-const GROWTH: usize = 8;
-
-#[derive(Debug, Default)]
-pub(super) struct Sessions {
-    /// In order of partition.
-    resting: Vec<Resting>,
-    /// In order of partition.
-    active: Vec<(PartitionId, Slot)>,
-}
-
 #[derive(Debug)]
-struct Resting {
-    partition: PartitionId,
+pub(super) struct Sessions {
     id: ProducerId,
+    /// Where the next session's numbers start.
     next_seq: u64,
+    /// In order of partition.
+    open: SmallVec<[(PartitionId, Slot); 4]>,
 }
 
 impl Sessions {
-    /// The queues of the sessions that have records.
-    pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.active.iter().map(|(_, slot)| *slot)
+    pub fn new(random: &mut Random) -> Self {
+        Self { id: ProducerId::random(random), next_seq: 0, open: SmallVec::new() }
     }
 
-    /// The queue for `partition`. If there is none, `open` makes it, from the resting session if any.
-    pub fn activate(
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.open.iter().map(|(_, slot)| *slot)
+    }
+
+    pub fn get(&self, partition: PartitionId) -> Option<Slot> {
+        self.find(partition).ok().map(|at| self.open[at].1)
+    }
+
+    /// The queue for `partition`. If there is none, `open` makes it, with this id and first number.
+    pub fn get_or_open(
         &mut self,
         partition: PartitionId,
-        open: impl FnOnce(Option<(ProducerId, u64)>) -> Slot,
+        open: impl FnOnce(ProducerId, u64) -> Slot,
     ) -> Slot {
-        let at = self.find_active(partition).unwrap_or_else(|at| {
-            let resting = self.find_resting(partition).ok().map(|at| &self.resting[at]);
-            self.active.insert(at, (partition, open(resting.map(|it| (it.id, it.next_seq)))));
+        let at = self.find(partition).unwrap_or_else(|at| {
+            self.open.insert(at, (partition, open(self.id, self.next_seq)));
             at
         });
-        self.active[at].1
+        self.open[at].1
     }
 
-    /// The queue has gone, and the session will go on from `next_seq`.
-    pub fn rest(&mut self, partition: PartitionId, id: ProducerId, next_seq: u64) {
-        self.active.retain(|(active, _)| *active != partition);
-        let resting = Resting { partition, id, next_seq };
-        match self.find_resting(partition) {
-            Ok(at) => self.resting[at] = resting,
-            Err(at) => {
-                if self.resting.len() == self.resting.capacity() {
-                    self.resting.reserve_exact(GROWTH);
-                }
-                self.resting.insert(at, resting);
-            }
+    /// The session is over, and has used no number from `end_seq` on.
+    pub fn close(&mut self, partition: PartitionId, end_seq: u64) {
+        self.next_seq = self.next_seq.max(end_seq);
+        if let Ok(at) = self.find(partition) {
+            self.open.remove(at);
         }
     }
 
-    /// The queue has gone, and the session is over.
-    pub fn forget(&mut self, partition: PartitionId) {
-        self.active.retain(|(active, _)| *active != partition);
-        self.supersede(partition);
-    }
-
-    /// Forgets the session if it is at rest, and otherwise gives its queue.
-    pub fn supersede(&mut self, partition: PartitionId) -> Option<Slot> {
-        if let Ok(at) = self.find_resting(partition) {
-            self.resting.remove(at);
-        }
-        self.find_active(partition).ok().map(|at| self.active[at].1)
-    }
-
-    fn find_active(&self, partition: PartitionId) -> Result<usize, usize> {
-        self.active.binary_search_by_key(&partition, |(partition, _)| *partition)
-    }
-
-    fn find_resting(&self, partition: PartitionId) -> Result<usize, usize> {
-        self.resting.binary_search_by_key(&partition, |resting| resting.partition)
+    fn find(&self, partition: PartitionId) -> Result<usize, usize> {
+        self.open.binary_search_by_key(&partition, |(partition, _)| *partition)
     }
 }

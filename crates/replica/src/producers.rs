@@ -1,0 +1,73 @@
+//! The producer table: how far each producer's numbers have got in one partition.
+//!
+//! A gateway's batch is often one record, so the table is touched once for each record on every replica, and seldom
+//! in the cache. Only the leader looks producers up. The log names them by their rows, which is shorter than their
+//! ids, and lets the followers go straight there.
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{KeyedHasher, ProducerId};
+
+/// Nothing is ever removed, so a row keeps its place: the partition rolls instead.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ProducerTable(IndexMap<ProducerId, u64, KeyedHasher>);
+
+/// What the table holds for one producer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Row {
+    place: u32,
+    pub next_seq: u64,
+}
+
+/// The next numbers that one entry brings producers up to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Advances {
+    /// For those that the leader's table had when it made the entry.
+    known: Vec<(u32, u64)>,
+    new: Vec<(ProducerId, u64)>,
+}
+
+impl ProducerTable {
+    #[inline]
+    pub fn get(&self, producer: ProducerId) -> Option<Row> {
+        self.0
+            .get_full(&producer)
+            .map(|(place, _, next_seq)| Row { place: place as u32, next_seq: *next_seq })
+    }
+
+    pub fn apply(&mut self, Advances { known, new }: Advances) {
+        let raise = |old: &mut u64, next_seq| {
+            assert!(*old < next_seq, "a producer's numbers only rise");
+            *old = next_seq;
+        };
+        known.into_iter().for_each(|(place, next_seq)| raise(&mut self.0[place as usize], next_seq));
+        new.into_iter().for_each(|(producer, next_seq)| raise(self.0.entry(producer).or_default(), next_seq));
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ProducerId, u64)> {
+        self.0.iter().map(|(producer, next_seq)| (*producer, *next_seq))
+    }
+
+    /// Each row holds its hash too. The index has a byte beside each place, and keeps an eighth of them free.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.capacity() * (size_of::<(u64, ProducerId, u64)>() + (size_of::<usize>() + 1) * 8 / 7)
+    }
+}
+
+impl Advances {
+    #[inline]
+    pub fn push(&mut self, producer: ProducerId, row: Option<Row>, next_seq: u64) {
+        match row {
+            Some(row) => self.known.push((row.place, next_seq)),
+            None => self.new.push((producer, next_seq)),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.known.is_empty() && self.new.is_empty()
+    }
+}
