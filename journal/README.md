@@ -108,6 +108,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 ## Speed and scale
 
 - [The first version](first-version.md)
+- [The node as parts that own their state](parts-of-a-node.md)
 - [The beat: wait once](the-beat.md)
 - [The beat, rounds and `--pace`: are three too many?](beat-or-rounds.md)
 - [Waves: what nine nodes do at the same moment](waves.md)

@@ -8,7 +8,7 @@ optimisation. The same setting could differ threefold in p99 between runs.
 
 We counted a server's TCP segments by kind of connection, on 24 servers. We had blamed the relay between nodes. The largest class was
 the receipts to its own pools, up to 6,500 a second, since they came back from one leader at a time. And a leader made an entry, and a push
-to each reader, whenever anything arrived. Now both wait for the node's [round](../crates/node/src/cadence/rounds.rs), as relayed records did.
+to each reader, whenever anything arrived. Now both wait for the node's round, as relayed records did.
 
 | delivery p99 in ms, at so many records/s for each of 24 | 35,000 | 45,000 | 55,000 | segments/s out of a server |
 |---|---|---|---|---|

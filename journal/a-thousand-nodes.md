@@ -44,7 +44,7 @@ the leader, a pong, and TCP's acknowledgements of those. A leader no longer ping
 for another way. A one-way cut from leader to home should take 700 ms longer to get round.
 
 That was not enough, and with producers on every node it would still be all to all. So beyond 200 nodes, a home hands each errand
-to one of 32 [brokers](../crates/node/src/routing/relays.rs), which does what the home did. Under load the median node then had 23 peers, and the
+to one of 32 brokers, which does what the home did. Under load the median node then had 23 peers, and the
 busiest 139, apart from the metadata leader. It costs two more hops: at night, delivery p99 went from 31 ms to 70, with the longer rounds.
 
 ## The wrong guess

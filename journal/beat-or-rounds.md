@@ -29,7 +29,7 @@ A small cluster does what it did. Four nodes with 1,000 clients made 119 and 117
 
 - **The sleep goes, in a large cluster.** It saved wake-ups in one table and cost them in the other, and it saved no packets to speak of.
   While it lasted, the node heard no Raft message. We did not repeat the runs on separate machines, which were all made with it.
-- **The beat and rounds stay apart, and a cluster has one or the other.** Both are now in [`cadence`](../crates/node/src/cadence/mod.rs),
+- **The beat and rounds stay apart, and a cluster has one or the other.** Both are now in `cadence`,
   and the shell asks the node which it keeps. Neither can stand in for the other. Among 24 machines the beat alone
   [gave ten times the p99](packets.md#relaying-among-many-nodes) near the limit. Among nine, rounds would have a write wait at each hop, and the day has no time for that.
   In both kinds of cluster, a crowd's sockets are read and written twice a period.

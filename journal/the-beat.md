@@ -51,7 +51,7 @@ record in seven is redirected during a ramp, so the p99 was two periods and more
 
 A node now reads its clients twice a period, sends back at once whatever is for a partition that has ended, and holds the rest until
 the beat. A range that is being resharded does not wait at all, and nor do its children for their first four beats. Pages go to
-readers as soon as they are committed. The holding is in [`intake.rs`](../crates/node/src/cadence/intake.rs), so the simulator runs it.
+readers as soon as they are committed. The holding is in [`intake.rs`](../crates/node/src/batching/intake.rs), so the simulator runs it.
 
 | | peak: records a CPU-second | delivery p99 | reshard wait p99 | night: records a CPU-second |
 |---|---|---|---|---|

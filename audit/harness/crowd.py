@@ -1,4 +1,4 @@
-"""Many small clients on `vans`, on top of the usual traffic. A node serves such a crowd in rounds, and not at once."""
+"""Many small clients on `vans`, on top of the usual traffic. A node serves such a crowd in batches, and not at once."""
 
 import itertools
 import random

@@ -14,19 +14,19 @@ from harness.traffic import drain
 from .crashes import LONG_S, storm
 
 
-def _beats(s):
-    return [node.metric("tidelog_beat_seconds") for node in s.running()]
+def _intervals(s):
+    return [node.metric("tidelog_batch_interval_seconds") for node in s.running()]
 
 
-def _expect_rounds(s):
-    s.expect("C3", within(30, lambda: any(_beats(s))), "a node with a crowd serves it in rounds")
+def _expect_batching(s):
+    s.expect("C3", within(30, lambda: any(_intervals(s))), "a node with a crowd serves it in batches")
 
 
 def _amid_a_crowd(s, faults):
     crowd = Crowd(s.cli, s.random.random())
     freezing = s.record.background(_freeze_a_producer, s)
     time.sleep(5)
-    _expect_rounds(s)
+    _expect_batching(s)
     for strike, undo in faults:
         node = s.victim()
         strike(node)
@@ -88,17 +88,17 @@ def secured_crowd(s):
     _amid_a_crowd(s, [(cut_from_peers, cluster.heal), (cluster.terminate, cluster.start), (wipe, cluster.start)])
 
 
-def _deal_out_beats(s):
-    for node, beat in zip(s.cluster.nodes, ("16ms", "70ms", "200ms")):
-        node.flags = ["--beat", beat]
+def _deal_out_intervals(s):
+    for node, interval in zip(s.cluster.nodes, ("16ms", "70ms", "200ms")):
+        node.flags = ["--batch-interval", interval]
 
 
-@scenario(nodes=3, prepare=_deal_out_beats, secured=True)
+@scenario(nodes=3, prepare=_deal_out_intervals, secured=True)
 def crowd_comes_and_goes(s):
-    """Nodes keep entering and leaving rounds. These are long and out of step, so that faults find writes held."""
+    """Nodes keep starting and ceasing to batch. Their intervals are long and out of step, so that faults find writes held."""
     cluster, stop = s.cluster, threading.Event()
     crowd = s.record.background(surge, s.cli, random.Random(s.random.random()), 120, stop)
-    _expect_rounds(s)
+    _expect_batching(s)
     for strike, undo in (
         (cluster.terminate, cluster.start),
         (cluster.pause, cluster.resume),
@@ -112,4 +112,4 @@ def crowd_comes_and_goes(s):
         cluster.await_healthy()
     stop.set()
     crowd.join()
-    s.expect("C3", within(30, lambda: not any(_beats(s))), "with few clients there are no rounds", _beats(s))
+    s.expect("C3", within(30, lambda: not any(_intervals(s))), "with few clients there are no rounds", _intervals(s))

@@ -27,7 +27,7 @@ We caught that in a trace: the leader was 570 ms into adding a file, and its fol
 
 ## The fix
 
-Both sides now [err towards leaving the leader be](../../crates/node/src/links/sync_timer.rs). The store says which step a write is at, and how many syncs that
+Both sides now [err towards leaving the leader be](../../crates/node/src/health/disk.rs). The store says which step a write is at, and how many syncs that
 takes. A leader is judged by the time for one sync. The follower compares that with a whole write of its own, with nothing taken off.
 
 | three nodes under load, whose syncs go to 300 ms about a second apart | runs with an election |

@@ -31,7 +31,7 @@ receipts, and a pool whose receipts are marked and late [keeps fewer lanes in fl
 
 **3. Turns grew until nodes looked dead.** A turn read up to 2 MiB from each peer. In tiny batches, on a fraction of a core, that
 took 1.5 s, and a peer is lost after 0.7. The node also counted its own long turn as a slow sync. Now what a turn may read
-[follows the clock](../../crates/server/src/net/read_budget.rs), and long turns are not held against the disk. After a restart each replica replayed
+[follows the clock](../../crates/node/src/health/load.rs), and long turns are not held against the disk. After a restart each replica replayed
 1 MiB a turn, which made turns of 3 s. Now a node replays 2 MiB a turn in all, and the longest took 0.27 s.
 
 **4. Key tables were sent again and again.** A piece of 512 KiB went to all three replicas of a child, every 200 ms. That

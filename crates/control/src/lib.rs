@@ -18,4 +18,6 @@ pub use change::{Applied, Change, Edit, ForcedSeal, NewStream, Plan, Registratio
 pub use controller::{Controller, Order, answer_from_map};
 pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;
-pub use report::{MAX_LACKING, MAX_SAMPLE, PartitionReport, Remains, Report, STARVED_LATENESS};
+pub use report::{
+    MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report, STARVED_LATENESS,
+};

@@ -9,6 +9,8 @@ use tidelog_protocol::{BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, P
 pub const MAX_LACKING: usize = 2048;
 /// A node that is usually later than this for its own timers is short of processor time.
 pub const STARVED_LATENESS: Duration = Duration::from_millis(100);
+/// A delay below this is not worth moving anything for.
+pub const NOTICEABLE_DELAY: Duration = Duration::from_millis(20);
 /// The most hashes that are of use in one [`PartitionReport::sample`].
 pub const MAX_SAMPLE: usize = 32;
 

@@ -1,5 +1,7 @@
 //! What an operator tells a node.
 
+use std::time::Duration;
+
 use tidelog_control::Policy;
 use tidelog_protocol::Address;
 use tidelog_replica::Tuning;
@@ -20,10 +22,12 @@ pub struct Config {
     pub suspect_disk: bool,
     /// The memory that it should stay within, by slowing producers down.
     pub memory_bytes: usize,
-    /// In a cluster of this many nodes or more, it works in rounds. Among fewer, each link fills its packets.
-    pub rounds_from_nodes: usize,
-    /// In a cluster of more nodes than this, it sends through relays, and not straight to every leader.
-    pub relays_beyond_nodes: usize,
+    /// The longest that writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
+    pub batch_interval: Duration,
+    /// So many busy connections call for the whole of that. Half as many get half, and under a quarter get none.
+    pub connections_for_batching: usize,
+    /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
+    pub hop_cost: usize,
     /// How its replicas batch and snapshot.
     pub tuning: Tuning,
     /// How it stores.
@@ -44,8 +48,9 @@ impl Config {
             strict_recovery: false,
             suspect_disk: false,
             memory_bytes: 512 << 20,
-            rounds_from_nodes: 16,
-            relays_beyond_nodes: 200,
+            batch_interval: Duration::from_millis(16),
+            connections_for_batching: 160,
+            hop_cost: 12,
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),
             archive: tidelog_archive::Options::default(),

@@ -4,20 +4,28 @@
 //! [`Network`](tidelog_protocol::net::Network) and hands back disk jobs. The server runs it on sockets and
 //! threads, and the simulator runs the very same code on neither.
 //!
-//! This crate is wiring. It gets each message to the replica, controller or reader that it is for, and
-//! makes the node match its copy of the cluster map. What to *do* is decided in the crates below it.
+//! The node itself only orders a turn, and gets each message to the part that it is for. Each part owns its state.
+//!
+//! | part | decides |
+//! |---|---|
+//! | `transport` | nothing: it dials, shakes hands and fills envelopes |
+//! | `health` | whether each peer is up, slow, suspect or down, and whether this node is overloaded |
+//! | `routing` | where a message goes next |
+//! | `batching` | when it goes |
+//! | `admission` | whether there is memory for more records |
+//!
+//! Those five know nothing of the node or of what it hosts: `partitions`, `metadata`, `groups`, `clients` and its
+//! `map_copy`. The hosts are lent a `Context`, and ask things of each other through its effects.
 
-mod base;
+mod admission;
+mod batching;
 mod bootstrap;
-mod budget;
-mod cadence;
 mod clients;
-mod commit_waits;
 mod config;
-mod coordinator_shards;
+mod context;
+mod groups;
+mod health;
 mod identity;
-mod lateness;
-mod links;
 mod lookup;
 mod map_copy;
 mod membership;
@@ -30,13 +38,22 @@ mod peers;
 mod reporting;
 mod routing;
 mod suspicion;
-mod tables;
+#[cfg(test)]
+mod testing;
+mod transport;
 mod wiretap;
 
+use std::time::Duration;
+
+pub use batching::Wait;
 pub use config::Config;
+pub use health::{LONG_TURN, ReadBudget};
 pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};
+
+/// How often a node looks over all that it has. An idle one wakes for nothing else.
+const MAINTENANCE_EVERY: Duration = Duration::from_secs(1);

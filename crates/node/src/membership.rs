@@ -1,15 +1,11 @@
 //! A node's place in a group whose members change: the metadata group, or a shard of group state.
 
-use std::time::Duration;
-
 use tidelog_consensus::{Group, Replicated, StateMachine, Transition, Trust};
 use tidelog_control::Map;
+use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::{Instant, LogId, NodeId, marks};
 
-use crate::base::Base;
-
-/// How often a replica that the map no longer wants asks whether it may go.
-const ASK_EVERY: Duration = Duration::from_millis(500);
+use crate::context::Context;
 
 /// Holds a replica from when the map first wants one here until the group has let it go, and for each term
 /// that the replica leads, a new `Office`: whatever makes the group's decisions.
@@ -48,33 +44,33 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
     }
 
     /// Takes up the log if there is one on disk, or if the map wants one here.
-    pub fn reconcile(&mut self, wanted: &[NodeId], map: &Map, base: &mut Base) {
+    pub fn reconcile(&mut self, wanted: &[NodeId], map: &Map, cx: &mut Context) {
         wanted.clone_into(&mut self.wanted);
-        let may_be_needed = !self.is_given_up && base.store.has_log(self.id);
-        if self.replica.is_none() && (wanted.contains(&base.me) || may_be_needed) {
-            let mut trust = base.suspicion.trust(self.id, 0, map, &mut base.store);
+        let may_be_needed = !self.is_given_up && cx.store.has_log(self.id);
+        if self.replica.is_none() && (wanted.contains(&cx.me) || may_be_needed) {
+            let mut trust = cx.suspicion.trust(self.id, 0, map, &mut cx.store);
             // A newcomer is only a learner until it has a log. If it is told that it votes, it has forgotten one.
-            if base.store.log(self.id).last_index() == 0 {
+            if cx.store.log(self.id).last_index() == 0 {
                 trust = Trust::Doubted;
             }
-            let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut base.around());
-            replica.group.peers().for_each(|peer| base.links.watch(peer));
+            let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut cx.around());
+            replica.group.peers().for_each(|peer| cx.peers.watch(peer));
             self.replica = Some(replica);
         }
     }
 
     /// If it leads, proposes the next step towards the voters that are wanted. Advance it afterwards.
-    pub fn steer(&mut self, map: &Map, base: &mut Base) {
+    pub fn steer(&mut self, map: &Map, cx: &mut Context) {
         if let Some(replica) = &mut self.replica {
             let is_gone = |voter| map.node(voter).is_none_or(|node| node.superseded);
-            replica.group.move_members_towards(&self.wanted, is_gone, &base.around());
+            replica.group.move_members_towards(&self.wanted, is_gone, &cx.around());
         }
     }
 
     /// Advances the replica, shows each change to `observe`, and says when it next has work.
     pub fn advance(
         &mut self,
-        base: &mut Base,
+        cx: &mut Context,
         mut observe: impl FnMut(&M, Transition<'_, M>, Option<&mut Office>),
     ) -> Instant {
         // What another leader commits must not be taken for the result of this office's orders.
@@ -83,14 +79,14 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
         let mut observe = |state: &M, transition: Transition<'_, M>| {
             observe(state, transition, self.office.as_mut().map(|(_, office)| office))
         };
-        let mut around = base.around();
+        let mut around = cx.around();
         let applied = replica.group.applied();
         replica.advance(&mut around, &mut observe);
         if replica.group.applied() != applied && replica.group.leading_term().is_some() {
             replica.group.announce_commit();
             replica.advance(&mut around, observe);
         }
-        if self.wanted.is_empty() || self.wanted.contains(&base.me) {
+        if self.wanted.is_empty() || self.wanted.contains(&cx.me) {
             return replica.group.wake_at();
         }
         if replica.group.is_dismissed() {
@@ -98,9 +94,9 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             (self.replica, self.is_given_up) = (None, true);
             return Instant::NEVER;
         }
-        if self.ask_at <= base.now.instant {
-            self.ask_at = base.now.instant + ASK_EVERY;
-            replica.group.ask_if_dismissed(&self.wanted, &mut base.links);
+        if self.ask_at <= cx.now.instant {
+            self.ask_at = cx.now.instant + BACKOFF;
+            replica.group.ask_if_dismissed(&self.wanted, &mut cx.peers);
         }
         replica.group.wake_at().min(self.ask_at)
     }
@@ -141,12 +137,12 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
     }
 
     /// Where to send what is meant for the leader. It may be this node.
-    pub fn route(&self, base: &Base) -> Option<NodeId> {
+    pub fn route(&self, cx: &Context) -> Option<NodeId> {
         match self.group() {
             Some(group) if group.leader().is_some() => group.leader(),
             // An election is under way, and this voter will be among the first to know the result.
-            Some(group) if !group.is_recovering() && group.members().voters.contains(&base.me) => None,
-            _ => base.likely_leader(self.id, &self.wanted),
+            Some(group) if !group.is_recovering() && group.members().voters.contains(&cx.me) => None,
+            _ => cx.likely_leader(self.id, &self.wanted),
         }
     }
 

@@ -16,6 +16,8 @@ use tidelog_storage::Watermark;
 
 /// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
+/// Two nodes that are each partly cut off may have no neighbour in common.
+pub(crate) const MAX_DETOURS: u8 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -45,17 +47,23 @@ pub(crate) struct Envelope {
     pub watermark: Watermark,
     /// What is meant for one boot must not reach another, which may have forgotten what it rests on.
     pub to: BootId,
+    /// How far the sender's map has got, so that news spreads along every link.
+    pub map_index: u64,
+    pub heartbeat: Heartbeat,
+}
+
+/// What one failure detector tells another.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
     /// Whether the sender has heard from the receiver lately. This is what exposes a one-way cut.
     pub hears_you: bool,
     /// Whether the sender wants an envelope back, even an empty one.
     pub ping: bool,
-    /// How far the sender's map has got, so that news spreads along every link.
-    pub map_index: u64,
     /// Now and then, what the receiver needs to tell whether the sender is slow.
     pub timing: Option<Timing>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Timing {
     /// The sender's clock.
     pub sent_at_us: u64,
@@ -81,8 +89,8 @@ pub(crate) enum PeerMessage {
     PartitionRequest(PartitionRequest),
     /// On its way back to a client of the receiver.
     Answer(Caller, NodeFrame),
-    /// "I lead this: next time, come straight here."
-    Leads(LogId),
+    /// "That node leads this: next time, go the shortest way to it."
+    Leader(LogId, NodeId),
     /// Between the partitions in a reshard.
     Signal(PartitionId, Signal),
     /// An encoded answer or signal for that node, which the sender cannot reach, and its detours so far.

@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use tidelog_consensus::Group;
-use tidelog_control::Map;
-use tidelog_control::STARVED_LATENESS;
-use tidelog_protocol::{Block, BootId, Digest, NodeId, Offset, PartitionId};
-use tidelog_replica::Phase;
 
-use crate::Node;
+use tidelog_protocol::{Block, Digest, Offset};
+use tidelog_replica::Phase;
 
 /// Counts since the node started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +52,8 @@ pub struct Metrics {
     pub cluster_problems: Option<usize>,
     /// Whether it is short of processor time: its turns take too long, or it is kept waiting between them.
     pub is_overloaded: bool,
+    /// How long writes wait to be sent together. It is zero while few connections are in use.
+    pub batch_interval: Duration,
     /// How far its map has got.
     pub map_index: u64,
     /// The open partitions in its map.
@@ -102,75 +101,4 @@ pub struct ReplicaView<'a> {
     pub group: &'a Group,
     /// For a partition: its phase, one past its last record, and its digest.
     pub partition: Option<(&'a Phase, Offset, Digest)>,
-}
-
-impl Node {
-    /// Its incarnation and its boot.
-    pub fn identity(&self) -> (NodeId, BootId) {
-        (self.base.me, self.base.store.boot())
-    }
-
-    /// Its copy of the cluster map.
-    pub fn map(&self) -> &Map {
-        self.map.map()
-    }
-
-    /// Whether it is part of a cluster, has a map, and is not stopping.
-    pub fn is_ready(&self) -> bool {
-        self.map().node(self.base.me).is_some() && !self.base.stopping
-    }
-
-    /// How it is. This looks at every group that it hosts, so do not ask at every turn.
-    pub fn metrics(&self) -> Metrics {
-        let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
-        Metrics {
-            counters: self.counters,
-            disk: self.base.store.counters(),
-            is_ready: self.is_ready(),
-            is_disk_full: self.base.store.is_full(),
-            is_controller: self.metadata.is_in_office(),
-            cluster_problems: self.metadata.count_problems(self.base.now),
-            is_overloaded: self.is_overloaded() || self.lateness.usual() > STARVED_LATENESS,
-            map_index: self.map().index(),
-            open_partitions: self.map().count_open(),
-            reshards_begun: self.map().intents_begun(),
-            pending_reshards: self.map().intents().len(),
-            replicas: self.partitions.active().count(),
-            leading: count(|group| group.leading_term().is_some()),
-            leaderless: count(|group| group.leader().is_none()),
-            recovering: count(Group::is_recovering),
-            sealed_files: self.base.store.sealed().count(),
-            lacking_files: self.lacking().count(),
-            unchecked_files: self.archive.unchecked(),
-            clients: self.clients.greeted.len(),
-            peers: self.base.links.connected().count(),
-            subscriptions: self.feeds.subscriptions(),
-            buffered_bytes: self.buffered_bytes + self.partitions.waiting_bytes,
-            key_table_bytes: self.tables.key_bytes,
-            key_table_limit_bytes: self.budget.for_keys(),
-            producer_table_bytes: self.tables.producer_bytes,
-            refuses_new_keys: self.tables.refuses_new_keys(&[self.base.me]),
-        }
-    }
-
-    /// How many log entries it has acknowledged after about each wait, shortest first.
-    pub fn commit_waits(&self) -> Vec<(Duration, u64)> {
-        self.commit_waits.since_start()
-    }
-
-    /// Whether it leads `partition`, and has proposed a step of a reshard that is not yet applied.
-    pub fn is_in_mid_step(&self, partition: PartitionId) -> bool {
-        self.partitions.replica(partition).is_some_and(|replica| replica.is_in_mid_step())
-    }
-
-    /// Every replica that it hosts.
-    pub fn inspect(&self) -> impl Iterator<Item = ReplicaView<'_>> {
-        let partitions = self.partitions.active().map(|it| ReplicaView {
-            group: &it.group,
-            partition: Some((it.phase(), it.offsets().end, it.digest())),
-        });
-        let memberships =
-            self.metadata.membership.group().into_iter().chain(self.coordinator_shards.groups());
-        partitions.chain(memberships.map(|group| ReplicaView { group, partition: None }))
-    }
 }

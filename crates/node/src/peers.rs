@@ -1,127 +1,343 @@
-//! What arrives from other nodes, and who gets it.
+//! The other nodes, as everything that this one hosts sees them. It only joins the [`Transport`] to the
+//! [`Detector`], which know nothing of each other.
 
-use tidelog_consensus::Group;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::{LogId, NodeId, codec, marks};
+use tidelog_protocol::wire::{Ack, AckStatus, Bootstrap, NodeFrame};
+use tidelog_protocol::{Address, Instant, LogId, Member, NodeId};
+use tidelog_storage::{Step, Store};
 
-use crate::Node;
-use crate::links::LinkEvent;
+use crate::admission::Budget;
+use crate::health::{Action, Detector, DiskTimer, Interest, Status};
 use crate::message::{Envelope, Hello, PeerMessage};
-use crate::suspicion::Exposed;
+use crate::suspicion;
+use crate::transport::{Event, Transport};
 
-impl Node {
-    pub(crate) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        let understood = match self.base.links.peer_on(conn) {
-            Some(from) => self.on_envelope(from, body),
-            None => codec::decode(body).map(|hello| self.on_hello(conn, &hello, net)),
+/// How many peers are dialled at a time only to be shown their watermarks.
+const SHOWINGS: usize = 4;
+
+/// Something that the groups which share a peer must hear.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PeerEvent {
+    /// It has gone down or come up, or has begun or ceased to be slow.
+    Health(NodeId),
+    /// It is in a boot that has not been seen before.
+    Restarted(NodeId),
+}
+
+pub(crate) struct Peers {
+    me: NodeId,
+    now: Instant,
+    transport: Transport,
+    detector: Detector,
+    disk: DiskTimer,
+    budget: Budget,
+    to_self: VecDeque<PeerMessage>,
+    restarted: Vec<NodeId>,
+    /// Envelopes give the watermark as of the last Raft message. Later writes promised nothing, and advertising them
+    /// would have idle nodes saving each other's watermarks for ever.
+    spoke_raft: bool,
+    had_backlog: bool,
+}
+
+/// Sending.
+impl Peers {
+    /// Has `message` sent at the end of this turn. It is dropped if `to` cannot take it.
+    pub fn post(&mut self, to: NodeId, message: PeerMessage) {
+        if self.enqueue(to, message) {
+            self.flush_soon(to);
+        }
+    }
+
+    /// The same, but it waits for the next envelope to `to`. Returns whether it does.
+    pub fn enqueue(&mut self, to: NodeId, message: PeerMessage) -> bool {
+        if to == self.me {
+            self.to_self.push_back(message);
+            return false;
+        }
+        let (interest, carries_records) = match &message {
+            PeerMessage::Raft(_, raft) => (Interest::Raft, raft.carries_records()),
+            PeerMessage::Answer(_, NodeFrame::Ack(Ack { status: AckStatus::Committed { .. }, .. })) => {
+                (Interest::Ack, false)
+            }
+            _ => (Interest::Message, false),
         };
-        if understood.is_err() {
-            tracing::warn!(conn = conn.0, "closing a peer's connection, on which came something unreadable");
-            self.base.links.close(conn, net);
+        let is_reachable = self.detector.want(to, interest);
+        if is_reachable {
+            self.transport.enqueue(to, &message, self.budget.for_one_peer(carries_records));
         }
+        is_reachable
     }
 
-    fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
-        let base = &mut self.base;
-        if hello.member.id == base.me && !base.links.was_dialled(conn) {
-            net.send(
-                conn,
-                &Hello { is_checking_identity: !self.identity.has_passed(), ..base.links.hello(None) },
-            );
-            return base.links.close(conn, net);
-        }
-        if let Some(seen) = hello.watermark.as_ref().filter(|_| hello.to == Some(base.me))
-            && let Some(exposed) = base.suspicion.on_shown(seen.watermark, hello.map_index, &mut base.store)
-        {
-            self.identity.look_for(seen);
-            let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
-            self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));
-        }
-        self.consider_joining(conn, hello);
-        self.base.links.on_hello(conn, hello, net);
-        // Groups must forget the peer's last boot before they hear a word from this one.
-        self.spread_link_events();
+    /// Has all that waits for `node` sent at the end of this turn.
+    pub fn flush_soon(&mut self, node: NodeId) {
+        self.transport.wake(node);
     }
 
-    fn on_envelope(&mut self, from: NodeId, mut body: &[u8]) -> Result<(), codec::Malformed> {
-        let envelope: Envelope = codec::take(&mut body)?;
-        if !self.base.links.on_envelope(from, &envelope) {
-            return Ok(());
+    pub fn flush(&mut self, store: &Store, map: &Map, net: &mut dyn Network) {
+        if std::mem::take(&mut self.spoke_raft) {
+            self.transport.watermark = store.watermark();
         }
-        while !body.is_empty() {
-            let message = codec::take(&mut body)?;
-            self.on_message(from, message);
-        }
-        self.map.on_peer_index(self.base.now.instant, from, envelope.map_index);
-        Ok(())
-    }
-
-    pub(crate) fn on_message(&mut self, from: NodeId, message: PeerMessage) {
-        match message {
-            PeerMessage::Raft(_, message) if message.carries_records() && !self.has_room_to_follow() => {
-                marks::reached("follower had no room for records");
-            }
-            PeerMessage::Raft(log, message)
-                if message.is_doubted_inquiry()
-                    && !self.base.suspicion.may_vouch(&mut self.base.links, &mut self.base.store) =>
-            {
-                self.base.suspicion.hold_inquiry(from, log, message)
-            }
-            PeerMessage::Raft(log @ (LogId::Metadata | LogId::CoordinatorShard(_)), message)
-                if let Some(answer) = message.answer_without_replica()
-                    && self.groups().all(|group| group.id() != log) =>
-            {
-                self.base.links.post(from, PeerMessage::Raft(log, answer))
-            }
-            PeerMessage::Raft(log, message) => {
-                self.with_group(log, |group, around| group.receive(from, message, around))
-            }
-            PeerMessage::PartitionRequest(request) => self.route(request),
-            PeerMessage::Detour(to, detours, encoded) => {
-                if let Ok(message @ (PeerMessage::Answer(..) | PeerMessage::Signal(..))) =
-                    codec::decode(&encoded)
-                {
-                    self.base.pass_on(to, detours, message);
+        while let Some((node, has_mail)) = self.transport.next_ready() {
+            if let Some(has_mail) = has_mail {
+                let disk = self.disk.times(self.now, self.detector.is_slow(self.me));
+                if let Some(heartbeat) = self.detector.heartbeat(node, has_mail, disk) {
+                    self.transport.send(node, heartbeat, net);
                 }
-            }
-            PeerMessage::Answer(caller, frame) => self.relay_answer(from, caller, frame),
-            PeerMessage::Leads(log) => self.on_leader_known(log, from),
-            PeerMessage::Signal(partition, signal) => self.on_signal(partition, signal),
-            PeerMessage::ControllerRequest(hops, request) => self.ask_controller(hops, *request),
-            PeerMessage::GroupCall(hops, call, request) => self.ask_coordinator(hops, call, *request),
-            PeerMessage::NoCoordinator(shard) => self.on_no_coordinator(shard, from),
-            PeerMessage::TransferLeadership(log, to) => {
-                self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
-            }
-            PeerMessage::Time(time) => self.base.heard_time = Some((self.base.now.instant, time)),
-            PeerMessage::WantMap(after) => {
-                self.base.links.post(from, PeerMessage::Map(self.map.update_after(after)))
-            }
-            PeerMessage::Archive(message) => self.archive.on_message(from, message, &mut self.base.store),
-            PeerMessage::Shortage(shortage) => self.tables.on_shortage(self.base.now.instant, from, shortage),
-            PeerMessage::Map(update) => {
-                self.map.on_update(update);
-                self.follow_map();
+            } else if self.detector.is_wanted(node) {
+                let address = map.member(node).map(|member| &member.address);
+                self.transport.dial(node, address, self.detector.shares_a_group(node), net);
             }
         }
     }
 
-    fn on_leader_known(&mut self, log: LogId, leader: NodeId) {
-        let earlier = self.base.leader_hints.insert(log, leader);
-        if log == LogId::Metadata {
-            self.reporter.on_acknowledged(self.base.now.instant, earlier != Some(leader));
-        }
+    pub fn has_room_to_relay(&self, to: NodeId) -> bool {
+        self.budget.may_relay(self.transport.waiting_bytes_for(to), self.transport.waiting_bytes())
     }
 
-    pub(crate) fn spread_link_events(&mut self) {
-        while let Some(event) = self.base.links.events.pop_front() {
-            let (LinkEvent::Health(peer) | LinkEvent::Restarted(peer)) = event;
-            let shares_peer = |group: &Group| group.peers().any(|node| node == peer);
-            self.for_each_group(shares_peer, |group| {
-                if let LinkEvent::Restarted(_) = event {
-                    group.on_peer_restarted(peer);
+    pub fn admit_bulk(&mut self, to: NodeId, bytes: usize) -> bool {
+        self.transport.admit_bulk(to, bytes)
+    }
+
+    /// The memory held by what waits to be sent.
+    pub fn waiting_bytes(&self) -> usize {
+        self.transport.waiting_bytes()
+    }
+
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+}
+
+/// Connections, and what arrives on them.
+impl Peers {
+    pub fn new(
+        me: Member,
+        now: Instant,
+        bootstrap: Option<Bootstrap>,
+        budget: Budget,
+        store: &Store,
+    ) -> Self {
+        let (id, mut transport) = (me.id, Transport::new(me, now, store.watermark()));
+        (transport.bootstrap, transport.peer_watermarks) = (bootstrap, suspicion::load_watermarks(store));
+        let (disk, to_self, restarted, spoke_raft, had_backlog) = Default::default();
+        let detector = Detector::new(id, now);
+        Self { me: id, now, transport, detector, disk, budget, to_self, restarted, spoke_raft, had_backlog }
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.transport
+    }
+
+    pub fn join(&mut self, bootstrap: Bootstrap) {
+        self.transport.bootstrap = Some(bootstrap);
+    }
+
+    pub fn dial_seed(&mut self, address: &Address, net: &mut dyn Network) {
+        self.transport.dial_seed(address, net).into_iter().for_each(|node| self.watch(node));
+    }
+
+    pub fn on_greeted(&mut self, conn: ConnId) {
+        self.transport.on_greeted(conn);
+    }
+
+    pub fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
+        self.transport.on_hello(conn, hello, net);
+        self.follow_transport();
+    }
+
+    /// Returns whether what the envelope holds is meant for this boot.
+    pub fn on_envelope(&mut self, from: NodeId, envelope: &Envelope) -> bool {
+        let is_current = self.transport.on_envelope(from, envelope);
+        if is_current {
+            self.detector.on_heartbeat(from, &envelope.heartbeat);
+        }
+        if is_current && envelope.heartbeat.ping {
+            self.transport.wake(from);
+        }
+        is_current
+    }
+
+    pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
+        net.close(conn);
+        self.on_closed(conn);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.transport.on_closed(conn);
+        self.follow_transport();
+    }
+
+    fn follow_transport(&mut self) {
+        while let Some(event) = self.transport.next_event() {
+            match event {
+                Event::Met(node) => self.check(node),
+                Event::Connected(node) => self.detector.on_connected(node),
+                Event::Restarted(node) => self.restarted.push(node),
+                Event::Disconnected(node) if self.detector.on_disconnected(node) => {
+                    self.transport.discard(node);
+                    self.transport.wake(node);
                 }
-            });
+                Event::Disconnected(_) => {}
+            }
         }
+    }
+
+    /// The messages that this node has sent itself.
+    pub fn take_own_messages(&mut self) -> VecDeque<PeerMessage> {
+        std::mem::take(&mut self.to_self)
+    }
+
+    pub fn next_event(&mut self) -> Option<PeerEvent> {
+        if let Some(node) = self.restarted.pop() {
+            return Some(PeerEvent::Restarted(node));
+        }
+        let node = self.detector.next_changed()?;
+        let (address, status) = (self.transport.address_of(node), self.detector.status(node));
+        if let Some(address) = address {
+            tracing::info!(peer = %node, %address, ?status, "a peer's status changed");
+        }
+        Some(PeerEvent::Health(node))
+    }
+
+    /// Whether there are messages or events to take.
+    pub fn has_news(&self) -> bool {
+        !self.to_self.is_empty() || !self.restarted.is_empty() || self.detector.has_changes()
+    }
+}
+
+/// Health, and the passing of time.
+impl Peers {
+    pub fn health(&self) -> &Detector {
+        &self.detector
+    }
+
+    /// The peers that have been much slower than the others ever since the last call, and the others.
+    pub fn take_outliers(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
+        self.detector.take_outliers()
+    }
+
+    /// Keeps an eye on `node` for the next few seconds.
+    pub fn watch(&mut self, node: NodeId) {
+        self.want(node, Interest::Shared);
+    }
+
+    /// Finds out at once whether `node` answers.
+    pub fn check(&mut self, node: NodeId) {
+        self.want(node, Interest::Message);
+    }
+
+    fn want(&mut self, node: NodeId, interest: Interest) {
+        if node != self.me {
+            self.detector.want(node, interest);
+            self.transport.wake(node);
+        }
+    }
+
+    pub fn follow(&mut self, map: &Map) {
+        self.transport.map_index = map.index();
+        self.detector.follow(map.slow(), map.silent(), map.voters());
+    }
+
+    /// What this node's own disk is surely taking now, to make a write durable.
+    pub fn own_write_time(&self) -> Duration {
+        self.disk.times(self.now, false).write
+    }
+
+    pub fn on_disk_step(&mut self, step: Option<Step>) {
+        self.disk.observe(self.now, step);
+    }
+
+    /// This node was too busy to look at its disk for this long.
+    pub fn excuse_disk(&mut self, busy: Duration) {
+        self.disk.excuse(busy);
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+        self.transport.set_time(now);
+        self.detector.set_time(now);
+    }
+
+    /// Whether [`tick`](Self::tick) is needed more often than [`maintain`](Self::maintain).
+    pub fn needs_ticks(&self) -> bool {
+        self.detector.is_watching() || self.had_backlog
+    }
+
+    pub fn tick(&mut self, has_overslept: bool, net: &mut dyn Network) {
+        if has_overslept {
+            self.detector.on_overslept();
+        }
+        self.transport.tick(|node| self.detector.shares_a_group(node), net);
+        self.had_backlog = self.transport.waiting_bytes() > 0;
+        for (node, action) in self.detector.tick(self.disk.last_known(self.now)) {
+            match action {
+                Action::Contact => self.transport.wake(node),
+                Action::Discard => self.transport.discard(node),
+                Action::Disconnect => self.transport.disconnect(node, net),
+                Action::Forget => self.transport.forget(node, net),
+            }
+        }
+        self.follow_transport();
+    }
+
+    /// Checks quiet peers. The watermarks of nodes that have left are dropped, if the `map` is current.
+    pub fn maintain(&mut self, map: &Map, is_map_current: bool) {
+        self.detector.maintain();
+        self.show_old_watermarks(map);
+        self.transport.peer_watermarks.retain(|node, _| !is_map_current || map.node(*node).is_some());
+    }
+
+    /// Whether some peer's boot has changed since the last call.
+    pub fn take_unsaved_boots(&mut self) -> bool {
+        std::mem::take(&mut self.transport.has_unsaved_boots)
+    }
+
+    /// Dials peers that have restarted since their watermarks were taken. One may expose a rollback, and the peer then
+    /// has to catch up. Left alone, the two would next meet when work is moved off a dead node, which is just when
+    /// it could not.
+    fn show_old_watermarks(&mut self, map: &Map) {
+        let has_restarted = |node, boot| map.node(node).is_some_and(|it| it.boot != boot && !it.superseded);
+        let due = self
+            .transport
+            .peer_watermarks
+            .iter()
+            .filter(|(node, held)| has_restarted(**node, held.watermark.boot));
+        let due = due.map(|(node, _)| *node).filter(|node| self.detector.status(*node) < Status::Suspect);
+        due.take(SHOWINGS).collect::<Vec<_>>().into_iter().for_each(|node| self.check(node));
+    }
+}
+
+impl tidelog_consensus::Peers for Peers {
+    fn is_reachable(&self, node: NodeId) -> bool {
+        self.detector.is_reachable(node)
+    }
+
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.detector.is_slow(node)
+    }
+
+    fn was_lately_lost(&self, node: NodeId) -> bool {
+        self.detector.was_lately_down(node)
+    }
+
+    fn has_stalled(&self, node: NodeId) -> bool {
+        self.detector.has_stalled_disk(node)
+    }
+
+    fn sync_time(&self, node: NodeId) -> Duration {
+        if node == self.me { self.disk.last_known(self.now) } else { self.detector.delays(node).1 }
+    }
+
+    fn round_trip(&self, node: NodeId) -> Duration {
+        self.detector.delays(node).0
+    }
+
+    fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {
+        self.spoke_raft = true;
+        self.post(to, PeerMessage::Raft(log, message));
     }
 }

@@ -14,8 +14,8 @@ use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
 use tidelog_storage::{Store, Watermark};
 
-use crate::links::Links;
 use crate::message::Sighting;
+use crate::peers::Peers;
 use crate::{Config, identity};
 
 /// Set while the node may be missing whole logs that it once had. It outlasts a restart.
@@ -133,9 +133,9 @@ impl Suspicion {
 
     /// Whether a doubted replica may be answered. It takes the answer to mean that any other copy of its node will
     /// be shown its watermark here, even after a crash.
-    pub fn may_vouch(&mut self, links: &mut Links, store: &mut Store) -> bool {
-        if links.has_unsaved_boots {
-            self.save_watermarks(links, store);
+    pub fn may_vouch(&mut self, peers: &mut Peers, store: &mut Store) -> bool {
+        if peers.transport().has_unsaved_boots {
+            self.save_watermarks(peers, store);
         }
         store.durable() >= self.witnessing_write
     }
@@ -153,12 +153,12 @@ impl Suspicion {
         }
     }
 
-    pub fn save_watermarks(&mut self, links: &mut Links, store: &mut Store) {
-        let encoded = codec::encode(&links.peer_watermarks);
+    pub fn save_watermarks(&mut self, peers: &mut Peers, store: &mut Store) {
+        let encoded = codec::encode(&peers.transport().peer_watermarks);
         if store.note(WATERMARKS_NOTE).is_none_or(|saved| saved != encoded) {
             store.set_note(WATERMARKS_NOTE, encoded.into());
         }
-        if std::mem::take(&mut links.has_unsaved_boots) {
+        if peers.take_unsaved_boots() {
             self.witnessing_write = store.written();
         }
     }

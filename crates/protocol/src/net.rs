@@ -33,10 +33,6 @@ pub trait Network {
         }
     }
 
-    /// A network may hold small frames back for a moment, to send them together. This says that the other
-    /// side is stuck until it has what was just written.
-    fn hurry(&mut self, _conn: ConnId) {}
-
     /// The bytes written to the connection that the network has not taken yet.
     fn backlog(&self, conn: ConnId) -> usize;
 

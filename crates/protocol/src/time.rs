@@ -42,14 +42,6 @@ impl From<SystemTime> for Timestamp {
     }
 }
 
-impl Timestamp {
-    /// How long it is to the next later multiple of `period`, which counts as a microsecond at least.
-    pub fn until_multiple_of(self, period: Duration) -> Duration {
-        let period_us = period.as_micros().max(1);
-        Duration::from_micros((period_us - u128::from(self.0) * 1000 % period_us) as u64)
-    }
-}
-
 impl Add<Duration> for Timestamp {
     type Output = Self;
 

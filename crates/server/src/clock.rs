@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use tidelog_protocol::{Instant, Now, Timestamp};
+use tidelog_protocol::{Instant, Now};
 
 pub(crate) struct Clock {
     start: std::time::Instant,
@@ -14,12 +14,7 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        Now { instant: self.instant(), wall: Timestamp(self.wall().as_millis() as u64) }
-    }
-
-    /// The time since the Unix epoch.
-    pub fn wall(&self) -> Duration {
-        SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+        Now { instant: self.instant(), wall: SystemTime::now().into() }
     }
 
     pub fn instant(&self) -> Instant {

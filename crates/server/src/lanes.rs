@@ -21,8 +21,6 @@ pub(crate) struct Lanes {
     write: Sender<Job>,
     read: Sender<Job>,
     done: Receiver<Done>,
-    /// Jobs that wait for a lull.
-    put_off: Vec<Job>,
 }
 
 impl Lanes {
@@ -34,21 +32,10 @@ impl Lanes {
             write: start_lane("write", 1, 0, &mailbox)?,
             read: start_lane("read", READ_THREADS, 0, &mailbox)?,
             done,
-            put_off: Vec::new(),
         })
     }
 
-    /// Starts `jobs`. Those that can wait do so until there `is_lull`, and leave the disk to the write-ahead
-    /// log.
-    pub fn submit(&mut self, jobs: &mut Vec<Job>, is_lull: bool) {
-        self.put_off.extend(jobs.extract_if(.., |job| job.can_wait()));
-        if is_lull {
-            jobs.append(&mut self.put_off);
-        }
-        jobs.drain(..).for_each(|job| self.start_job(job));
-    }
-
-    fn start_job(&self, job: Job) {
+    pub fn submit(&self, job: Job) {
         let lane = match job.lane() {
             Lane::Wal => &self.wal,
             Lane::Chunks => &self.chunks,

@@ -24,7 +24,6 @@ mod process;
 mod startup;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
@@ -46,10 +45,6 @@ pub struct Options {
     pub http: Option<Address>,
     /// Who may connect.
     pub security: Security,
-    /// The longest that a crowd of clients' writes wait for company. Longer saves CPU, and adds to every wait.
-    pub beat: Duration,
-    /// The least time between the node's turns. Unlike the beat it delays every hop, and Raft's messages too.
-    pub pace: Duration,
     /// How the node itself behaves.
     pub node: NodeConfig,
 }

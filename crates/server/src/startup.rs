@@ -30,7 +30,7 @@ const NODE_CONNECTIONS: usize = 512;
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's aborts it.
 pub fn run(options: Options, routes: Routes) -> Result<()> {
-    let Options { dir, listen, http, security, beat, pace, node: config } = options;
+    let Options { dir, listen, http, security, node: config } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -67,12 +67,11 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
             WriterThreads::new(&mailbox),
             limits,
             keys,
-            beat,
         )?,
         lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
         commands,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
-        pace,
+
         stop_by: Instant::NEVER,
         busy: Duration::ZERO,
     };

@@ -36,8 +36,6 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
         listen,
         http: Some(http.clone()),
         security: Security::LoopbackOnly,
-        beat: Duration::ZERO,
-        pace: Duration::ZERO,
         node,
     };
     let buggy = Router::new().route("/panic", get(async || -> () { panic!("on purpose") }));

@@ -1,78 +1,67 @@
 //! Clients' questions. Nearly all are answered from this node's own map.
 
-use std::time::Duration;
-
-use tidelog_protocol::wire::{Call, Identity, NodeFrame, Refusal, Request, Response};
-use tidelog_protocol::{Member, PartitionId};
+use tidelog_control::Map;
+use tidelog_protocol::PartitionId;
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::wire::{Call, Identity, Refusal, Request, Response};
 use tidelog_replica::{PartitionRequest, Question, Task};
 
-use crate::Node;
+use super::Clients;
+use crate::bootstrap;
+use crate::context::{Context, Effect};
 use crate::lookup::{Lookup, look_up};
 use crate::message::ControllerRequest;
 use crate::suspicion::registered_at;
 
-/// After this long the metadata group may be down, and old routes are better than none.
-const CATCHING_UP_TIME: Duration = Duration::from_secs(1);
-
-impl Node {
-    pub(super) fn on_call(&mut self, call: Call, request: Request) {
-        let reply = match request {
-            Request::Identify => Ok(Response::Identify(Identity {
-                member: self.member(),
-                zone: self.config.zone.clone(),
-                bootstrap: self.base.links.bootstrap.clone(),
-            })),
-            Request::Bootstrap(bootstrap) => self.bootstrap(bootstrap),
-            _ if self.base.links.bootstrap.is_none() => Err(Refusal::NoCluster),
-            Request::Members => return self.on_members_call(call),
-            Request::End(partition) => return self.ask(call, partition, Question::End),
-            Request::LastKeySeq { ref stream, ref key } => {
-                let map = self.map.map();
-                return match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
-                    Some(partition) => self.ask(call, partition.id, Question::LastKeySeq(key.clone())),
-                    None => self.ask_controller(0, ControllerRequest::Call(call, request)),
-                };
+impl Clients {
+    pub fn on_call(&mut self, call: Call, request: Request, map: &Map, cx: &mut Context) {
+        match request {
+            Request::Identify => {
+                let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
+                let bootstrap = cx.peers.transport().bootstrap.clone();
+                cx.reply(call, Ok(Response::Identify(Identity { member, zone, bootstrap })));
             }
-            Request::Group(request) => return self.ask_coordinator(0, call, request),
+            Request::Bootstrap(bootstrap) => {
+                let reply = bootstrap::on_request(bootstrap, map, cx);
+                cx.reply(call, reply);
+            }
+            _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
+            Request::Members => self.bulletin.on_call(call, map, cx),
+            Request::End(partition) => ask_leader(call, partition, Question::End, cx),
+            Request::LastKeySeq { ref stream, ref key } => {
+                match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
+                    Some(partition) => ask_leader(call, partition.id, Question::LastKeySeq(key.clone()), cx),
+                    None => cx.ask_controller(ControllerRequest::Call(call, request)),
+                }
+            }
+            Request::Group(request) => cx.effects.push_back(Effect::AskCoordinator(call, Box::new(request))),
             // A write to a partition that has since expired could only be answered "unknown".
-            Request::Resolve(_) if self.is_map_catching_up() => {
-                return self.ask_controller(0, ControllerRequest::Call(call, request));
+            Request::Resolve(_) if is_catching_up(map, cx) => {
+                cx.ask_controller(ControllerRequest::Call(call, request))
             }
             Request::Admin(_) | Request::ResolveAfresh(_) => {
-                return self.ask_controller(0, ControllerRequest::Call(call, request));
+                cx.ask_controller(ControllerRequest::Call(call, request))
             }
-            Request::Resolve(_) | Request::Partition(..) => {
-                return self.answer_from_own_map(call, request);
-            }
-            Request::Lineage { .. } | Request::History { .. } => {
-                return self.clients.listings.enqueue(call, request);
-            }
-        };
-        self.answer(call.caller, NodeFrame::Reply(call.id, reply));
-    }
-
-    pub(super) fn answer_from_own_map(&mut self, call: Call, request: Request) {
-        match look_up(self.map.map(), &request) {
-            Lookup::Found(response) => self.answer(call.caller, NodeFrame::Reply(call.id, Ok(response))),
-            Lookup::Missing(_) => self.ask_controller(0, ControllerRequest::Call(call, request)),
+            Request::Resolve(_) | Request::Partition(..) => answer_from_own_map(call, request, map, cx),
+            Request::Lineage { .. } | Request::History { .. } => self.listings.enqueue(call, request),
         }
     }
+}
 
-    /// Whether the map may be from long before this start, and is likely to be current in a moment.
-    pub fn is_map_catching_up(&self) -> bool {
-        self.base.now.instant - self.started_at < CATCHING_UP_TIME
-            && registered_at(self.map.map(), &self.base.store).is_none()
+pub(super) fn answer_from_own_map(call: Call, request: Request, map: &Map, cx: &mut Context) {
+    match look_up(map, &request) {
+        Lookup::Found(response) => cx.reply(call, Ok(response)),
+        Lookup::Missing(_) => cx.ask_controller(ControllerRequest::Call(call, request)),
     }
+}
 
-    fn ask(&mut self, call: Call, partition: PartitionId, question: Question) {
-        self.route(PartitionRequest {
-            caller: call.caller,
-            hops: 0,
-            task: Task::Ask(call.id, partition, question),
-        });
-    }
+/// Whether the map may be from long before this start, and is likely to be current in a moment. After that the metadata
+/// group may be down, and old routes are better than none.
+pub(crate) fn is_catching_up(map: &Map, cx: &Context) -> bool {
+    cx.now.instant - cx.started_at < REQUEST_TIMEOUT && registered_at(map, &cx.store).is_none()
+}
 
-    pub(crate) fn member(&self) -> Member {
-        Member { id: self.base.me, address: self.config.advertise.clone() }
-    }
+fn ask_leader(call: Call, partition: PartitionId, question: Question, cx: &mut Context) {
+    let task = Task::Ask(call.id, partition, question);
+    cx.effects.push_back(Effect::Route(PartitionRequest { caller: call.caller, hops: 0, task }));
 }

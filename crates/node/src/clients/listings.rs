@@ -8,14 +8,12 @@ use std::collections::VecDeque;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, CallId, Request};
-use tidelog_protocol::{FastSet, Instant, codec, marks};
-
-use crate::Node;
+use tidelog_protocol::{FastSet, codec, marks};
 
 const MAX_WAITING: usize = 4096;
 /// A call carries a checkpoint, which a client can make as large as a frame.
 const MAX_WAITING_BYTES: usize = 16 << 20;
-const PAGES_A_TURN: usize = 2;
+pub(super) const PAGES_A_TURN: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Listings {
@@ -36,27 +34,15 @@ impl Listings {
         }
     }
 
-    fn next(&mut self) -> Option<(Call, Request)> {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn next(&mut self) -> Option<(Call, Request)> {
         let (call, request) = self.waiting.pop_front()?;
         self.calls.remove(&(call.caller.conn, call.id));
         self.waiting_bytes -= codec::encoded_bytes(&request);
         Some((call, request))
-    }
-}
-
-impl Node {
-    /// Answers the next few, and says when to be called again.
-    pub(crate) fn turn_listings(&mut self) -> Instant {
-        let mut answered = 0;
-        while answered < PAGES_A_TURN
-            && let Some((call, request)) = self.clients.listings.next()
-        {
-            if self.clients.greeted.contains(&call.caller.conn) {
-                self.answer_from_own_map(call, request);
-                answered += 1;
-            }
-        }
-        if self.clients.listings.waiting.is_empty() { Instant::NEVER } else { self.base.now.instant }
     }
 }
 

@@ -9,20 +9,16 @@
 
 use std::time::Duration;
 
+use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, POLL};
 use tidelog_protocol::{Instant, NodeId};
 
 use super::MapCopy;
-use crate::links::Links;
 use crate::message::PeerMessage;
+use crate::peers::Peers;
 
 const FAN_OUT: usize = 16;
 /// Beyond the tree's first level, each node adds this much to the time between deliveries.
-const PACE_PER_NODE: Duration = Duration::from_micros(250);
-/// A change may wait this long at each level of the tree, and 4,000 nodes have three.
-const SLOWEST_PACE: Duration = Duration::from_millis(250);
-/// How long the tree gets, beside its pace, to deliver what a peer is known to have.
-const ASK_AFTER: Duration = Duration::from_millis(10);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
+const INTERVAL_PER_NODE: Duration = Duration::from_micros(250);
 
 #[derive(Default)]
 pub(super) struct Spreading {
@@ -59,16 +55,16 @@ impl MapCopy {
     /// A client is waiting for something that this copy lacks.
     pub fn hurry(&mut self, now: Instant) {
         if let Some(behind) = self.spreading.behind.as_mut().filter(|behind| !behind.has_asked) {
-            behind.ask_at = behind.ask_at.min(now + ASK_AFTER);
+            behind.ask_at = behind.ask_at.min(now + POLL);
         }
     }
 
     /// Passes new changes down the tree, asks for missing ones, and says when it next has work.
-    pub fn turn(&mut self, now: Instant, me: NodeId, is_root: bool, links: &mut Links) -> Instant {
-        self.relay(now, me, is_root, links).min(self.ask(now, links))
+    pub fn turn(&mut self, now: Instant, me: NodeId, is_root: bool, peers: &mut Peers) -> Instant {
+        self.relay(now, me, is_root, peers).min(self.ask(now, peers))
     }
 
-    fn relay(&mut self, now: Instant, me: NodeId, is_root: bool, links: &mut Links) -> Instant {
+    fn relay(&mut self, now: Instant, me: NodeId, is_root: bool, peers: &mut Peers) -> Instant {
         let Spreading { relayed, relay_at, .. } = self.spreading;
         if relayed >= self.map.index() {
             return Instant::NEVER;
@@ -76,21 +72,22 @@ impl MapCopy {
             return relay_at;
         }
         let nodes: Vec<_> = self.map.nodes().filter(|it| !it.superseded).map(|it| it.member.id).collect();
-        let fed = branches(&nodes, me, is_root, |node| links.is_reachable(node) && !links.is_slow(node));
+        let health = peers.health();
+        let fed = branches(&nodes, me, is_root, |node| health.is_reachable(node) && !health.is_slow(node));
         if !fed.is_empty() {
             let update = self.update_after(relayed.max(self.recent_after));
-            fed.into_iter().for_each(|node| links.post(node, PeerMessage::Map(update.clone())));
+            fed.into_iter().for_each(|node| peers.post(node, PeerMessage::Map(update.clone())));
         }
-        (self.spreading.relayed, self.spreading.relay_at) = (self.map.index(), now + self.pace());
+        (self.spreading.relayed, self.spreading.relay_at) = (self.map.index(), now + self.interval());
         Instant::NEVER
     }
 
-    fn ask(&mut self, now: Instant, links: &mut Links) -> Instant {
+    fn ask(&mut self, now: Instant, peers: &mut Peers) -> Instant {
         self.note_catching_up(now);
         let Some(behind) = &mut self.spreading.behind else { return Instant::NEVER };
         if now >= behind.ask_at {
-            links.post(behind.peer, PeerMessage::WantMap(self.map.index()));
-            (behind.ask_at, behind.has_asked) = (now + ASK_AGAIN_AFTER, true);
+            peers.post(behind.peer, PeerMessage::WantMap(self.map.index()));
+            (behind.ask_at, behind.has_asked) = (now + BACKOFF, true);
         }
         behind.ask_at
     }
@@ -105,14 +102,15 @@ impl MapCopy {
     }
 
     fn fall_behind(&mut self, now: Instant, peer: NodeId, index: u64) {
-        let ask_at = now + ASK_AFTER + self.pace() * 3;
+        let ask_at = now + POLL + self.interval() * 3;
         self.spreading.behind =
             Some(Behind { peer, peer_index: index, awaited: index, ask_at, has_asked: false });
     }
 
-    /// The least time between two deliveries.
-    fn pace(&self) -> Duration {
-        SLOWEST_PACE.min(PACE_PER_NODE * self.map.nodes().len().saturating_sub(FAN_OUT) as u32)
+    /// The least time between two deliveries. A change may wait this long at each level of the tree, and 4,000 nodes
+    /// have three.
+    fn interval(&self) -> Duration {
+        ACK_TIMEOUT.min(INTERVAL_PER_NODE * self.map.nodes().len().saturating_sub(FAN_OUT) as u32)
     }
 }
 

@@ -1,18 +1,19 @@
 //! The metadata group, and the controller that runs wherever it is led.
 
-mod controller_requests;
+mod requests;
 
 use std::collections::VecDeque;
 
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
-use tidelog_consensus::{Round, StateMachine, Transition};
-use tidelog_control::{Applied, Change, Controller, Map, Order};
-use tidelog_protocol::wire::{Call, NodeFrame, Request};
+use tidelog_consensus::{Group, Round, StateMachine, Transition};
+use tidelog_control::{Applied, Change, Controller, Map, Order, Policy};
+use tidelog_protocol::wire::{Call, Request};
 use tidelog_protocol::{Instant, LogId, Now, Random};
 use tidelog_replica::Signal;
 
-use crate::Node;
+use crate::context::{Context, Effect};
+use crate::map_copy::MapCopy;
 use crate::membership::GroupMembership;
 use crate::message::{ControllerRequest, PeerMessage};
 
@@ -31,7 +32,8 @@ impl StateMachine for Metadata {
 }
 
 pub(crate) struct MetadataHost {
-    pub membership: GroupMembership<Metadata, Office>,
+    policy: Policy,
+    membership: GroupMembership<Metadata, Office>,
     /// Requests that wait for there to be a leader, each with its deadline and its hops so far.
     parked: VecDeque<(Instant, u8, ControllerRequest)>,
     orders: Vec<Order>,
@@ -45,9 +47,21 @@ pub(crate) struct Office {
 }
 
 impl MetadataHost {
-    pub fn new(snapshot_after_bytes: u64) -> Self {
+    pub fn new(policy: Policy, snapshot_after_bytes: u64) -> Self {
         let membership = GroupMembership::new(LogId::Metadata, snapshot_after_bytes);
-        Self { membership, parked: VecDeque::new(), orders: Vec::new() }
+        Self { policy, membership, parked: VecDeque::new(), orders: Vec::new() }
+    }
+
+    pub fn group(&self) -> Option<&Group> {
+        self.membership.group()
+    }
+
+    pub fn group_mut(&mut self) -> Option<&mut Group> {
+        self.membership.group_mut()
+    }
+
+    pub fn reconcile(&mut self, map: &Map, cx: &mut Context) {
+        self.membership.reconcile(map.voters(), map, cx);
     }
 
     pub fn has_orders(&self) -> bool {
@@ -63,70 +77,64 @@ impl MetadataHost {
         let (office, replica) = self.membership.office()?;
         Some(office.controller.count_problems(now, &replica.state().0))
     }
-}
 
-impl Node {
     /// Gives the metadata group and the controller their turn, and says when they next have work.
-    pub(crate) fn turn_metadata(&mut self) -> Instant {
-        self.advance_metadata();
-        self.take_metadata_office();
-        let parked_until = self.retry_parked_requests();
-        self.answer_confirmed_calls();
-        let controller_due =
-            self.metadata.membership.office_mut().map_or(Instant::NEVER, |(office, replica)| {
-                office.controller.turn(self.base.now, &replica.state().0, &mut self.metadata.orders)
-            });
-        self.carry_out_orders();
-        let group_due = self.advance_metadata();
+    pub fn turn(&mut self, copy: &mut MapCopy, cx: &mut Context) -> Instant {
+        self.advance(copy, cx);
+        self.take_office(cx);
+        let parked_until = self.retry_parked_requests(copy.map(), cx);
+        self.answer_confirmed_calls(cx);
+        let controller_due = self.membership.office_mut().map_or(Instant::NEVER, |(office, replica)| {
+            office.controller.turn(cx.now, &replica.state().0, &mut self.orders)
+        });
+        self.carry_out_orders(copy.map(), cx);
+        let group_due = self.advance(copy, cx);
         if self.has_confirmed_calls() {
-            self.base.now.instant
+            cx.now.instant
         } else {
             group_due.min(controller_due).min(parked_until)
         }
     }
 
-    fn advance_metadata(&mut self) -> Instant {
-        let MetadataHost { membership, orders, .. } = &mut self.metadata;
-        let (now, copy) = (self.base.now, &mut self.map);
-        membership.steer(copy.map(), &mut self.base);
-        membership.advance(&mut self.base, |Metadata(map), transition, office| match transition {
+    fn advance(&mut self, copy: &mut MapCopy, cx: &mut Context) -> Instant {
+        let now = cx.now;
+        self.membership.steer(copy.map(), cx);
+        self.membership.advance(cx, |Metadata(map), transition, office| match transition {
             Transition::Restored => copy.replace(map),
             Transition::Applied(index, change, (after, applied)) => {
                 copy.apply(after, index, change);
                 copy.replace(map);
                 if let Some(office) = office {
-                    office.controller.on_applied(now, map, change, &applied, orders);
+                    office.controller.on_applied(now, map, change, &applied, &mut self.orders);
                 }
             }
         })
     }
 
-    fn take_metadata_office(&mut self) {
-        let base = &mut self.base;
-        let is_new = self.metadata.membership.take_office(|term, replica| {
+    fn take_office(&mut self, cx: &mut Context) {
+        let is_new = self.membership.take_office(|term, replica| {
             tracing::info!(term, "leading the metadata group");
-            if let (None, Some(bootstrap)) = (replica.state().0.bootstrap(), &base.links.bootstrap) {
+            if let (None, Some(bootstrap)) = (replica.state().0.bootstrap(), &cx.peers.transport().bootstrap)
+            {
                 replica.propose(Change::Bootstrap(bootstrap.clone()));
             }
-            let random = Random::from_rng(&mut base.random);
-            let controller = Controller::new(base.me, self.config.control.clone(), base.now, random);
+            let controller =
+                Controller::new(cx.me, self.policy.clone(), cx.now, Random::from_rng(&mut cx.random));
             Office { controller, confirming: VecDeque::new() }
         });
-        if is_new {
-            self.reporter.report_soon(base.now.instant);
-        }
+        cx.effects.extend(is_new.then_some(Effect::ReportSoon));
     }
 
-    fn carry_out_orders(&mut self) {
-        for order in std::mem::take(&mut self.metadata.orders) {
+    fn carry_out_orders(&mut self, map: &Map, cx: &mut Context) {
+        for order in self.orders.drain(..) {
             match order {
-                Order::Propose(change) => self.metadata.membership.propose(change),
-                Order::Reply(call, reply) => self.answer(call.caller, NodeFrame::Reply(call.id, reply)),
+                Order::Propose(change) => self.membership.propose(change),
+                Order::Reply(call, reply) => cx.reply(call, reply),
                 Order::DemandDecision(intent) => {
-                    self.signal(intent.coordinator, None, &Signal::Overdue(intent))
+                    cx.signal(intent.coordinator, None, &Signal::Overdue(intent), map)
                 }
                 Order::TransferLeader { log, from, to } => {
-                    self.base.links.post(from, PeerMessage::TransferLeadership(log, to))
+                    cx.peers.post(from, PeerMessage::TransferLeadership(log, to))
                 }
             }
         }

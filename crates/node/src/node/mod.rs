@@ -1,71 +1,54 @@
 //! The node, and the order of things in one turn.
 
-mod maintenance;
-mod raft_groups;
-mod room;
+mod dispatch;
+mod inspect;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use tidelog_archive::Archive;
+use tidelog_consensus::Group;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
 use tidelog_protocol::{Instant, Member, Now, Random, frame};
-use tidelog_replica::Feeds;
-use tidelog_storage::{Disk, Done, Event, Fatal, Job, OpenError, SLOW_SYNC, Store};
+use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
-use self::maintenance::TICK;
-use crate::base::Base;
-use crate::budget::Budget;
-use crate::cadence::Cadence;
+use crate::admission::{Admission, Budget};
+use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
-use crate::commit_waits::CommitWaits;
-use crate::coordinator_shards::CoordinatorShards;
-use crate::identity::{DuplicateNode, IdentityCheck};
-use crate::lateness::Lateness;
-use crate::links::Links;
+use crate::context::Context;
+use crate::groups::CoordinatorShards;
+use crate::health::Load;
+use crate::identity::IdentityCheck;
 use crate::map_copy::MapCopy;
-use crate::message::PeerMessage;
+use crate::message::{ControllerRequest, PeerMessage};
 use crate::metadata::MetadataHost;
-use crate::partitions::Partitions;
+use crate::partitions::{Files, Partitions};
+use crate::peers::Peers;
 use crate::reporting::Reporter;
-use crate::routing::Router;
-use crate::suspicion::{self, Suspicion};
-use crate::tables::Tables;
-use crate::{Config, Counters, bootstrap};
+use crate::routing::{Cells, Parking, Router};
+use crate::suspicion::Suspicion;
+use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap};
 
-/// How long a node goes on saying that it is overloaded. What queued up meanwhile has yet to be answered.
-const OVERLOAD_LASTS: Duration = Duration::from_millis(500);
 /// The map and group state change slowly, and are replayed in one go.
 const SMALL_SNAPSHOT_SHARE: u64 = 16;
 
 /// One node. See the [crate's introduction](crate).
 pub struct Node {
-    pub(crate) config: Config,
-    pub(crate) base: Base,
-    pub(crate) identity: IdentityCheck,
-    pub(crate) map: MapCopy,
-    pub(crate) partitions: Partitions,
-    pub(crate) tables: Tables,
-    pub(crate) archive: Archive,
-    pub(crate) feeds: Feeds,
-    pub(crate) cadence: Cadence,
-    pub(crate) router: Router,
-    pub(crate) clients: Clients,
-    pub(crate) metadata: MetadataHost,
-    pub(crate) coordinator_shards: CoordinatorShards,
-    pub(crate) reporter: Reporter,
-    pub(crate) counters: Counters,
-    pub(crate) commit_waits: CommitWaits,
-    pub(crate) lateness: Lateness,
-    /// What storage and the links held at the end of the last turn.
-    pub(crate) buffered_bytes: usize,
-    /// The part of the store's memory that the start left there, and that counts against nobody. It only falls.
-    excused_bytes: usize,
-    pub(crate) budget: Budget,
-    pub(crate) started_at: Instant,
-    overloaded_until: Instant,
-    synced: u64,
+    config: Config,
+    cx: Context,
+    identity: IdentityCheck,
+    load: Load,
+    admission: Admission,
+    batcher: Batcher,
+    parking: Parking,
+    map: MapCopy,
+    partitions: Partitions,
+    metadata: MetadataHost,
+    shards: CoordinatorShards,
+    clients: Clients,
+    reporter: Reporter,
     was_reluctant: bool,
     tick_at: Instant,
     maintenance_at: Instant,
@@ -85,205 +68,272 @@ impl Node {
         let suspicion = Suspicion::at_start(&config, &mut store);
         let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
         let map = MapCopy::load(&mut store, snapshot_after_bytes);
-        let mut links =
-            Links::new(now.instant, me, store.watermark(), suspicion::load_watermarks(&store), budget);
-        links.bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
-        let (me, leader_hints) = (store.node(), Default::default());
+        let bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
+        let archive = Archive::new(&mut store, config.archive, Random::from_rng(&mut random));
+        let seeds = config.seeds.iter().filter(|seed| **seed != config.advertise).cloned().collect();
+        let topology = Box::new(Cells::new(me.id, config.hop_cost));
+        let schedule = Box::new(Aligned::new(config.batch_interval, config.connections_for_batching));
         let mut node = Self {
-            budget,
             identity: IdentityCheck::at_start(config.advertise.clone(), &store),
-            synced: store.durable(),
-            archive: Archive::new(&mut store, config.archive, Random::from_rng(&mut random)),
-            base: Base {
-                me,
-                now,
-                store,
-                links,
-                random,
-                suspicion,
-                leader_hints,
-                heard_time: None,
-                last_ticket: 0,
-                stopping: false,
-            },
+            load: Load::default(),
+            admission: Admission::new(budget, (&store).into()),
+            batcher: Batcher::new(schedule),
+            parking: Parking::default(),
             map,
-            partitions: Partitions::default(),
-            tables: Tables::default(),
-            feeds: Feeds::default(),
-            cadence: Cadence::default(),
-            router: Router::default(),
-            clients: Clients::default(),
-            metadata: MetadataHost::new(snapshot_after_bytes),
-            coordinator_shards: CoordinatorShards::new(snapshot_after_bytes),
-            reporter: Reporter::new(now.instant),
-            counters: Counters::default(),
-            commit_waits: CommitWaits::new(),
-            lateness: Lateness::default(),
-            buffered_bytes: 0,
-            excused_bytes: usize::MAX,
+            partitions: Partitions::new(config.tuning, archive),
+            metadata: MetadataHost::new(config.control.clone(), snapshot_after_bytes),
+            shards: CoordinatorShards::new(snapshot_after_bytes),
+            clients: Clients::new(me.clone(), config.zone.clone()),
+            reporter: Reporter::new(now.instant, seeds),
+            cx: Context {
+                me: me.id,
+                now,
+                started_at: now.instant,
+                heard_time: None,
+                is_overloaded: false,
+                is_stopping: false,
+                router: Router::new(me.id, topology, Random::from_rng(&mut random)),
+                peers: Peers::new(me, now.instant, bootstrap, budget, &store),
+                store,
+                suspicion,
+                random,
+                counters: Default::default(),
+                effects: Default::default(),
+            },
             was_reluctant: false,
-            started_at: now.instant,
-            overloaded_until: now.instant,
             tick_at: now.instant,
             maintenance_at: now.instant,
             config,
         };
-        node.excuse_replayed();
         node.follow_map();
         Ok(node)
     }
 
-    /// The disk work that the last turn asked for. On an error, the process must stop without sending more.
-    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) -> Result<(), Fatal> {
-        if self.base.links.syncs.times(self.base.now.instant, false).write >= SLOW_SYNC {
-            self.base.store.grow_wal_ahead();
-        }
-        self.base.store.take_jobs(jobs)?;
-        self.base.links.syncs.observe(self.base.now.instant, self.base.store.step());
-        Ok(())
+    /// A connection has been accepted.
+    pub fn on_accepted(&mut self, now: Now, conn: ConnId) {
+        self.clients.on_accepted(now.instant, conn);
     }
 
     /// A disk job has been run. Follow this with a turn. On an error, the process must stop.
     pub fn on_job_done(&mut self, now: Now, done: Done) -> Result<(), Fatal> {
         self.set_time(now);
-        self.base.store.finish(done)
+        self.cx.store.finish(done)
     }
 
-    /// Sends what waits for clients and other nodes, and says when more will be due.
-    pub(crate) fn send_all(&mut self, net: &mut dyn Network) -> Instant {
-        let due = self.flush_answers(net);
-        if self.identity.has_passed() && self.base.suspicion.may_speak(&self.base.store) {
-            self.base.links.flush(self.base.store.watermark(), self.map.map(), net);
+    /// The disk work that the last turn asked for. On an error, the process must stop without sending more.
+    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) -> Result<(), Fatal> {
+        if self.cx.peers.own_write_time() >= SLOW_SYNC {
+            self.cx.store.grow_wal_ahead();
         }
-        due
+        self.cx.store.take_jobs(jobs)?;
+        self.cx.peers.on_disk_step(self.cx.store.step());
+        self.batcher.exchange_jobs(jobs);
+        Ok(())
     }
 
-    /// The last turn `took` this long, and whoever runs the node cannot give it the time that its work needs.
-    /// Producers are asked to keep less in flight, and the disk is not blamed.
-    pub fn on_overload(&mut self, took: Duration) {
-        self.overloaded_until = self.base.now.instant + took + OVERLOAD_LASTS;
-        self.base.links.syncs.excuse(took);
+    /// The last turn `took` this long, with its reading and writing. Says what to wait for before the next.
+    pub fn on_turn_ended(&mut self, took: Duration) -> Wait {
+        if self.load.on_turn(self.cx.now.instant, took) {
+            self.cx.peers.excuse_disk(took);
+        }
+        self.batcher.wait()
+    }
+
+    /// How much the next turn may read.
+    pub fn read_budget(&self) -> ReadBudget {
+        self.load.read_budget
     }
 
     /// Starts handing leadership to other nodes.
     pub fn begin_shutdown(&mut self, now: Now) {
-        self.base.stopping = true;
+        self.cx.is_stopping = true;
         self.reporter.report_soon(now.instant);
     }
 
-    /// Look after each turn. If there is one, the process must stop.
-    pub fn duplicate(&self) -> Option<&DuplicateNode> {
-        self.identity.duplicate()
+    fn set_time(&mut self, now: Now) {
+        (self.cx.now, self.cx.is_overloaded) = (now, self.load.is_overloaded(now.instant));
+        self.cx.peers.set_time(now.instant);
+        self.batcher.set_time(now);
     }
 
-    /// Whether stopping now would cost no election.
-    pub fn may_stop(&self) -> bool {
-        !self.groups().any(|group| group.could_transfer_leadership(&self.base.links))
+    /// What is done several times a second, while anything is being waited for.
+    fn tick(&mut self, net: &mut dyn Network) {
+        let now = self.cx.now.instant;
+        let late_by = now - self.tick_at;
+        self.load.on_tick(late_by);
+        if now >= self.maintenance_at {
+            self.maintenance_at = now + MAINTENANCE_EVERY;
+            self.maintain(net);
+        }
+        self.tick_at = self.maintenance_at;
+        self.cx.peers.tick(late_by >= ACK_TIMEOUT, net);
+        self.unpark();
     }
 
-    pub(crate) fn set_time(&mut self, now: Now) {
-        self.base.now = now;
-        self.base.links.set_time(now.instant);
-    }
-
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.base.now.instant < self.overloaded_until
-    }
-
-    fn follow_store(&mut self, net: &mut dyn Network) {
-        if std::mem::replace(&mut self.synced, self.base.store.durable()) != self.synced {
-            self.partitions.on_synced();
-            for ((from, log), inquiry) in self.base.suspicion.release_inquiries(&self.base.store) {
-                self.on_message(from, PeerMessage::Raft(log, inquiry));
+    fn maintain(&mut self, net: &mut dyn Network) {
+        let peers: Vec<_> = self.groups().flat_map(Group::peers).collect();
+        let (cx, map) = (&mut self.cx, self.map.map());
+        peers.into_iter().for_each(|peer| cx.peers.watch(peer));
+        cx.peers.maintain(map, self.reporter.is_heard(cx.now.instant, map));
+        cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
+        cx.router.maintain(cx.now.instant);
+        cx.store.tick();
+        for conn in self.clients.maintain(map, cx) {
+            if cx.peers.transport().peer_on(conn).is_none() {
+                cx.peers.close(conn, net);
             }
         }
-        while let Some(event) = self.base.store.next_event() {
-            match event {
-                Event::Read { ticket, result } => {
-                    self.feeds.on_read(self.base.now.instant, ticket, result.ok(), net)
-                }
-                Event::Counted { ticket, result } => self.on_counted(ticket, result.ok()),
-                Event::Sealed(partition) => {
-                    self.archive.on_sealed(partition);
-                    self.on_sealed(partition);
-                }
-                Event::Damaged(partition) => self.archive.on_damaged(partition),
-                Event::Upkeep(upkeep) => self.archive.on_upkeep(self.base.now.instant, upkeep),
-            }
+        self.weigh_tables();
+    }
+
+    fn weigh_tables(&mut self) {
+        let table_bytes = self.partitions.weigh_tables(self.admission.budget(), self.map.map(), &mut self.cx);
+        self.admission.on_tables_weighed(table_bytes);
+        self.cx.peers.set_budget(self.admission.budget());
+    }
+
+    /// Has every part act on whatever has changed in the map.
+    fn follow_map(&mut self) {
+        let Some(touched) = self.map.take_touched() else { return };
+        if self.cx.suspicion.on_map(self.map.map(), &mut self.cx.store) {
+            self.demote_groups(|_| true);
         }
-        if std::mem::replace(&mut self.was_reluctant, self.base.is_reluctant()) != self.was_reluctant {
+        let (cx, map) = (&mut self.cx, self.map.map());
+        tracing::debug!(target: "map", index = map.index(), "the map has moved on");
+        self.partitions.follow_map(touched, map, cx);
+        self.metadata.reconcile(map, cx);
+        self.shards.reconcile(map, cx);
+        cx.peers.follow(map);
+        cx.router.follow(map);
+        self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
+        cx.suspicion.on_reconciled(map, &mut cx.store);
+        let urgent = self.batcher.take_writes_for(|partition| map.settled_since(partition).is_none());
+        self.carry_out_effects();
+        urgent.into_iter().for_each(|write| self.route(write));
+        self.unpark();
+    }
+
+    /// Takes in what has happened since the last turn, other than frames.
+    fn catch_up(&mut self, net: &mut dyn Network) {
+        if self.cx.now.instant >= self.tick_at {
+            self.tick(net);
+        }
+        self.partitions.follow_store(self.map.map(), &mut self.cx, net);
+        for ((from, log), inquiry) in self.cx.suspicion.release_inquiries(&self.cx.store) {
+            self.on_message(from, PeerMessage::Raft(log, inquiry));
+        }
+        if std::mem::replace(&mut self.was_reluctant, self.cx.is_reluctant()) != self.was_reluctant {
             self.for_each_group(|_| true, |_| {});
-            self.reporter.report_soon(self.base.now.instant);
+            self.reporter.report_soon(self.cx.now.instant);
         }
+        self.spread_peer_events();
+        self.cx
+            .peers
+            .take_own_messages()
+            .into_iter()
+            .for_each(|message| self.on_message(self.cx.me, message));
+        if let Some(interval) = self.reporter.turn(self.map.map(), &mut self.cx, net) {
+            // What it lacks must be as of the index that it gives.
+            self.follow_map();
+            let report = self.report(interval);
+            self.cx.ask_controller(ControllerRequest::Report(report));
+        }
+        self.carry_out_effects();
+    }
+
+    /// Gives everything that it hosts its turn, and says when one next has work.
+    fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
+        let metadata_at = self.metadata.turn(&mut self.map, &mut self.cx);
+        self.follow_map();
+        self.batcher.take_writes().into_iter().for_each(|write| self.route(write));
+        self.batcher.take_proposals().into_iter().for_each(|request| self.propose(request));
+        self.carry_out_effects();
+        // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
+        let is_root = self.metadata.is_in_office();
+        let map_at = self.map.turn(self.cx.now.instant, self.cx.me, is_root, &mut self.cx.peers);
+        self.partitions.advance(self.map.map(), &mut self.cx);
+        if self.partitions.tables().have_changed {
+            self.weigh_tables();
+        }
+        let gives_way = Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
+        let (cx, map) = (&mut self.cx, self.map.map());
+        let wake_times = [
+            self.shards.turn(map, cx),
+            self.partitions.feed_readers(map, cx, net),
+            self.partitions.files_mut().turn(gives_way, map, cx),
+            self.clients.turn(map, cx),
+        ];
+        self.carry_out_effects();
+        wake_times.into_iter().fold(metadata_at.min(map_at), Instant::min)
+    }
+
+    /// Sends what is due to clients and to other nodes.
+    fn flush(&mut self, net: &mut dyn Network) {
+        self.batcher
+            .send_answers(net)
+            .into_iter()
+            .for_each(|conn| self.dismiss(conn, "read your answers", net));
+        self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
+        if self.identity.has_passed() && self.cx.suspicion.may_speak(&self.cx.store) {
+            self.cx.peers.flush(&self.cx.store, self.map.map(), net);
+        }
+        self.admission.on_turn_ended((&self.cx.store).into(), self.cx.peers.waiting_bytes());
     }
 }
 
 impl Endpoint for Node {
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         self.set_time(now);
-        if self.clients.greeted.contains(&conn) {
+        if self.clients.contains(conn) {
             self.on_client_frame(conn, body, net);
-        } else if self.base.links.owns(conn) {
+        } else if self.cx.peers.transport().owns(conn) {
             self.on_peer_frame(conn, body, net);
         } else if self.identity.owns(conn) {
-            self.identity.on_frame(conn, body, &self.base.store, net);
+            self.identity.on_frame(conn, body, &self.cx.store, net);
         } else {
             self.on_greeting(conn, body, net);
         }
+        self.carry_out_effects();
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, _: &mut dyn Network) {
         self.set_time(now);
         self.forget_client(conn);
         self.identity.on_closed(conn);
-        self.base.links.on_closed(conn);
+        self.cx.peers.on_closed(conn);
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
-        let Base { me, links, store, .. } = &mut self.base;
-        if let Some(wait_until) = self.identity.turn(now.instant, || links.hello(Some(*me)), store, net) {
+        let hello = || self.cx.peers.transport().hello(Some(self.cx.me));
+        if let Some(wait_until) = self.identity.turn(now.instant, hello, &mut self.cx.store, net) {
             return wait_until;
         }
-        if now.instant >= self.tick_at {
-            self.tick(net);
-        }
-        self.follow_store(net);
-        self.spread_link_events();
-        for message in std::mem::take(&mut self.base.links.to_self) {
-            self.on_message(self.base.me, message);
-        }
-        let mut wake_at = self.turn_reporter(net).min(self.turn_metadata());
-        self.follow_map();
-        self.turn_cadence();
-        // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
-        let is_root = self.metadata.is_in_office();
-        wake_at = wake_at.min(self.map.turn(now.instant, self.base.me, is_root, &mut self.base.links));
-        self.turn_partitions();
-        wake_at = wake_at.min(self.turn_coordinator_shards());
-        wake_at = wake_at.min(self.turn_feeds(net)).min(self.turn_archive()).min(self.turn_listings());
+        self.batcher.count_clients(self.partitions.feeds().connections());
+        self.catch_up(net);
+        let hosts_at = self.advance_hosts(net);
+        self.flush(net);
 
-        self.warn_clients_if_slow();
-        wake_at = wake_at.min(self.send_all(net));
-        self.excuse_replayed();
-        self.buffered_bytes = self.stored_bytes() + self.base.links.waiting_bytes();
-        if !self.base.links.is_calm() || !self.router.parking.is_empty() {
-            self.tick_at = self.tick_at.min(now.instant + TICK);
+        // An overloaded node goes on ticking, or it would be slow to notice that it no longer is.
+        if self.cx.peers.needs_ticks() || !self.parking.is_empty() || self.cx.is_overloaded {
+            self.tick_at = self.tick_at.min(now.instant + HEARTBEAT / 2);
         }
-        wake_at = wake_at.min(self.tick_at).min(self.cadence_due()).min(self.partitions.wake_at(now.instant));
-        let links = &self.base.links;
-        let has_mail = !links.to_self.is_empty() || !links.events.is_empty();
-        if has_mail || self.base.store.has_events() || self.metadata.has_orders() {
-            now.instant
-        } else {
-            wake_at
+        if self.cx.peers.has_news() || self.cx.store.has_events() || self.metadata.has_orders() {
+            return now.instant;
         }
+        let wake_times = [
+            self.tick_at,
+            self.reporter.due_at(),
+            self.batcher.wake_at(),
+            self.partitions.wake_at(now.instant),
+        ];
+        wake_times.into_iter().fold(hosts_at, Instant::min)
     }
 
     fn frame_limit(&self, conn: ConnId) -> usize {
-        if self.clients.greeted.contains(&conn) {
+        if self.clients.contains(conn) {
             frame::MAX_REQUEST_BYTES
-        } else if self.base.links.peer_on(conn).is_some() {
+        } else if self.cx.peers.transport().peer_on(conn).is_some() {
             frame::MAX_BYTES
         } else {
             frame::MAX_GREETING_BYTES

@@ -1,12 +1,13 @@
-//! Telling the archive, from the map, which files to fetch and from whom.
+//! Telling the archive, from the map, which sealed files to fetch and from whom.
 
 use std::time::Duration;
 
-use tidelog_consensus::Group;
-use tidelog_control::Standing;
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_archive::Archive;
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::{Instant, NodeId, PartitionId};
+use tidelog_storage::Store;
 
-use crate::Node;
+use crate::context::Context;
 use crate::message::PeerMessage;
 use crate::suspicion::registered_at;
 
@@ -14,52 +15,60 @@ use crate::suspicion::registered_at;
 /// replay has the disk to itself, unless it takes this long.
 const RECOVERY_FIRST_FOR: Duration = Duration::from_secs(8);
 
-impl Node {
+pub(crate) struct Files {
+    pub(super) archive: Archive,
+}
+
+impl Files {
+    pub fn new(archive: Archive) -> Self {
+        Self { archive }
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
     /// Has the partition's file copied or repaired from its other replicas.
-    pub(super) fn fetch_file(&mut self, id: PartitionId) {
-        let partition = match self.map.map().standing(id) {
+    pub(super) fn fetch(&mut self, id: PartitionId, map: &Map) {
+        let partition = match map.standing(id) {
             Standing::Open(partition) | Standing::Sealed(partition) => Some(partition.clone()),
             Standing::Reserved(intent, _) => intent.offspring(0).find(|child| child.id == id),
             // The damage has taken the map back too. This is called again when the map gets that far.
             Standing::Unborn => return,
             Standing::Gone => None,
         };
-        let is_wiped = |node| self.map.map().node(node).is_some_and(|it| it.superseded);
+        let is_wiped = |node| map.node(node).is_some_and(|it| it.superseded);
         match partition {
             Some(partition) => self.archive.want(&partition, is_wiped),
             None => self.archive.forget(id),
         }
     }
 
-    pub(crate) fn turn_archive(&mut self) -> Instant {
+    pub fn on_message(&mut self, from: NodeId, message: tidelog_archive::Message, store: &mut Store) {
+        self.archive.on_message(from, message, store);
+    }
+
+    /// Whether it is so soon after the start that checking files would give way to groups that are recovering.
+    pub fn gives_way(cx: &Context) -> bool {
+        cx.now.instant < cx.started_at + RECOVERY_FIRST_FOR
+    }
+
+    /// Gives the archive its turn, and says when it next has work.
+    pub fn turn(&mut self, gives_way: bool, map: &Map, cx: &mut Context) -> Instant {
         while let Some(id) = self.archive.next_damaged() {
-            self.fetch_file(id);
+            self.fetch(id, map);
         }
-        let (now, limit) = (self.base.now.instant, self.started_at + RECOVERY_FIRST_FOR);
-        let is_recovering = now < limit && self.groups().any(Group::is_recovering);
-        self.archive.put_off_checking(if is_recovering { limit } else { now });
-        self.archive.on_sync_time(self.base.links.syncs.times(now, false).write);
-        let mut messages = Vec::new();
-        let wake_at = self.archive.turn(now, &mut self.base.store, &mut messages);
-        for (to, message) in messages {
-            self.base.links.post(to, PeerMessage::Archive(message));
-        }
+        let (now, mut messages) = (cx.now.instant, Vec::new());
+        self.archive.put_off_checking(if gives_way { cx.started_at + RECOVERY_FIRST_FOR } else { now });
+        self.archive.on_sync_time(cx.peers.own_write_time());
+        let wake_at = self.archive.turn(now, &mut cx.store, &mut messages);
+        messages.into_iter().for_each(|(to, message)| cx.peers.post(to, PeerMessage::Archive(message)));
         wake_at
     }
 
-    /// How many files this node cannot yet speak for. Until its map is newer than its start, it cannot even
-    /// tell which it should have.
-    pub(crate) fn unchecked_files(&self) -> usize {
-        let is_map_old = registered_at(self.map.map(), &self.base.store).is_none();
-        self.archive.unchecked().max(is_map_old.into())
-    }
-
-    /// The partitions whose records this node should hold and does not. The controller takes any other to be
-    /// safe here, and may let another holder delete it.
-    pub(crate) fn lacking(&self) -> impl Iterator<Item = PartitionId> {
-        let lingering =
-            self.partitions.hosted.iter().filter(|(_, hosted)| hosted.finalize_at != Instant::NEVER);
-        let short = lingering.filter(|(_, hosted)| !hosted.replica.is_final()).map(|(id, _)| *id);
-        self.archive.lacking().chain(short)
+    /// How many files this node cannot yet speak for. Until its map is newer than its start, it cannot even tell
+    /// which it should have.
+    pub fn unchecked(&self, map: &Map, store: &Store) -> usize {
+        self.archive.unchecked().max(registered_at(map, store).is_none().into())
     }
 }

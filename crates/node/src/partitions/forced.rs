@@ -3,23 +3,25 @@
 //! A condemned partition has no replica here, ever again. Its log is only read: first to tell the
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file.
 
-use tidelog_control::{Remains, Standing};
+use tidelog_control::{Map, Remains, Standing};
 use tidelog_protocol::{LogId, PartitionId};
 use tidelog_replica::Wreck;
+use tidelog_storage::Store;
 
-use crate::Node;
+use super::Partitions;
+use crate::context::Context;
 
-impl Node {
+impl Partitions {
     /// Acts on the map for a condemned partition that is placed here, and has no file here yet.
-    pub(super) fn reconcile_condemned(&mut self, id: PartitionId) {
-        self.unhost(id);
-        let Some((spec, _)) = self.spec_of(id) else { return };
-        let store = &mut self.base.store;
-        let Standing::Sealed(partition) = self.map.map().standing(id) else {
+    pub(super) fn reconcile_condemned(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        self.unhost(id, cx);
+        let Some((spec, _)) = self.spec_of(id, map, cx) else { return };
+        let store = &mut cx.store;
+        let Standing::Sealed(partition) = map.standing(id) else {
             let wreck = Wreck::read(&spec, u64::MAX, store);
             let (start, is_sealed, ending) = (wreck.start(), wreck.is_sealed(), wreck.ending());
             let remains = Remains { partition: id, start, is_sealed, ending };
-            self.partitions.remains.insert(id, (store.written(), remains));
+            self.remains.insert(id, (store.written(), remains));
             return;
         };
         let last_index = partition.ending.map_or(0, |ending| ending.position.index);
@@ -28,14 +30,13 @@ impl Node {
             store.remove(LogId::Partition(id));
         }
         if !Wreck::read(&spec, last_index, store).finalize(partition, store) {
-            self.fetch_file(id);
+            self.files.fetch(id, map);
         }
     }
 
     /// What to tell the controller. It waits until a restart could neither lose nor change it.
-    pub(crate) fn durable_remains(&self) -> Vec<Remains> {
-        let durable =
-            self.partitions.remains.values().filter(|(write, _)| *write <= self.base.store.durable());
+    pub fn durable_remains(&self, store: &Store) -> Vec<Remains> {
+        let durable = self.remains.values().filter(|(write, _)| *write <= store.durable());
         durable.map(|(_, remains)| *remains).collect()
     }
 }

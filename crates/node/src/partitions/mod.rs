@@ -1,143 +1,191 @@
-//! The partition replicas on this node, and whose turn it is.
-//!
-//! A node may have thousands, so only those that something has happened to are advanced.
+//! The partitions that this node holds: their replicas while they are open, their files once they are sealed, and
+//! the readers of both.
 
-mod effects;
+mod advancing;
+mod commit_waits;
 mod files;
 mod forced;
 mod reconcile;
+mod redirects;
+mod replicas;
 mod supply;
+mod tables;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::time::Duration;
 
-use tidelog_control::Remains;
+use tidelog_archive::Archive;
+use tidelog_consensus::Group;
+use tidelog_control::{Map, PartitionReport, Remains};
+use tidelog_protocol::net::Network;
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
-use tidelog_replica::{Effect, PartitionRequest, Phase, Replica};
+use tidelog_replica::{Feeds, PartitionRequest, Phase, Replica, Tuning};
+use tidelog_storage::Event;
 
-#[derive(Default)]
+use self::commit_waits::CommitWaits;
+pub(crate) use self::files::Files;
+use self::redirects::Redirects;
+use self::replicas::Replicas;
+use self::tables::Tables;
+use crate::admission::Budget;
+use crate::context::Context;
+use crate::message::Shortage;
+
 pub(crate) struct Partitions {
-    hosted: FastMap<PartitionId, Hosted>,
-    /// Those to advance in the next turn.
-    ready: Vec<PartitionId>,
-    /// Those to advance when the store next syncs.
-    awaiting_disk: Vec<PartitionId>,
-    timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
-    effects: Vec<Effect>,
+    tuning: Tuning,
+    replicas: Replicas,
+    files: Files,
+    feeds: Feeds,
+    redirects: Redirects,
+    tables: Tables,
+    commit_waits: CommitWaits,
+    /// What the replicas have asked for. It is kept only for its memory.
+    effects: Vec<tidelog_replica::Effect>,
     /// What is left of those that are being sealed by force, and the write that makes each durable.
     remains: FastMap<PartitionId, (u64, Remains)>,
-    /// The memory held by requests that wait at any of them.
-    pub waiting_bytes: usize,
     /// Sealed files that the map has no place for here, kept until the map is known to be recent.
     spared: Vec<PartitionId>,
-}
-
-struct Hosted {
-    replica: Replica,
-    is_ready: bool,
-    awaits_disk: bool,
-    /// Its earliest entry in `timers`.
-    wake_at: Instant,
-    /// When to turn it into a file, once the map shows it sealed.
-    finalize_at: Instant,
-    /// Its log is being turned into a file, and it only answers what it holds.
-    is_finalizing: bool,
-    /// What its readers and the controller last had reason to believe.
-    seen: Visible,
-}
-
-/// What others can notice of a replica, its records aside.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Visible {
-    leader: Option<NodeId>,
-    is_leading: bool,
-    is_reserved: bool,
-    is_final: bool,
-    is_recovering: bool,
-}
-
-impl Visible {
-    fn of(replica: &Replica) -> Self {
-        Self {
-            leader: replica.group.leader(),
-            is_leading: replica.group.leading_term().is_some(),
-            is_reserved: *replica.phase() == Phase::Reserved,
-            is_final: replica.is_final(),
-            is_recovering: replica.group.is_recovering(),
-        }
-    }
+    /// The last write that the store was seen to have synced.
+    synced: u64,
+    /// The last ticket given to the store with a question.
+    last_ticket: u64,
 }
 
 impl Partitions {
+    pub fn new(tuning: Tuning, archive: Archive) -> Self {
+        let (replicas, feeds, redirects, tables, effects, remains, spared, synced, last_ticket) =
+            Default::default();
+        let (files, commit_waits) = (Files::new(archive), CommitWaits::new());
+        Self {
+            tuning,
+            replicas,
+            files,
+            feeds,
+            redirects,
+            tables,
+            commit_waits,
+            effects,
+            remains,
+            spared,
+            synced,
+            last_ticket,
+        }
+    }
+
     pub fn replica(&self, id: PartitionId) -> Option<&Replica> {
-        self.hosted.get(&id).map(|hosted| &hosted.replica)
+        self.replicas.get(id)
     }
 
     /// The replicas that still take part in their groups.
     pub fn active(&self) -> impl Iterator<Item = &Replica> {
-        self.hosted.values().filter(|hosted| !hosted.is_finalizing).map(|hosted| &hosted.replica)
+        self.replicas.active()
     }
 
-    pub fn active_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.hosted.values_mut().filter(|hosted| !hosted.is_finalizing).map(|hosted| &mut hosted.replica)
-    }
-
-    /// A replica that is about to be given something, and so will be advanced in the next turn.
-    pub fn touch(&mut self, id: PartitionId) -> Option<&mut Replica> {
-        let hosted = self.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing)?;
-        if !std::mem::replace(&mut hosted.is_ready, true) {
-            self.ready.push(id);
-        }
-        Some(&mut hosted.replica)
+    /// A group that is about to be given something, and so will be advanced in the next turn.
+    pub fn group_mut(&mut self, id: PartitionId) -> Option<&mut Group> {
+        self.replicas.touch(id).map(|replica| &mut replica.group)
     }
 
     /// Gives the request back if its replica cannot take it.
     pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
-        let bytes = request.bytes();
-        let Some(replica) = self.touch(request.partition()) else { return Some(request) };
-        let refused = replica.submit(now, request);
-        self.waiting_bytes += if refused.is_none() { bytes } else { 0 };
-        refused
+        self.replicas.submit(now, request)
     }
 
-    pub fn on_synced(&mut self) {
-        for id in std::mem::take(&mut self.awaiting_disk) {
-            self.hosted.entry(id).and_modify(|hosted| hosted.awaits_disk = false);
-            self.touch(id);
-        }
+    /// The memory held by requests that wait at any replica.
+    pub fn waiting_bytes(&self) -> usize {
+        self.replicas.waiting_bytes
     }
 
     /// When a replica next has work.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        if self.ready.is_empty() {
-            self.timers.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
-        } else {
-            now
-        }
+        self.replicas.wake_at(now)
     }
 
-    /// Those that have work now.
-    fn take_due(&mut self, now: Instant) -> Vec<PartitionId> {
-        while let Some(&Reverse((at, id))) = self.timers.peek().filter(|Reverse((at, _))| *at <= now) {
-            self.timers.pop();
-            if let Some(hosted) = self.hosted.get_mut(&id).filter(|hosted| hosted.wake_at == at) {
-                hosted.wake_at = Instant::NEVER;
-                self.touch(id);
+    pub fn feeds(&self) -> &Feeds {
+        &self.feeds
+    }
+
+    pub fn feeds_mut(&mut self) -> &mut Feeds {
+        &mut self.feeds
+    }
+
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    pub fn files_mut(&mut self) -> &mut Files {
+        &mut self.files
+    }
+
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    pub fn commit_waits(&self) -> Vec<(Duration, u64)> {
+        self.commit_waits.since_start()
+    }
+
+    /// Takes what the store has finished.
+    pub fn follow_store(&mut self, map: &Map, cx: &mut Context, net: &mut dyn Network) {
+        if std::mem::replace(&mut self.synced, cx.store.durable()) != self.synced {
+            self.replicas.on_synced();
+        }
+        while let Some(event) = cx.store.next_event() {
+            match event {
+                Event::Read { ticket, result } => {
+                    self.feeds.on_read(cx.now.instant, ticket, result.ok(), net)
+                }
+                Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
+                Event::Sealed(id) => {
+                    self.files.archive.on_sealed(id);
+                    self.unhost(id, cx);
+                    self.reconcile(id, map, cx);
+                }
+                Event::Damaged(id) => self.files.archive.on_damaged(id),
+                Event::Upkeep(upkeep) => self.files.archive.on_upkeep(cx.now.instant, upkeep),
             }
         }
-        std::mem::take(&mut self.ready)
     }
 
-    /// Arranges for a replica that has just been advanced to be advanced again when it needs to be.
-    fn schedule(&mut self, id: PartitionId) {
-        let Some(hosted) = self.hosted.get_mut(&id) else { return };
-        if hosted.replica.group.awaits_disk() && !std::mem::replace(&mut hosted.awaits_disk, true) {
-            self.awaiting_disk.push(id);
+    pub fn on_shortage(&mut self, now: Instant, node: NodeId, shortage: Shortage) {
+        self.tables.on_shortage(now, node, shortage);
+    }
+
+    /// Adds up the replicas' tables, and speaks up if they are too large. Returns what they hold.
+    pub fn weigh_tables(&mut self, budget: Budget, map: &Map, cx: &mut Context) -> usize {
+        self.tables.weigh(&self.replicas, budget, map, cx);
+        // Keys expire only in a partition that is advanced, and an idle one's may be what fills the memory.
+        if self.tables.is_any_node_short_of_keys() {
+            let led = self.active().filter(|it| it.group.leading_term().is_some()).map(|it| it.spec().id);
+            led.collect::<Vec<_>>().into_iter().for_each(|id| _ = self.replicas.touch(id));
         }
-        let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
-        if wake_at < hosted.wake_at {
-            hosted.wake_at = wake_at;
-            self.timers.push(Reverse((wake_at, id)));
-        }
+        self.active().map(Replica::table_bytes).sum()
+    }
+
+    /// The load of those that it leads in the `interval` since the last call, and how long their commits waited.
+    pub fn take_report(&mut self, interval: Duration) -> (Vec<PartitionReport>, Vec<(Duration, u64)>) {
+        let open =
+            self.replicas.active_mut().filter(|it| matches!(it.phase(), Phase::Open | Phase::Frozen(..)));
+        let led = open.filter_map(|replica| {
+            let (term, load) = replica.take_load()?;
+            Some(PartitionReport {
+                partition: replica.spec().id,
+                term,
+                next_offset: replica.offsets().end,
+                total_bytes: replica.bytes(),
+                records: load.records,
+                bytes: load.bytes,
+                interval,
+                sample: load.sample,
+                producers: replica.producers(),
+                crowds_a_node: self.tables.wants_a_roll(replica),
+            })
+        });
+        (led.collect(), self.commit_waits.take_for_report())
+    }
+
+    /// The partitions whose records this node should hold and does not. The controller takes any other to be safe here,
+    /// and may let another holder delete it.
+    pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
+        self.files.archive.lacking().chain(self.replicas.short_of_their_seals())
     }
 }

@@ -4,103 +4,77 @@
 //! back to life. The map's log shares the write-ahead log with the replicas', so whatever a replica has made
 //! durable, the map that called for it is durable too.
 
-use std::time::Duration;
-
 use tidelog_consensus::Trust;
-use tidelog_control::Standing;
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::timing::{CONNECT_TIMEOUT, RETRY};
 use tidelog_protocol::{Child, Instant, LogId, Partition, PartitionId, marks};
 use tidelog_replica::{Replica, Spec};
 
-use super::{Hosted, Visible};
-use crate::Node;
+use super::Partitions;
+use crate::context::{Context, Effect};
+use crate::map_copy::Touched;
 use crate::suspicion::registered_at;
 
-/// How long a group goes on after its seal is published. Followers that are a moment behind get the last
-/// entries this way, and not a copy of the whole file, and most stale producers call within it.
-const LINGER: Duration = Duration::from_millis(1500);
-/// How often a replica that has the whole log, and is still replaying it, is looked at again.
-const REPLAY_WAIT: Duration = Duration::from_millis(100);
-
-impl Node {
+impl Partitions {
     /// Acts on whatever has changed in the map.
-    pub(crate) fn follow_map(&mut self) {
-        let Some(mut touched) = self.map.take_touched() else { return };
-        tracing::debug!(target: "map", index = self.map.map().index(), "the map has moved on");
-        if self.base.suspicion.on_map(self.map.map(), &mut self.base.store) {
-            self.demote_groups(|_| true);
-        }
+    pub fn follow_map(&mut self, mut touched: Touched, map: &Map, cx: &mut Context) {
         if touched.everything {
-            let logs = self.base.store.logs().into_iter();
+            let logs = cx.store.logs().into_iter();
             touched
                 .partitions
                 .extend(logs.filter_map(|log| if let LogId::Partition(id) = log { Some(id) } else { None }));
-            touched.partitions.extend(self.base.store.sealed().chain(self.map.map().placed_on(self.base.me)));
-            touched.partitions.extend(self.archive.lacking());
+            touched.partitions.extend(cx.store.sealed().chain(map.placed_on(cx.me)));
+            touched.partitions.extend(self.files.archive.lacking());
         }
-        if registered_at(self.map.map(), &self.base.store).is_some() {
-            touched.partitions.append(&mut self.partitions.spared);
+        if registered_at(map, &cx.store).is_some() {
+            touched.partitions.append(&mut self.spared);
         }
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
-        touched.partitions.into_iter().for_each(|id| self.reconcile(id));
-        self.reconcile_memberships();
-        self.clients.should_be_warned |= !self.base.links.is_slow(self.base.me);
-        self.base.links.follow(self.map.map(), self.config.rounds_from_nodes);
-        self.base.suspicion.on_reconciled(self.map.map(), &mut self.base.store);
-        self.reconsider_writes();
-        self.unpark();
+        touched.partitions.into_iter().for_each(|id| self.reconcile(id, map, cx));
     }
 
-    fn reconcile(&mut self, id: PartitionId) {
-        let (now, map) = (self.base.now.instant, self.map.map());
-        let (is_placed_here, has_file) = (map.should_hold(self.base.me, id), self.base.store.has_sealed(id));
-        self.feeds.on_supply_changed(now, id);
-        self.partitions.remains.remove(&id);
+    pub(super) fn reconcile(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        let (is_placed_here, has_file) = (map.should_hold(cx.me, id), cx.store.has_sealed(id));
+        self.feeds.on_supply_changed(cx.now.instant, id);
+        self.remains.remove(&id);
         match map.standing(id) {
             Standing::Unborn => {}
-            _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id),
-            Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => self.host(id),
+            _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
+            Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {
+                self.host(id, map, cx)
+            }
             Standing::Open(_) | Standing::Reserved(..) => {}
             Standing::Sealed(_) if is_placed_here => {
-                self.base.leader_hints.remove(&LogId::Partition(id));
+                cx.router.forget(LogId::Partition(id));
                 if !has_file {
-                    self.begin_finalizing(id);
+                    self.begin_finalizing(id, map, cx);
                 }
             }
             // A map that has gone back may not have got to where this node was given the file.
-            Standing::Sealed(_) if has_file && registered_at(map, &self.base.store).is_none() => {
-                self.partitions.spared.push(id);
+            Standing::Sealed(_) if has_file && registered_at(map, &cx.store).is_none() => {
+                self.spared.push(id);
             }
-            Standing::Sealed(_) | Standing::Gone => self.discard(id),
+            Standing::Sealed(_) | Standing::Gone => self.discard(id, cx),
         }
-        if self.archive.is_damaged(id) {
-            self.fetch_file(id);
+        if self.files.archive.is_damaged(id) {
+            self.files.fetch(id, map);
         }
     }
 
     /// Makes sure that the replica exists, and has it look at the map.
-    fn host(&mut self, id: PartitionId) {
-        if !self.partitions.hosted.contains_key(&id)
-            && let Some((spec, trust)) = self.spec_of(id)
+    fn host(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        if !self.replicas.hosted.contains_key(&id)
+            && let Some((spec, trust)) = self.spec_of(id, map, cx)
         {
-            let replica = Replica::open(spec, trust, self.config.tuning, &mut self.base.around());
-            replica.group.peers().for_each(|peer| self.base.links.watch(peer));
-            let hosted = Hosted {
-                replica,
-                is_ready: false,
-                awaits_disk: false,
-                wake_at: Instant::NEVER,
-                finalize_at: Instant::NEVER,
-                is_finalizing: false,
-                seen: Visible::default(),
-            };
-            self.partitions.hosted.insert(id, hosted);
+            let replica = Replica::open(spec, trust, self.tuning, &mut cx.around());
+            replica.group.peers().for_each(|peer| cx.peers.watch(peer));
+            self.replicas.insert(id, replica);
         }
-        self.partitions.touch(id);
+        self.replicas.touch(id);
     }
 
-    pub(super) fn spec_of(&mut self, id: PartitionId) -> Option<(Spec, Trust)> {
-        let map = self.map.map();
+    pub(super) fn spec_of(&mut self, id: PartitionId, map: &Map, cx: &mut Context) -> Option<(Spec, Trust)> {
         let opens_at = |it: &Partition| map.was_born_open(it).then_some(it.start);
         let (stream, range, replicas, opens_at) = match map.standing(id) {
             Standing::Reserved(intent, Child { range, replicas, .. }) => {
@@ -112,17 +86,19 @@ impl Node {
             Standing::Unborn | Standing::Gone => return None,
         };
         let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
-        let trust = self.base.suspicion.trust(LogId::Partition(id), planned_at, map, &mut self.base.store);
+        let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);
         Some((Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas, opens_at }, trust))
     }
 
-    fn begin_finalizing(&mut self, id: PartitionId) {
-        if !self.partitions.hosted.contains_key(&id) && !self.base.store.has_log(LogId::Partition(id)) {
-            return self.fetch_file(id);
+    fn begin_finalizing(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        if !self.replicas.hosted.contains_key(&id) && !cx.store.has_log(LogId::Partition(id)) {
+            return self.files.fetch(id, map);
         }
-        self.host(id);
-        let finalize_at = self.base.now.instant + LINGER;
-        self.partitions
+        self.host(id, map, cx);
+        // The group goes on for a while. Followers that are a moment behind get the last entries this way, even if they
+        // must dial again, and not a copy of the whole file. Most stale producers call within it, too.
+        let finalize_at = cx.now.instant + CONNECT_TIMEOUT;
+        self.replicas
             .hosted
             .entry(id)
             .and_modify(|hosted| hosted.finalize_at = hosted.finalize_at.min(finalize_at));
@@ -130,42 +106,33 @@ impl Node {
 
     /// Turns the replica's log into the sealed file. If the log falls short, it is kept until the file has
     /// been copied from another holder. Either way, this node never has less than it had.
-    pub(super) fn finalize(&mut self, id: PartitionId) {
-        let Standing::Sealed(partition @ Partition { ending: Some(ending), .. }) =
-            self.map.map().standing(id)
-        else {
+    pub(super) fn finalize(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        let Standing::Sealed(partition @ Partition { ending: Some(ending), .. }) = map.standing(id) else {
             return;
         };
-        let Some(hosted) = self.partitions.hosted.get_mut(&id) else { return };
+        let Some(hosted) = self.replicas.hosted.get_mut(&id) else { return };
         hosted.finalize_at = Instant::NEVER;
-        if hosted.replica.finalize(partition, &mut self.base.store) {
+        if hosted.replica.finalize(partition, &mut cx.store) {
             hosted.is_finalizing = true;
         } else if hosted.replica.learn_ending(*ending) && !hosted.replica.is_final() {
-            hosted.finalize_at = self.base.now.instant + REPLAY_WAIT;
+            hosted.finalize_at = cx.now.instant + RETRY;
         } else {
             marks::reached("replica fell short of the seal");
-            self.unhost(id);
-            self.fetch_file(id);
+            self.unhost(id, cx);
+            self.files.fetch(id, map);
         }
     }
 
-    /// The sealed file is in place.
-    pub(crate) fn on_sealed(&mut self, id: PartitionId) {
-        self.unhost(id);
-        self.reconcile(id);
+    fn discard(&mut self, id: PartitionId, cx: &mut Context) {
+        self.unhost(id, cx);
+        cx.router.forget(LogId::Partition(id));
+        self.files.archive.forget(id);
+        cx.store.remove(LogId::Partition(id));
     }
 
-    fn discard(&mut self, id: PartitionId) {
-        self.unhost(id);
-        self.base.leader_hints.remove(&LogId::Partition(id));
-        self.archive.forget(id);
-        self.base.store.remove(LogId::Partition(id));
-    }
-
-    pub(super) fn unhost(&mut self, id: PartitionId) {
-        let Some(mut hosted) = self.partitions.hosted.remove(&id) else { return };
-        self.partitions.waiting_bytes -= hosted.replica.waiting_bytes();
-        hosted.replica.take_waiting().for_each(|request| self.route(request));
-        self.feeds.on_supply_changed(self.base.now.instant, id);
+    pub(super) fn unhost(&mut self, id: PartitionId, cx: &mut Context) {
+        let Some(mut replica) = self.replicas.remove(id) else { return };
+        cx.effects.extend(replica.take_waiting().map(Effect::Route));
+        self.feeds.on_supply_changed(cx.now.instant, id);
     }
 }

@@ -7,18 +7,14 @@ use tidelog_protocol::{Instant, NodeId, Offset, Partition, PartitionId};
 use tidelog_replica::{Phase, Replica, Supply};
 use tidelog_storage::Store;
 
-use crate::Node;
+use super::Partitions;
+use crate::context::Context;
 
-impl Node {
-    pub(crate) fn turn_feeds(&mut self, net: &mut dyn Network) -> Instant {
-        let (base, map, partitions) = (&mut self.base, self.map.map(), &self.partitions);
-        let supply = |id, store: &Store| supply(id, store.node(), partitions.replica(id), map, store);
-        self.feeds.turn(base.now.instant, supply, (&mut base.store, &mut base.last_ticket), net)
-    }
-
-    /// The start of a sealed partition, and how it ends.
-    pub(crate) fn succession(&self, id: PartitionId) -> Option<(Offset, Succession)> {
-        succession(id, self.partitions.replica(id), self.map.map())
+impl Partitions {
+    /// Pushes what is due to readers, and says when more will be.
+    pub fn feed_readers(&mut self, map: &Map, cx: &mut Context, net: &mut dyn Network) -> Instant {
+        let supply = |id, store: &Store| supply(id, store.node(), self.replicas.get(id), map, store);
+        self.feeds.turn(cx.now.instant, supply, (&mut cx.store, &mut self.last_ticket), net)
     }
 }
 
@@ -39,8 +35,13 @@ fn supply(id: PartitionId, me: NodeId, replica: Option<&Replica>, map: &Map, sto
     }
 }
 
-/// A replica that has applied the seal knows the children before the map does.
-fn succession(id: PartitionId, replica: Option<&Replica>, map: &Map) -> Option<(Offset, Succession)> {
+/// The start of a sealed partition, and how it ends. A replica that has applied the seal knows the children before
+/// the map does.
+pub(super) fn succession(
+    id: PartitionId,
+    replica: Option<&Replica>,
+    map: &Map,
+) -> Option<(Offset, Succession)> {
     if let Standing::Sealed(Partition { start, ending: Some(ending), children, .. }) = map.standing(id) {
         let locate = |child: &PartitionId| match map.standing(*child) {
             Standing::Open(child) | Standing::Sealed(child) => Some(map.locate(child)),

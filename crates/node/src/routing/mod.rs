@@ -1,175 +1,237 @@
-//! Getting a request to the one who can deal with it, from whichever node the client happens to know.
+//! Which node a message goes to next.
+//!
+//! A client gives its requests to any one node, and the [`Router`] finds their way to the leader from there. It goes
+//! by the failure detector and by what it has learnt of leaders, and sends nothing itself.
 
+mod cells;
+mod cuts;
 mod parking;
-mod redirects;
-mod referrals;
-mod relays;
-mod ways;
+#[cfg(test)]
+mod tests;
 
+use rand::Rng;
 use tidelog_consensus::Group;
-use tidelog_control::Standing;
-use tidelog_protocol::wire::{Ack, AckStatus, Caller, NodeFrame};
-use tidelog_protocol::{LogId, NodeId, marks};
-use tidelog_replica::{PartitionRequest, Task};
+use tidelog_control::Map;
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Random};
+use tidelog_replica::PartitionRequest;
 
-use self::parking::Parking;
-use self::redirects::Redirects;
-pub(crate) use self::relays::Relays;
-use crate::Node;
-use crate::base::Base;
-use crate::message::{MAX_HOPS, PeerMessage};
+pub(crate) use self::cells::Cells;
+pub(crate) use self::parking::Parking;
+use crate::health::{Detector, Status};
+use crate::message::MAX_HOPS;
 
-#[derive(Default)]
-pub(crate) struct Router {
-    pub relays: Relays,
-    pub parking: Parking,
-    redirects: Redirects,
+/// The policy that says which nodes send straight to each other, and who relays between the rest.
+pub(crate) trait Topology {
+    /// The cluster is these nodes now, in the order of their zones.
+    fn rebuild(&mut self, nodes: &[NodeId]);
+
+    /// The nodes that would take a request on to `node`, best first. There are none if it is a neighbour.
+    fn relays_to(&self, node: NodeId) -> &[NodeId];
+
+    /// The most links that a request crosses when all is well.
+    fn hops(&self) -> u32;
 }
 
-/// What to do with a request for a partition that has not ended.
-enum Step {
-    /// Give it to the replica here, which leads, or holds it until an election is over.
-    Submit,
-    /// Send it to this node, or for want of one to any that may know a way.
-    Forward(Option<NodeId>),
+/// Where a request for a partition that has not ended goes next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hop {
+    /// To the replica here, which leads, or holds it until an election is over.
+    Here,
+    /// To a node that is thought to lead, or to know better.
+    Forward(NodeId),
+    /// To a relay, which looks for the leader as this node would have, and passes the answer back.
     Relay(NodeId),
-    TurnAway,
+    Nowhere,
 }
 
-impl Node {
-    pub(crate) fn route(&mut self, request: PartitionRequest) {
-        let id = request.partition();
-        if self.partitions.replica(id).is_some_and(|replica| replica.is_final()) {
-            return self.redirect(request);
-        }
-        self.refer_request(&request);
-        let replicas = match self.map.map().standing(id) {
-            Standing::Open(partition) => &partition.replicas,
-            Standing::Reserved(_, child) => &child.replicas,
-            Standing::Sealed(_) | Standing::Gone => return self.redirect(request),
-            Standing::Unborn => return self.park(request),
-        };
-        if request.is_question() && request.is_at_entry_node() {
-            self.router.relays.look_ahead(replicas, &mut self.base);
-        }
-        let step = match self.partitions.replica(id) {
-            Some(replica) => step_at_replica(&request, &replica.group, replicas, &mut self.base),
-            None => step_elsewhere(&request, &self.router.relays, replicas, &mut self.base),
-        };
-        match step {
-            Step::Submit if self.base.links.has_rounds() => self.cadence.rounds.requests.push(request),
-            Step::Submit => self.submit(request),
-            Step::Forward(to) => self.forward(to, request),
-            Step::Relay(relay) => {
-                marks::reached("request went through a relay");
-                let caller = Caller { relay: Some(relay), ..request.caller };
-                self.send_on(relay, PartitionRequest { caller, ..request });
+/// What this node's own replica of a partition knows.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnReplica {
+    pub leader: Option<NodeId>,
+    /// It is still finding its feet, or is cut off, and may not hear of the leader for long.
+    pub is_lost: bool,
+}
+
+impl OwnReplica {
+    pub fn of(group: &Group, now: Instant) -> Self {
+        Self { leader: group.leader(), is_lost: group.is_recovering() || group.is_adrift(now) }
+    }
+}
+
+pub(crate) struct Router {
+    me: NodeId,
+    random: Random,
+    topology: Box<dyn Topology>,
+    /// The nodes that the topology was built for, each with its zone.
+    nodes: Vec<(String, NodeId)>,
+    /// Who was last known to lead the groups that this node has no replica of.
+    leaders: FastMap<LogId, NodeId>,
+    /// When each peer last said that it could find no leader. It may be cut off from those that this node needs.
+    refusals: FastMap<NodeId, Instant>,
+}
+
+impl Router {
+    pub fn new(me: NodeId, topology: Box<dyn Topology>, random: Random) -> Self {
+        let (nodes, leaders, refusals) = Default::default();
+        Self { me, random, topology, nodes, leaders, refusals }
+    }
+
+    pub fn next_hop(
+        &mut self,
+        request: &PartitionRequest,
+        replicas: &[NodeId],
+        own: Option<OwnReplica>,
+        health: &Detector,
+    ) -> Hop {
+        let log = LogId::Partition(request.partition());
+        // It is never the entry node: one that is a replica would not have sent the request on if it could help.
+        let likely_leader =
+            |router: &Self| router.likely_leader_except(log, replicas, request.caller.node, health);
+        match own {
+            Some(OwnReplica { leader: Some(leader), .. }) if leader != self.me => {
+                self.forward(Some(leader), request, health)
             }
-            Step::TurnAway => self.answer(request.caller, request.unavailable()),
-        }
-    }
-
-    pub(crate) fn submit(&mut self, request: PartitionRequest) {
-        let leading = self.partitions.replica(request.partition()).filter(|it| it.group.can_propose());
-        let entries_in_flight = leading.map(|replica| replica.group.entries_in_flight());
-        let is_idle = entries_in_flight == Some(0) && leading.is_some_and(|it| it.waiting_bytes() == 0);
-        if request.hops > 1 && leading.is_some() {
-            let sender = request.caller.relay.unwrap_or(request.caller.node);
-            self.base.links.post(sender, PeerMessage::Leads(LogId::Partition(request.partition())));
-        }
-        // Left in silence for as long as slow disks take, the producer would change its entry node, and miss its acks.
-        if let (Task::Write(batch), Some(1..)) = (&request.task, entries_in_flight)
-            && request.is_probe()
-        {
-            let ack = Ack { session: batch.session, status: AckStatus::Pending };
-            self.answer(request.caller, NodeFrame::Ack(ack));
-        }
-        let batch_bytes = if let Task::Write(batch) = &request.task { batch.records.len() } else { 0 };
-        let refused = if batch_bytes > 0 && !self.has_room_to_lead(batch_bytes, is_idle) {
-            Some(request)
-        } else {
-            self.partitions.submit(self.base.now.instant, request)
-        };
-        refused.into_iter().for_each(|request| self.push_back_on(&request));
-    }
-
-    pub(crate) fn forward(&mut self, to: Option<NodeId>, request: PartitionRequest) {
-        match to.or_else(|| self.base.way_round(&request)).filter(|_| request.hops < MAX_HOPS) {
-            Some(to) => self.send_on(to, PartitionRequest { hops: request.hops + 1, ..request }),
-            None => self.answer(request.caller, request.unavailable()),
-        }
-    }
-
-    fn send_on(&mut self, to: NodeId, request: PartitionRequest) {
-        if self.base.links.has_room_to_relay(to) {
-            self.base.links.post(to, PeerMessage::PartitionRequest(request));
-        } else {
-            self.push_back_on(&request);
-        }
-    }
-
-    fn push_back_on(&mut self, request: &PartitionRequest) {
-        marks::reached("producer told to slow down");
-        self.counters.busy += 1;
-        self.answer(request.caller, request.busy());
-    }
-
-    /// Passes another node's answer on to a client of this one.
-    pub(crate) fn relay_answer(&mut self, from: NodeId, caller: Caller, frame: NodeFrame) {
-        if let NodeFrame::Ack(Ack { status: AckStatus::Unavailable, .. }) = frame {
-            self.base.links.on_turned_away(from);
-        }
-        if let NodeFrame::Ack(Ack { session, status }) = &frame
-            && matches!(status, AckStatus::Unavailable | AckStatus::Gap { .. })
-            && let Standing::Open(partition) = self.map.map().standing(session.partition)
-        {
-            let log = LogId::Partition(partition.id);
-            match status {
-                // A probe has found the leader. The records that it asks for must not go the way they were lost.
-                AckStatus::Gap { .. } if partition.replicas.contains(&from) => {
-                    _ = self.base.leader_hints.insert(log, from)
+            Some(OwnReplica { leader: None, is_lost: true }) if request.hops < 2 => {
+                match self.forward(likely_leader(self), request, health) {
+                    Hop::Nowhere if request.hops == 0 => Hop::Here,
+                    hop => hop,
                 }
-                AckStatus::Unavailable => {
-                    self.base.try_another(log, &partition.replicas, from);
-                    self.with_group(log, |group, around| group.ask_if_still_leading(from, around.peers));
-                }
-                _ => {}
             }
-        }
-        self.answer(caller, frame);
-    }
-}
-
-fn step_at_replica(request: &PartitionRequest, group: &Group, replicas: &[NodeId], base: &mut Base) -> Step {
-    // A replica that is still finding its feet, or is cut off, may not hear of the leader for long.
-    let is_lost = group.is_recovering() || group.is_adrift(base.now.instant);
-    match group.leader() {
-        Some(leader) if leader != base.me => Step::Forward(Some(leader)),
-        None if is_lost && request.hops < 2 => {
-            match likely_leader(request, replicas, base).or_else(|| base.way_round(request)) {
-                Some(to) => Step::Forward(Some(to)),
-                None if request.hops == 1 => Step::TurnAway,
-                None => Step::Submit,
+            Some(_) => Hop::Here,
+            None if request.is_at_entry_node()
+                && let Some(hop) = self.by_relay(log, replicas, health) =>
+            {
+                hop
             }
+            // A probe follows a silence, so the usual way may be dead without this node knowing yet.
+            None if request.hops == 0 && request.is_probe() => {
+                let others: Vec<_> =
+                    replicas.iter().copied().filter(|node| *node != request.caller.node).collect();
+                let other = self.any_other(&others, health);
+                self.forward(other, request, health)
+            }
+            None => self.forward(likely_leader(self), request, health),
         }
-        _ => Step::Submit,
+    }
+
+    /// The hop to `to`. An entry node that has nobody to send to has any peer relay for it, as only its own links may
+    /// be at fault.
+    pub fn forward(&mut self, to: Option<NodeId>, request: &PartitionRequest, health: &Detector) -> Hop {
+        match to {
+            Some(to) if request.hops < MAX_HOPS => Hop::Forward(to),
+            None if request.is_at_entry_node() => self.any_peer(health).map_or(Hop::Nowhere, Hop::Relay),
+            _ => Hop::Nowhere,
+        }
+    }
+
+    /// One that answers, or failing that one that has yet to be tried.
+    fn any_peer(&mut self, health: &Detector) -> Option<NodeId> {
+        self.any_other(&health.connected().collect::<Vec<_>>(), health)
+            .or_else(|| self.any_other(&self.nodes.iter().map(|(_, id)| *id).collect::<Vec<_>>(), health))
+    }
+
+    fn by_relay(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Option<Hop> {
+        let (leader, relays) = self.relays_for(log, replicas, health)?;
+        let relay = *relays.iter().find(|relay| health.status(**relay) == Status::Up)?;
+        (relay != leader).then_some(Hop::Relay(relay))
+    }
+
+    /// The likely leader, and its relays. There may be no link to it, and then it is for them to find it dead.
+    fn relays_for(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Option<(NodeId, &[NodeId])> {
+        if self.topology.hops() == 1 {
+            return None;
+        }
+        let mut guesses = self.leaders.get(&log).into_iter().chain(replicas);
+        let leader = *guesses.find(|node| health.status(**node) == Status::Up).or(replicas.first())?;
+        Some((leader, self.topology.relays_to(leader)))
+    }
+
+    /// The best guess at who leads `log`, other than this node. Any member would pass a message on.
+    pub fn likely_leader(&self, log: LogId, members: &[NodeId], health: &Detector) -> Option<NodeId> {
+        self.likely_leader_except(log, members, self.me, health)
+    }
+
+    fn likely_leader_except(
+        &self,
+        log: LogId,
+        members: &[NodeId],
+        except: NodeId,
+        health: &Detector,
+    ) -> Option<NodeId> {
+        // A member that has never been tried is presumed up, and finding out costs most of a second.
+        let answering = members.iter().filter(|member| health.is_connected(**member));
+        let guesses = self.leaders.get(&log).into_iter().chain(answering).chain(members).copied();
+        let mut guesses =
+            guesses.filter(|node| ![self.me, except].contains(node) && health.is_reachable(*node));
+        // A slow node is about to lose what it leads, and would be slow to pass anything on.
+        guesses.clone().find(|node| !health.is_slow(*node)).or_else(|| guesses.next())
+    }
+
+    /// One of the other `members`, for a request that any would pass on. It is drawn from those that look best.
+    pub fn any_other(&mut self, members: &[NodeId], health: &Detector) -> Option<NodeId> {
+        members.iter().copied().filter(|node| *node != self.me && health.is_reachable(*node)).min_by_key(
+            |node| {
+                let status = health.status(*node);
+                (
+                    status >= Status::Suspect,
+                    self.refusals.get(node).copied(),
+                    status,
+                    self.random.random::<u32>(),
+                )
+            },
+        )
+    }
+
+    pub fn hops(&self) -> u32 {
+        self.topology.hops()
+    }
+
+    /// Whether `node` is reached without a relay.
+    pub fn is_neighbour(&self, node: NodeId) -> bool {
+        self.topology.relays_to(node).is_empty()
     }
 }
 
-fn step_elsewhere(request: &PartitionRequest, relays: &Relays, replicas: &[NodeId], base: &mut Base) -> Step {
-    if request.is_at_entry_node()
-        && let Some(relay) = relays.choose(replicas, base)
-    {
-        Step::Relay(relay)
-    } else if request.hops == 0 && request.is_probe() {
-        // A probe follows a silence, so the usual way may be dead without this node knowing yet.
-        Step::Forward(base.any_other(replicas))
-    } else {
-        Step::Forward(likely_leader(request, replicas, base))
+/// What it learns.
+impl Router {
+    pub fn follow(&mut self, map: &Map) {
+        let nodes = || map.nodes().filter(|it| !it.superseded);
+        if !nodes().map(|it| (&it.zone, it.member.id)).eq(self.nodes.iter().map(|(zone, id)| (zone, *id))) {
+            self.nodes = nodes().map(|it| (it.zone.clone(), it.member.id)).collect();
+            let mut by_zone: Vec<_> = self.nodes.iter().collect();
+            by_zone.sort_unstable();
+            self.topology.rebuild(&by_zone.into_iter().map(|(_, id)| *id).collect::<Vec<_>>());
+        }
     }
-}
 
-/// It is never the request's entry node: one that is a replica would not have sent it on if it could help.
-fn likely_leader(request: &PartitionRequest, replicas: &[NodeId], base: &Base) -> Option<NodeId> {
-    base.likely_leader_except(LogId::Partition(request.partition()), replicas, request.caller.node)
+    /// Returns whether that is news.
+    pub fn on_leader(&mut self, log: LogId, leader: NodeId) -> bool {
+        self.leaders.insert(log, leader) != Some(leader)
+    }
+
+    /// The group has ended.
+    pub fn forget(&mut self, log: LogId) {
+        self.leaders.remove(&log);
+    }
+
+    /// `peer` could find no leader for some partition.
+    pub fn on_refusal(&mut self, now: Instant, peer: NodeId) {
+        self.refusals.insert(peer, now);
+    }
+
+    /// `tried`, a member or a relay, found no leader for `log`. It may be cut off, and the next member may do better.
+    pub fn try_another(&mut self, log: LogId, members: &[NodeId], tried: NodeId, health: &Detector) {
+        let place_of = |node| members.iter().position(|member| *member == node);
+        let after =
+            place_of(tried).or_else(|| place_of(*self.leaders.get(&log)?)).map_or(0, |place| place + 1);
+        let mut others = members[after..].iter().chain(&members[..after]);
+        if let Some(next) = others.find(|node| **node != self.me && health.is_reachable(**node)) {
+            self.leaders.insert(log, *next);
+        }
+    }
+
+    pub fn maintain(&mut self, now: Instant) {
+        self.refusals.retain(|_, at| now - *at < RECENT);
+    }
 }

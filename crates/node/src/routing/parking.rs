@@ -1,22 +1,15 @@
 //! Requests for a partition that this node's map has yet to hear of.
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
-use tidelog_control::Standing;
-use tidelog_protocol::{Instant, marks};
+use tidelog_protocol::timing::BACKOFF;
+use tidelog_protocol::{Instant, PartitionId, marks};
 use tidelog_replica::PartitionRequest;
 
-use crate::Node;
-
-/// How long a request waits for this node's map to hear of its partition.
-const PARKING_TIME: Duration = Duration::from_millis(500);
 const MAX_PARKED_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Parking {
     /// Each with its deadline.
-    requests: VecDeque<(Instant, PartitionRequest)>,
+    requests: Vec<(Instant, PartitionRequest)>,
     bytes: usize,
 }
 
@@ -24,29 +17,21 @@ impl Parking {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
-}
 
-impl Node {
-    pub(super) fn park(&mut self, request: PartitionRequest) {
+    /// Gives the request back if there is no room.
+    pub fn park(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
         marks::reached("request was ahead of the map");
-        if self.router.parking.bytes >= MAX_PARKED_BYTES {
-            return self.answer(request.caller, request.unavailable());
+        if self.bytes >= MAX_PARKED_BYTES {
+            return Some(request);
         }
-        self.map.hurry(self.base.now.instant);
-        self.router.parking.bytes += request.bytes();
-        self.router.parking.requests.push_back((self.base.now.instant + PARKING_TIME, request));
+        self.bytes += request.bytes();
+        self.requests.push((now + BACKOFF, request));
+        None
     }
 
-    /// Moves on the requests whose partition the map now shows, and gives up on the overdue.
-    pub(crate) fn unpark(&mut self) {
-        for (deadline, request) in std::mem::take(&mut self.router.parking.requests) {
-            let is_unborn = self.map.map().standing(request.partition()) == Standing::Unborn;
-            if is_unborn && self.base.now.instant < deadline {
-                self.router.parking.requests.push_back((deadline, request));
-                continue;
-            }
-            self.router.parking.bytes -= request.bytes();
-            if is_unborn { self.answer(request.caller, request.unavailable()) } else { self.route(request) }
-        }
+    /// Gives up the requests whose partition `is_known` now, and those that have waited long enough.
+    pub fn unpark(&mut self, now: Instant, is_known: impl Fn(PartitionId) -> bool) -> Vec<PartitionRequest> {
+        let due = self.requests.extract_if(.., |(deadline, it)| now >= *deadline || is_known(it.partition()));
+        due.map(|(_, request)| request).inspect(|request| self.bytes -= request.bytes()).collect()
     }
 }

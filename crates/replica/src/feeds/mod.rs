@@ -148,6 +148,11 @@ impl Feeds {
         self.partition_of.len()
     }
 
+    /// The connection of each.
+    pub fn connections(&self) -> impl Iterator<Item = ConnId> {
+        self.partition_of.keys().map(|(conn, _)| *conn)
+    }
+
     fn find(&mut self, key: Key) -> Option<(PartitionId, &mut Subscriber)> {
         let partition = *self.partition_of.get(&key)?;
         Some((partition, self.feeds.get_mut(&partition)?.find(key)?))

@@ -120,6 +120,5 @@ impl Subscriber {
             }
             frame => net.send(self.key.0, frame),
         }
-        net.hurry(self.key.0);
     }
 }

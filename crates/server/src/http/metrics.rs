@@ -28,7 +28,6 @@ struct Figures {
     traffic: Traffic,
     connections: usize,
     busy: Duration,
-    beat: Duration,
 }
 
 pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
@@ -38,7 +37,6 @@ pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
         traffic: node_loop.sockets.traffic(),
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
-        beat: node_loop.sockets.beat(),
     });
     match figures.await {
         Some(figures) => ([(header::CONTENT_TYPE, CONTENT_TYPE)], figures.to_text()).into_response(),
@@ -54,8 +52,12 @@ impl Figures {
         }
         let busy = ConstCounter::new(self.busy.as_secs_f64());
         registry.register("loop_busy_seconds", "Time that the node's one loop spent working", busy);
-        let help = "How long writes wait for company, or zero while clients are few and served at once";
-        registry.register("beat_seconds", help, ConstGauge::new(self.beat.as_secs_f64()));
+        let help = "How long writes wait to be sent together, or zero while few connections are in use";
+        registry.register(
+            "batch_interval_seconds",
+            help,
+            ConstGauge::new(self.metrics.batch_interval.as_secs_f64()),
+        );
         for (name, help, level) in self.gauges() {
             registry.register(name, help, ConstGauge::new(level as i64));
         }

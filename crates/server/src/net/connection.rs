@@ -54,14 +54,8 @@ pub(super) struct Connection {
     pub hung_up: bool,
     pub in_read_queue: bool,
     pub in_write_queue: bool,
-    /// What it has to send waits for the next stroke of the beat.
-    pub is_held: bool,
-    /// What it has to send must not wait for one.
-    pub is_hurried: bool,
     /// What a writer thread is sending for it. Nothing else may be written until that is back.
     pub lent_bytes: usize,
-    /// The last of the beat's counts that it was active in.
-    pub counted_in: u32,
 }
 
 impl Connection {
@@ -78,10 +72,8 @@ impl Connection {
             hung_up: false,
             in_read_queue: false,
             in_write_queue: false,
-            is_held: false,
-            is_hurried: false,
+
             lent_bytes: 0,
-            counted_in: 0,
         }
     }
 

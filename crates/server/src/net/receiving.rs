@@ -3,6 +3,7 @@
 //! Every node is heard in every turn. Clients share a budget in rotation, so a firehose delays a trickle by one
 //! slice, and under overload the queue forms in the clients' own sockets while replication and heartbeats go on.
 
+use tidelog_node::ReadBudget;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Now, frame};
@@ -22,11 +23,11 @@ const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
 
 impl Sockets {
     /// Hands the service this turn's share of what has arrived.
-    pub fn receive(&mut self, now: Now, service: &mut impl Service) {
+    pub fn receive(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
         self.table.connect_resolved();
         self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
-        self.hear_nodes(now, service);
-        self.hear_clients(now, service);
+        self.hear_nodes(now, budget, service);
+        self.hear_clients(now, budget, service);
         self.shake_hands(now, service);
         self.door.show_out(now.instant, &mut self.table);
         while let Some(conn) = self.table.failed.pop_first() {
@@ -34,24 +35,22 @@ impl Sockets {
         }
     }
 
-    fn hear_nodes(&mut self, now: Now, service: &mut impl Service) {
+    fn hear_nodes(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
         for _ in 0..self.table.readable_nodes.len() {
             let Some(conn) = self.table.readable_nodes.pop_front() else { return };
-            self.hear(now, conn, self.read_budget.of(NODE_SLICE_BYTES), service);
+            self.hear(now, conn, budget.of(NODE_SLICE_BYTES), service);
         }
     }
 
-    /// The clients' part of [`receive`](Self::receive).
-    pub fn hear_clients(&mut self, now: Now, service: &mut impl Service) {
+    fn hear_clients(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
         let waiting = self.table.readable_clients.len();
         let slice_bytes =
             (CLIENT_BYTES_PER_TURN / waiting.max(1)).clamp(MIN_CLIENT_SLICE_BYTES, MAX_CLIENT_SLICE_BYTES);
         let mut spent_bytes = 0;
         for _ in 0..waiting {
             let Some(conn) = self.table.readable_clients.pop_front() else { return };
-            spent_bytes +=
-                self.hear(now, conn, self.read_budget.of(slice_bytes), service).max(READ_COST_BYTES);
-            if spent_bytes >= self.read_budget.of(CLIENT_BYTES_PER_TURN) {
+            spent_bytes += self.hear(now, conn, budget.of(slice_bytes), service).max(READ_COST_BYTES);
+            if spent_bytes >= budget.of(CLIENT_BYTES_PER_TURN) {
                 return;
             }
         }
@@ -71,9 +70,7 @@ impl Sockets {
     fn hear(&mut self, now: Now, conn: ConnId, slice_bytes: usize, service: &mut impl Service) -> usize {
         let Some(connection) = self.table.open.get_mut(&conn) else { return 0 };
         let handshaking = connection.is_handshaking();
-        if connection.party == Party::Client {
-            self.beat.count(&mut connection.counted_in);
-        }
+
         let bytes = match connection.read(now.instant, &mut self.buffers, slice_bytes) {
             Ok(bytes) => bytes,
             Err(error) => {

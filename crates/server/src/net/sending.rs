@@ -1,16 +1,14 @@
-//! Sending what a turn has produced. Nodes and readers get theirs at once. Acks come back from the leaders
-//! in dribs and drabs, and a send is dear, so a crowd's wait for the next stroke of the beat.
+//! Sending what a turn has produced.
 
 use std::io;
 
-use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::net::ConnId;
 
 use super::Sockets;
 use super::connection::Party;
 use super::writer_threads::{MIN_WRITE_JOBS, WriteJob};
 
-/// This much is sent without waiting for a stroke. The endpoint then gets another turn, as it may have been
-/// holding back.
+/// After a write of this size the endpoint gets another turn, as it may have been holding back.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
 
 impl Sockets {
@@ -22,21 +20,14 @@ impl Sockets {
         for conn in to_write.drain(..) {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.in_write_queue = false;
-            if connection.party == Party::Client {
-                self.beat.count(&mut connection.counted_in);
-            }
+
             if connection.party != Party::Client || connection.backlog() >= LARGE_WRITE_BYTES {
                 self.write(conn);
-            } else if std::mem::take(&mut connection.is_hurried) || !self.beat.is_on() {
+            } else {
                 clients.push(conn);
-            } else if !std::mem::replace(&mut connection.is_held, true) {
-                self.held.push(conn);
             }
         }
         self.table.to_write = to_write;
-        if std::mem::take(&mut self.answers_are_due) || !self.beat.is_on() {
-            clients.append(&mut self.held);
-        }
         self.write_to_clients(clients)
     }
 
@@ -59,7 +50,7 @@ impl Sockets {
         let mut write_jobs = Vec::new();
         for conn in clients {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
-            connection.is_held = false;
+
             match if use_writer_threads { connection.lend(conn) } else { Ok(None) } {
                 Ok(Some(write_job)) => write_jobs.push(write_job),
                 Ok(None) => self.write(conn),
@@ -79,7 +70,7 @@ impl Sockets {
                 // room again could have come and gone while the write job was on its way back.
                 self.write(conn);
             } else if connection.backlog() > 0 {
-                self.table.hurry(conn);
+                self.table.queue_write(conn);
             }
         }
     }

@@ -177,10 +177,6 @@ impl Network for Table {
         }
     }
 
-    fn hurry(&mut self, conn: ConnId) {
-        self.queue_write(conn).into_iter().for_each(|connection| connection.is_hurried = true);
-    }
-
     fn backlog(&self, conn: ConnId) -> usize {
         self.open.get(&conn).map_or(0, Connection::backlog)
     }

@@ -67,12 +67,10 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<Conn
         let (mailbox, _) = Mailbox::<()>::new(poll.registry()).unwrap();
         let (resolver, writer_threads) =
             (Resolver::new(runtime.handle().clone(), &mailbox), WriterThreads::new(&mailbox));
-        let mut sockets =
-            Sockets::new(poll, listener, resolver, writer_threads, limits, None, Duration::from_millis(12))
-                .unwrap();
+        let mut sockets = Sockets::new(poll, listener, resolver, writer_threads, limits, None).unwrap();
         loop {
-            sockets.wait(&clock, Instant::NEVER).unwrap();
-            sockets.receive(clock.now(), &mut echo);
+            let now = sockets.wait(&clock, Instant::NEVER, None).unwrap();
+            sockets.receive(now, Default::default(), &mut echo);
             sockets.flush().unwrap();
         }
     });
@@ -141,7 +139,7 @@ fn a_client_hears_from_the_node_while_its_frame_trickles_in() {
     client.shutdown(Shutdown::Both).unwrap();
 }
 
-/// Mostly small enough for a writer thread, and now and then too large to wait for the beat.
+/// Mostly small enough for a writer thread, and now and then too large for one.
 fn crowd_body(client: usize, round: usize) -> Vec<u8> {
     let bytes = [9, 200, 3_000, 70, 24_000, 1, 11_000][(client + round) % 7];
     let bytes = if (client + round).is_multiple_of(61) { 150_000 } else { bytes };

@@ -1,6 +1,6 @@
-//! Threads that make a beat's writes, so that the loop can get on with the next records.
+//! Threads that make the writes to a crowd of clients, so that the loop can get on with the next records.
 //!
-//! A send costs about as much as all the other work on a record, and a beat has one for every active client.
+//! A send costs about as much as all the other work on a record, and a batch interval has one for every active client.
 //! Writer threads are lent a socket and some bytes for one system call. All else stays with the loop.
 
 use std::io::{self, Write};

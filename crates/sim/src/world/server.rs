@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_node::{Config, Node};
+use tidelog_node::{Config, LONG_TURN, Node, Wait};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Fatal, Job, Lane, MemoryDisk};
@@ -13,11 +13,8 @@ use super::{DiskSpeed, World, hand_over};
 use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
-use crate::net::Arrival;
+use crate::net::{Arrival, Sockets};
 use crate::{Checked, Glimpse, Host, require};
-
-/// The real shell reads less once its turns take about this long, and tells the node.
-const LONG_TURN: Duration = Duration::from_millis(50);
 
 pub(super) struct Server {
     pub config: Config,
@@ -45,8 +42,9 @@ pub(super) struct Process {
     pub is_stopping: bool,
     map_index: u64,
     turn_ends_at: Instant,
-    /// In periods since the Unix epoch.
-    last_beat: u128,
+    wait: Wait,
+    /// What clients have sent since the node last wanted to read them.
+    unread: VecDeque<Arrival>,
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
@@ -78,7 +76,7 @@ impl Server {
 
 impl Process {
     pub fn new(node: Node) -> Self {
-        let (replicas, is_stopping, map_index, turn_ends_at, last_beat, jobs, busy_until) =
+        let (replicas, is_stopping, map_index, turn_ends_at, wait, unread, jobs, busy_until) =
             Default::default();
         Self {
             id: node.identity().0,
@@ -87,9 +85,24 @@ impl Process {
             is_stopping,
             map_index,
             turn_ends_at,
-            last_beat,
+            wait,
+            unread,
             jobs,
             busy_until,
+        }
+    }
+
+    fn next_arrival(&mut self, reads_clients: bool, sockets: &mut Sockets<'_>) -> Option<Arrival> {
+        if reads_clients {
+            return self.unread.pop_front().or_else(|| sockets.next_arrival());
+        }
+        loop {
+            match sockets.next_arrival()? {
+                arrival @ (Arrival::Frame(conn, _) | Arrival::Closed(conn)) if self.node.is_client(conn) => {
+                    self.unread.push_back(arrival)
+                }
+                arrival => return Some(arrival),
+            }
         }
     }
 
@@ -160,10 +173,11 @@ impl World {
             return Ok(Instant::NEVER);
         }
         let (mut sockets, mut took) = (self.net.sockets(host), Duration::ZERO);
+        let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
         // A real loop may find its timers due before it has read all its sockets.
         while took < LONG_TURN
             && !self.random.chance(0.02)
-            && let Some(arrival) = sockets.next_arrival()
+            && let Some(arrival) = process.next_arrival(reads_clients, &mut sockets)
         {
             match &arrival {
                 Arrival::Accepted(conn) => process.node.on_accepted(moment.local, *conn),
@@ -172,25 +186,18 @@ impl World {
             }
             hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
         }
-        if let Some(beat) = (u128::from(moment.local.wall.0) * 1000).checked_div(self.setup.beat.as_micros())
-            && std::mem::replace(&mut process.last_beat, beat) != beat
-            && process.node.keeps_beat()
-        {
-            process.node.on_beat(moment.local, &mut sockets);
-        }
         let wake_at = process.node.turn(moment.local, &mut sockets);
         drop(sockets);
-        process.turn_ends_at = moment.real + took;
-        if took >= LONG_TURN {
-            process.node.on_overload(took);
-        }
+        process.wait = process.node.on_turn_ended(took);
+        process.turn_ends_at = moment.real + took.max(process.wait.not_before - moment.local.instant);
         process.begin_jobs(
             moment.real,
             self.setup.disk_speed.slower_by(server.disk_handicap),
             &mut self.random,
         );
         let next_job = process.jobs.next_at().max(server.stalled_until);
-        self.wake_at(host, if self.net.has_arrivals(host) { moment.real } else { next_job });
+        let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();
+        self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;
         Ok(wake_at)
     }

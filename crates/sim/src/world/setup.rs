@@ -19,8 +19,6 @@ pub struct Setup {
     pub disk_speed: DiskSpeed,
     /// The longest that a process takes to get round to something.
     pub reaction_time: Duration,
-    /// The time between beats, which a real node takes from the size of its crowd. Zero is none.
-    pub beat: Duration,
     /// Nodes are dealt out over this many zones.
     pub zones: usize,
     /// They are dealt this many at a time.
@@ -57,7 +55,7 @@ impl Default for Setup {
             weather: Weather::FAIR,
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },
             reaction_time: Duration::from_micros(50),
-            beat: Duration::ZERO,
+
             zones: 1,
             zone_run: 1,
             client_seeds: Vec::new(),
@@ -88,8 +86,13 @@ impl Setup {
         if random.chance(0.2) {
             config.memory_bytes = random.magnitude(128 << 10, 2 << 20) as usize;
         }
-        if random.chance(0.1) {
-            config.rounds_from_nodes = random.random_range(2..=6);
+        // A few nodes and clients then behave as many would.
+        if random.chance(0.3) {
+            config.batch_interval = random.span(ms(1), ms(20));
+            config.connections_for_batching = random.random_range(0..=20);
+        }
+        if random.chance(0.3) {
+            config.hop_cost = 0;
         }
         config.strict_recovery = random.chance(0.1);
         let control = &mut config.control;
@@ -111,7 +114,6 @@ impl Setup {
             reaction_time: random.span(Duration::from_micros(10), ms(2)),
             zones: random.random_range(1..=3),
             zone_run: 1,
-            beat: if random.chance(0.3) { random.span(ms(1), ms(20)) } else { Duration::ZERO },
             client_seeds: Vec::new(),
             config,
         }

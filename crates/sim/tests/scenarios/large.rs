@@ -4,10 +4,7 @@ use crate::script::*;
 
 /// It has relays, as a cluster of hundreds would.
 fn with_relays(partitions: u32) -> Scenario {
-    Scenario::of(72, partitions)
-        .in_zones(3)
-        .with_nodes(|config| config.relays_beyond_nodes = 0)
-        .reaches("request went through a relay")
+    Scenario::of(72, partitions).in_zones(3).reaches("request went through a relay")
 }
 
 /// Gateways whose entry nodes have had the time to choose their relays.
@@ -46,7 +43,7 @@ fn a_third_of_the_relays_are_cut_off_with_writes_in_their_hands() {
 }
 
 #[test]
-fn writes_that_trickle_in_through_many_entry_nodes_make_an_entry_a_round() {
+fn writes_that_trickle_in_through_many_entry_nodes_share_entries() {
     Scenario::of(18, 1).play(|s| {
         let leader = s.leader(P1);
         let producers: Vec<_> = s

@@ -8,7 +8,7 @@
 
 mod bad_disks;
 mod balance;
-mod beats;
+mod batching;
 mod clocks;
 mod clones;
 mod coverage;

@@ -329,6 +329,9 @@ fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
 fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
     Scenario::of(4, 1).play(|s| {
         let [leader, slow, laggard] = s.members(METADATA);
+        // It takes two peers to find a node slow, and only a leader is timed by as many.
+        let busiest = s.leader(P1);
+        s.assume(busiest == slow);
         s.connect_operator(Some(leader));
         s.slow_disk(slow, ms(200));
         let id = s.id_of(slow).unwrap();

@@ -91,7 +91,7 @@ fn both_sides_of_a_cut_lead_partitions() {
 
 #[test]
 fn both_sides_of_a_cut_have_relays() {
-    let scenario = Scenario::of(72, 16).with_nodes(|config| config.relays_beyond_nodes = 0);
+    let scenario = Scenario::of(72, 16);
     load_through_a_cut(scenario.variant("relays".into()), false, secs(5));
 }
 

@@ -22,8 +22,7 @@ impl World {
         let local = self.cpu(host).moment(now).local;
         let server = &mut self.servers[node];
         match Node::start(server.config.clone(), server.disk.clone(), self.random.fork(), local) {
-            Ok(mut started) => {
-                started.set_beat(self.setup.beat);
+            Ok(started) => {
                 let process = server.process.insert(Process::new(started));
                 tracing::info!("{host} is {}", process.id);
                 self.checker.uptime.on_started(process.id);

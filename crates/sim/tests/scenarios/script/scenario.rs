@@ -76,9 +76,9 @@ impl Scenario {
         Self { bootstrap_nodes, ..self }
     }
 
-    /// Has every node hold its clients' writes for a beat, as if they were a crowd.
-    pub fn with_beat(mut self, beat: Duration) -> Self {
-        self.setup.beat = beat;
+    /// Has every node keep this batch interval, however few its clients are.
+    pub fn with_batch_interval(mut self, interval: Duration) -> Self {
+        (self.setup.config.batch_interval, self.setup.config.connections_for_batching) = (interval, 0);
         self
     }
 

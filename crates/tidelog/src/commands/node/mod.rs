@@ -44,14 +44,10 @@ pub struct Args {
     /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
-    /// The longest that a crowd of clients' writes wait for company. Longer saves CPU, and 0s serves each at once
-    #[arg(long, env = "TIDELOG_BEAT", value_name = "TIME", value_parser = units::short_wait)]
+    /// The longest that a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once
+    #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "16ms")]
-    beat: Duration,
-    /// Work in turns at least this far apart, such as 3ms. It saves wake-ups and packets, and adds to each hop's wait
-    #[arg(long, env = "TIDELOG_PACE", value_name = "TIME", value_parser = units::short_wait)]
-    #[arg(default_value = "0s")]
-    pace: Duration,
+    batch_interval: Duration,
     /// After a restart, wait for every other replica before voting, rather than for a majority
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
@@ -95,8 +91,6 @@ pub fn run(mut args: Args) -> Result<()> {
         dir: args.dir.expect("it is required unless there is an action"),
         listen: args.listen,
         http: args.http,
-        beat: args.beat,
-        pace: args.pace,
     };
     let routes = routes(&options)?;
     tidelog_server::run(options, routes)
@@ -122,6 +116,7 @@ impl Args {
         let mut config = NodeConfig::new(advertise.clone(), self.seeds.clone());
         config.zone = self.zone.clone().unwrap_or(config.zone);
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
+        config.batch_interval = self.batch_interval;
         config.strict_recovery = self.strict_recovery;
         config.suspect_disk = self.restored;
         Ok(config)

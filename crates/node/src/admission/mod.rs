@@ -1,0 +1,136 @@
+//! Whether the node has room for more records, by its memory [`Budget`].
+
+mod budget;
+
+use tidelog_storage::Store;
+
+pub(crate) use self::budget::Budget;
+use self::budget::SMALL_BATCH_BYTES;
+
+/// What the store holds, and whether that is on its way out.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StoreUse {
+    memory_bytes: usize,
+    backlog_bytes: usize,
+    is_writing: bool,
+    is_full: bool,
+}
+
+impl From<&Store> for StoreUse {
+    fn from(store: &Store) -> Self {
+        Self {
+            memory_bytes: store.memory_bytes(),
+            backlog_bytes: store.backlog_bytes(),
+            is_writing: store.is_writing(),
+            is_full: store.is_full(),
+        }
+    }
+}
+
+pub(crate) struct Admission {
+    budget: Budget,
+    /// What storage and the transport held at the end of the last turn.
+    buffered_bytes: usize,
+    /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds. This
+    /// is the part of that which counts against nobody. It only falls.
+    excused_bytes: usize,
+}
+
+impl Admission {
+    pub fn new(budget: Budget, store: StoreUse) -> Self {
+        let mut admission = Self { budget, buffered_bytes: 0, excused_bytes: usize::MAX };
+        admission.on_turn_ended(store, 0);
+        admission
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.budget
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    /// The replicas' tables hold this much, and the queues have what they leave.
+    pub fn on_tables_weighed(&mut self, table_bytes: usize) {
+        self.budget = self.budget.beside_tables(table_bytes);
+    }
+
+    pub fn on_turn_ended(&mut self, store: StoreUse, unsent_bytes: usize) {
+        let excess_bytes = self.held_by(store).saturating_sub(self.budget.for_replayed());
+        self.excused_bytes = self.excused_bytes.min(excess_bytes);
+        self.buffered_bytes = self.stored_bytes(store) + unsent_bytes;
+    }
+
+    /// Whether a leader may take a batch, with `queued_bytes` waiting at the replicas. Leaders stop well before
+    /// followers must, so that what is under way can finish.
+    ///
+    /// With nothing to write, what fills the memory may be stuck for good, behind a cut link. A partition that
+    /// `is_idle` then gets one batch at a time. There may be thousands of those, so in the end it must be a small one.
+    pub fn may_lead(&self, batch_bytes: usize, is_idle: bool, queued_bytes: usize, store: StoreUse) -> bool {
+        let held_bytes = self.buffered_bytes + queued_bytes;
+        let fits = held_bytes < self.budget.to_trickle() || batch_bytes <= SMALL_BATCH_BYTES;
+        let may_trickle = is_idle && fits && !store.is_writing;
+        !store.is_full && (held_bytes < self.budget.to_lead() || may_trickle)
+    }
+
+    /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones arrive, and
+    /// there are no more of them than their leaders had room for.
+    pub fn may_follow(&self, store: StoreUse) -> bool {
+        !store.is_full && (self.stored_bytes(store) < self.budget.to_follow() || !store.is_writing)
+    }
+
+    /// The store's memory, as it counts against new records.
+    fn stored_bytes(&self, store: StoreUse) -> usize {
+        self.held_by(store).saturating_sub(self.excused_bytes)
+    }
+
+    fn held_by(&self, store: StoreUse) -> usize {
+        store.memory_bytes.min(store.backlog_bytes + self.budget.for_half_filled_chunks())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// Its queues have 400 MiB.
+    fn started_with(store: StoreUse) -> Admission {
+        Admission::new(Budget::new(480 * MIB), store)
+    }
+
+    fn writing(mib: usize) -> StoreUse {
+        StoreUse { memory_bytes: mib * MIB, backlog_bytes: mib * MIB, is_writing: true, is_full: false }
+    }
+
+    #[test]
+    fn leaders_stop_before_followers() {
+        let mut admission = started_with(writing(0));
+        let mut room_with = |mib| {
+            admission.on_turn_ended(writing(mib), 0);
+            (admission.may_lead(100, false, 0, writing(mib)), admission.may_follow(writing(mib)))
+        };
+        assert_eq!([99, 100, 150].map(&mut room_with), [(true, true), (false, true), (false, false)]);
+    }
+
+    #[test]
+    fn memory_that_is_stuck_behind_a_cut_leaves_an_idle_partition_small_batches() {
+        let (mut admission, idle) = (started_with(writing(0)), StoreUse::default());
+        admission.on_turn_ended(idle, 300 * MIB);
+        let cases = [(100, true), (MIB, true), (100, false)];
+        assert_eq!(
+            cases.map(|(bytes, is_idle)| admission.may_lead(bytes, is_idle, 0, idle)),
+            [true, false, false]
+        );
+    }
+
+    #[test]
+    fn what_a_start_replays_is_excused_only_once() {
+        let mut admission = started_with(writing(300));
+        assert!(admission.may_lead(100, false, 0, writing(300)));
+        [0, 300].into_iter().for_each(|mib| admission.on_turn_ended(writing(mib), 0));
+        assert!(!admission.may_lead(100, false, 0, writing(300)));
+    }
+}

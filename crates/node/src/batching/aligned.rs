@@ -1,0 +1,102 @@
+//! A schedule in which a write waits once.
+//!
+//! Intervals begin at multiples of the wall clock. All entry nodes pass their clients' writes on at that moment, so
+//! each later step gets its work in one burst, and waits only for that burst to arrive. Whatever comes late goes at
+//! once. Clocks that disagree therefore cost packets, and nothing else.
+//!
+//! | part of the interval | what goes |
+//! |---|---|
+//! | 0 | clients are read and answered. Their writes leave, with the acks that wait for the same links |
+//! | 1/5 | relays pass those on within their cells, again with acks. With one cell there is no such step |
+//! | the next fifth | leaders make one entry for each partition |
+//! | 3/5 | most entries are saved, so background disk jobs start. Clients are read and answered again, which lets one that is redirected catch the next interval |
+
+use std::time::Duration;
+
+use tidelog_protocol::{Instant, Now};
+
+use super::{Leg, Schedule, Traffic};
+
+const STEPS: u32 = 5;
+const QUIET_STEP: u32 = 3;
+/// How finely [`Now`] gives the wall clock.
+const WALL_GRAIN_US: u64 = 1000;
+
+pub(crate) struct Aligned {
+    longest: Duration,
+    /// So many busy connections call for the longest interval.
+    full_connections: usize,
+    interval: Duration,
+    hops: u32,
+    now: Instant,
+    began_at: Instant,
+    /// What the wall clock is ahead of the monotonic one, modulo 2^64.
+    wall_offset_us: u64,
+}
+
+impl Aligned {
+    pub fn new(longest: Duration, full_connections: usize) -> Self {
+        let (interval, now, began_at) = Default::default();
+        Self { longest, full_connections, interval, hops: 1, now, began_at, wall_offset_us: 0 }
+    }
+
+    /// Intervals halve, so that nodes with different ones still send together. A node with few connections has little
+    /// to gain, and serves each at once.
+    fn interval_for(&self, connections: usize) -> Duration {
+        let divisor = [1, 2, 4].into_iter().find(|divisor| connections * divisor >= self.full_connections);
+        divisor.map_or(Duration::ZERO, |divisor| self.longest / divisor as u32)
+    }
+
+    /// The wall clock is rounded down, so the highest offset is the truest, until the clock is set back.
+    fn read_wall_clock(&mut self, now: Now) {
+        let offset_us = (now.wall.0 * WALL_GRAIN_US).wrapping_sub(now.instant.0);
+        if self.wall_offset_us.wrapping_sub(offset_us) >= WALL_GRAIN_US {
+            self.wall_offset_us = offset_us;
+        }
+    }
+
+    fn step(&self, number: u32) -> Instant {
+        self.began_at + self.interval * number / STEPS
+    }
+
+    /// The next time that the step comes round.
+    fn next(&self, number: u32) -> Instant {
+        self.step(if self.now < self.step(number) { number } else { number + STEPS })
+    }
+}
+
+impl Schedule for Aligned {
+    fn advance(&mut self, now: Now, connections: usize, hops: u32) {
+        self.now = now.instant;
+        self.read_wall_clock(now);
+        if now.instant >= self.step(STEPS) {
+            (self.interval, self.hops) = (self.interval_for(connections), hops);
+            let wall_us = now.instant.0.wrapping_add(self.wall_offset_us);
+            let into_interval_us = wall_us.checked_rem(self.interval.as_micros() as u64).unwrap_or(0);
+            self.began_at = Instant(now.instant.0.saturating_sub(into_interval_us));
+        }
+    }
+
+    fn deadline(&self, traffic: Traffic) -> Instant {
+        match traffic {
+            // In the first step it can still catch up with the others.
+            Traffic::Write => self.step(if self.now < self.step(1) { 0 } else { STEPS }),
+            Traffic::Request(Leg::BetweenCells) => self.step(0),
+            Traffic::Request(Leg::WithinCell) => self.step(self.hops - 1),
+            Traffic::Proposal => self.step(self.hops),
+            Traffic::Ack(Leg::BetweenCells) => self.next(0),
+            Traffic::Ack(Leg::WithinCell) => self.next(self.hops - 1),
+            Traffic::Answer => self.next(0).min(self.next(QUIET_STEP)),
+            Traffic::Background => self.step(QUIET_STEP),
+        }
+    }
+
+    fn interval(&self) -> Duration {
+        self.interval
+    }
+
+    /// While a burst arrives, there is nothing to do but wait for the rest of it.
+    fn sleeps_until(&self) -> Instant {
+        (1..=self.hops).map(|number| self.step(number)).find(|at| self.now < *at).unwrap_or_default()
+    }
+}

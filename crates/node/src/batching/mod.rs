@@ -1,0 +1,229 @@
+//! The one place that decides when things are sent.
+//!
+//! A gateway sends one small record at a time, and each costs a relay, a log entry, a share of an fsync and a push to
+//! every reader, unless it travels with others. So the [`Batcher`] holds writes, proposals, acks and background disk
+//! jobs, each until the time that its [`Schedule`] gives. Raft's messages and readers' pages never wait.
+
+mod aligned;
+mod answers;
+mod demand;
+mod gathering;
+mod intake;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::NodeFrame;
+use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId};
+use tidelog_replica::PartitionRequest;
+use tidelog_storage::Job;
+
+pub(crate) use self::aligned::Aligned;
+use self::answers::Answers;
+pub(crate) use self::answers::MAX_BACKLOG_BYTES;
+use self::demand::Demand;
+use self::intake::Intake;
+
+/// The policy that says how long each kind of traffic waits.
+pub(crate) trait Schedule {
+    /// Time has passed. The node serves this many `connections`, and requests cross up to so many `hops`.
+    fn advance(&mut self, now: Now, connections: usize, hops: u32);
+
+    /// When `traffic` that is ready now should go. It may be in the past.
+    fn deadline(&self, traffic: Traffic) -> Instant;
+
+    /// How often traffic goes, or zero if it goes at once.
+    fn interval(&self) -> Duration;
+
+    /// Before this, nothing that arrives is worth waking for.
+    fn sleeps_until(&self) -> Instant;
+}
+
+/// What may wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    /// A write from one of this node's own clients.
+    Write,
+    /// A request on its way to another node.
+    Request(Leg),
+    /// A request for a replica here.
+    Proposal,
+    /// An ack on its way to another node.
+    Ack(Leg),
+    /// An answer for one of this node's own clients. Their sockets are read at the same moments.
+    Answer,
+    /// Disk work that nobody waits for.
+    Background,
+}
+
+/// Which of a request's links a message is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Leg {
+    BetweenCells,
+    WithinCell,
+}
+
+/// What whoever runs the node should wait for after a turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wait {
+    /// It should begin no turn before this, whatever arrives.
+    pub not_before: Instant,
+    /// Clients' sockets should be read in the first turn from this time on, and need not be watched meanwhile.
+    pub clients_at: Option<Instant>,
+}
+
+/// Things that leave together, when the first of them is due.
+struct Batch<T> {
+    items: T,
+    due_at: Instant,
+}
+
+impl<T: Default> Default for Batch<T> {
+    fn default() -> Self {
+        Self { items: T::default(), due_at: Instant::NEVER }
+    }
+}
+
+impl<T: Default> Batch<T> {
+    /// Where to put one more, unless it may go at once. It never overtakes those that are waiting.
+    fn hold(&mut self, now: Instant, deadline: Instant) -> Option<&mut T> {
+        (deadline > now || self.due_at != Instant::NEVER).then(|| {
+            self.due_at = self.due_at.min(deadline);
+            &mut self.items
+        })
+    }
+
+    fn take_if_due(&mut self, now: Instant) -> T {
+        if now >= self.due_at { std::mem::take(self).items } else { T::default() }
+    }
+}
+
+pub(crate) struct Batcher {
+    schedule: Box<dyn Schedule>,
+    now: Instant,
+    hops: u32,
+    demand: Demand,
+    writes: Batch<Intake>,
+    proposals: Batch<Vec<PartitionRequest>>,
+    /// For each leg, the peers whose messages wait in the transport.
+    links: [Batch<FastSet<NodeId>>; 2],
+    answers: Answers,
+    jobs: Batch<Vec<Job>>,
+}
+
+impl Batcher {
+    pub fn new(schedule: Box<dyn Schedule>) -> Self {
+        let (now, demand, writes, proposals, links, answers, jobs) = Default::default();
+        Self { schedule, now, hops: 1, demand, writes, proposals, links, answers, jobs }
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        self.now = now.instant;
+        self.schedule.advance(now, self.demand.connections(), self.hops);
+    }
+
+    /// The cluster has so many `nodes`, and a request crosses up to so many `hops`.
+    pub fn set_cluster(&mut self, nodes: usize, hops: u32) {
+        (self.demand.nodes, self.hops) = (nodes, hops);
+    }
+
+    pub fn on_client_frame(&mut self, conn: ConnId) {
+        self.demand.on_client_frame(self.now, conn);
+    }
+
+    /// Call this in each turn, with the connections that are subscribed to anything.
+    pub fn count_clients(&mut self, readers: impl Iterator<Item = ConnId>) {
+        self.demand.count(self.now, readers);
+    }
+
+    pub fn interval(&self) -> Duration {
+        self.schedule.interval()
+    }
+
+    /// Gives the write back if it should go at once.
+    pub fn hold_write(&mut self, write: PartitionRequest) -> Option<PartitionRequest> {
+        let Some(intake) = self.writes.hold(self.now, self.schedule.deadline(Traffic::Write)) else {
+            return Some(write);
+        };
+        intake.add(write);
+        if intake.is_full() {
+            self.writes.due_at = self.now;
+        }
+        None
+    }
+
+    pub fn take_writes(&mut self) -> Vec<PartitionRequest> {
+        self.writes.take_if_due(self.now).into_requests()
+    }
+
+    /// The writes that wait for partitions which now have a reason not to.
+    pub fn take_writes_for(&mut self, is_urgent: impl Fn(PartitionId) -> bool) -> Vec<PartitionRequest> {
+        self.writes.items.take_for(is_urgent)
+    }
+
+    /// Gives the request back if it should go at once.
+    pub fn hold_proposal(&mut self, request: PartitionRequest) -> Option<PartitionRequest> {
+        let Some(held) = self.proposals.hold(self.now, self.schedule.deadline(Traffic::Proposal)) else {
+            return Some(request);
+        };
+        held.push(request);
+        None
+    }
+
+    pub fn take_proposals(&mut self) -> Vec<PartitionRequest> {
+        self.proposals.take_if_due(self.now)
+    }
+
+    /// Whether a request or an ack for `node` may wait. If so, [`take_links`](Self::take_links) will name the node.
+    pub fn hold_link(&mut self, node: NodeId, traffic: Traffic) -> bool {
+        let (Traffic::Request(leg) | Traffic::Ack(leg)) = traffic else { return false };
+        let deadline = self.schedule.deadline(traffic);
+        deadline > self.now
+            && self.links[leg as usize].hold(self.now, deadline).map(|it| it.insert(node)).is_some()
+    }
+
+    pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
+        self.links.iter_mut().flat_map(|links| links.take_if_due(self.now))
+    }
+
+    pub fn hold_answer(&mut self, conn: ConnId, frame: NodeFrame) {
+        self.answers.add(conn, frame, self.schedule.deadline(Traffic::Answer));
+    }
+
+    /// The client on `conn` wants its next `count` acks together.
+    pub fn gather_acks(&mut self, conn: ConnId, count: u8) {
+        self.answers.gather(self.now, conn, count);
+    }
+
+    /// Sends the answers that are due. Returns the clients that are not reading theirs.
+    pub fn send_answers(&mut self, net: &mut dyn Network) -> Vec<ConnId> {
+        self.answers.send(self.now, net)
+    }
+
+    /// Takes from `jobs` those that should leave the disk to the write-ahead log for now, and adds those that have.
+    pub fn exchange_jobs(&mut self, jobs: &mut Vec<Job>) {
+        if jobs.iter().any(Job::can_wait)
+            && let Some(held) = self.jobs.hold(self.now, self.schedule.deadline(Traffic::Background))
+        {
+            held.extend(jobs.extract_if(.., |job| job.can_wait()));
+        }
+        jobs.extend(self.jobs.take_if_due(self.now));
+    }
+
+    /// When something that waits is next due.
+    pub fn wake_at(&self) -> Instant {
+        let clients_at = self.wait().clients_at.unwrap_or(Instant::NEVER);
+        let links_at = self.links[0].due_at.min(self.links[1].due_at);
+        let held_at = self.writes.due_at.min(self.proposals.due_at).min(self.jobs.due_at);
+        clients_at.min(links_at).min(held_at).min(self.answers.wake_at())
+    }
+
+    /// Clients are polled for as long as that finds anything, and otherwise they wake the node.
+    pub fn wait(&self) -> Wait {
+        let are_busy = self.demand.client_heard_at.is_some_and(|at| self.now - at < self.interval());
+        let clients_at = are_busy.then(|| self.schedule.deadline(Traffic::Answer));
+        Wait { not_before: self.schedule.sleeps_until(), clients_at }
+    }
+}

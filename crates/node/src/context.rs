@@ -1,0 +1,170 @@
+//! What a node lends to each of the things that it hosts, and what they ask of each other in return.
+
+use std::collections::VecDeque;
+
+use tidelog_consensus::Surroundings;
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::wire::{Ack, AckStatus, Call, Caller, GroupRequest, NodeFrame, Refusal, Response};
+use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, PartitionId, Random, TimeOfDay, codec};
+use tidelog_replica::{PartitionRequest, Signal, Task};
+use tidelog_storage::Store;
+
+use crate::Counters;
+use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
+use crate::peers::Peers;
+use crate::routing::Router;
+use crate::suspicion::Suspicion;
+
+/// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
+const BULKY_BYTES: usize = 8 << 10;
+
+/// What one part wants of another. The node carries these out in order.
+pub(crate) enum Effect {
+    /// Send this to a client, wherever it is connected.
+    Answer(Caller, NodeFrame),
+    /// Find this request's leader.
+    Route(PartitionRequest),
+    /// Pass it on to this node, or for want of one to any that may know a way.
+    Forward(Option<NodeId>, PartitionRequest),
+    AskController(Box<ControllerRequest>),
+    AskCoordinator(Call, Box<GroupRequest>),
+    /// The controller should hear how this node is.
+    ReportSoon,
+    /// The node has come to belong to a cluster.
+    Joined,
+}
+
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub now: Now,
+    pub started_at: Instant,
+    /// The controller's last word on the time of day, which rests on several clocks, and when it came.
+    pub heard_time: Option<(Instant, TimeOfDay)>,
+    pub is_overloaded: bool,
+    pub is_stopping: bool,
+    pub store: Store,
+    pub suspicion: Suspicion,
+    pub peers: Peers,
+    pub router: Router,
+    pub random: Random,
+    pub counters: Counters,
+    pub effects: VecDeque<Effect>,
+}
+
+impl Context {
+    /// The cluster's time, run on by the monotonic clock.
+    pub fn time_of_day(&self) -> Option<TimeOfDay> {
+        self.heard_time.map(|(at, time)| time + (self.now.instant - at))
+    }
+
+    pub fn around(&mut self) -> Surroundings<'_> {
+        let reluctant = self.is_reluctant();
+        Surroundings {
+            now: self.now,
+            store: &mut self.store,
+            peers: &mut self.peers,
+            random: &mut self.random,
+            reluctant,
+        }
+    }
+
+    pub fn is_reluctant(&self) -> bool {
+        self.is_stopping || self.store.is_full()
+    }
+
+    pub fn answer(&mut self, caller: Caller, frame: NodeFrame) {
+        self.effects.push_back(Effect::Answer(caller, frame));
+    }
+
+    pub fn reply(&mut self, call: Call, reply: Result<Response, Refusal>) {
+        self.answer(call.caller, NodeFrame::Reply(call.id, reply));
+    }
+
+    pub fn ask_controller(&mut self, request: ControllerRequest) {
+        self.effects.push_back(Effect::AskController(Box::new(request)));
+    }
+
+    /// The best guess at who leads `log`, other than this node.
+    pub fn likely_leader(&self, log: LogId, members: &[NodeId]) -> Option<NodeId> {
+        self.router.likely_leader(log, members, self.peers.health())
+    }
+
+    /// Where else a client whose business is with `group` should try, if this node seems cut off from most of it.
+    ///
+    /// An overloaded node is late in hearing its peers, and clients that dialled would only add to the load.
+    pub fn referral(&mut self, group: &[NodeId], map: &Map) -> Option<Address> {
+        if self.is_overloaded || group.is_empty() {
+            return None;
+        }
+        let member = self.router.referral(group, self.peers.health());
+        self.router
+            .doubted_members(group, self.peers.health())
+            .iter()
+            .for_each(|node| self.peers.check(*node));
+        Some(map.member(member?)?.address.clone())
+    }
+
+    /// Refers the client of `request` if there is cause, and has any relays that may be cut off checked.
+    pub fn look_for_cuts(&mut self, request: &PartitionRequest, members: &[NodeId], map: &Map) {
+        if let Some(address) = self.referral(members, map) {
+            let referral = match &request.task {
+                Task::Write(batch) => {
+                    NodeFrame::Ack(Ack { session: batch.session, status: AckStatus::Referral(address) })
+                }
+                Task::Ask(..) => NodeFrame::Referral(address),
+            };
+            self.answer(request.caller, referral);
+        }
+        if request.is_at_entry_node() {
+            let relays = self.router.doubted_relays(
+                LogId::Partition(request.partition()),
+                members,
+                self.peers.health(),
+            );
+            relays.into_iter().for_each(|node| self.peers.check(node));
+        }
+    }
+
+    /// Sends `signal` to the named `replicas` of a partition, or else to those in the map. Signals are few, so each
+    /// goes to every replica, and nobody needs to know which of them leads.
+    pub fn signal(&mut self, to: PartitionId, replicas: Option<&[NodeId]>, signal: &Signal, map: &Map) {
+        let (mapped, fellows) = match map.standing(to) {
+            Standing::Open(partition) => (&partition.replicas[..], &partition.replicas[..]),
+            Standing::Reserved(_, child) => (&[][..], &child.replicas[..]),
+            _ => Default::default(),
+        };
+        let message = || PeerMessage::Signal(to, signal.clone());
+        for &node in replicas.unwrap_or(mapped) {
+            self.post_or_detour(node, 0, message());
+            // If it leads, it is in touch with some of its fellows, so they are the likeliest way round.
+            if !self.peers.health().is_reachable(node) {
+                let detour = || PeerMessage::Detour(node, MAX_DETOURS, codec::encode(&message()).into());
+                fellows.iter().for_each(|via| self.peers.post(*via, detour()));
+            }
+        }
+    }
+
+    /// Sends `message` to `to`, or if that is down, by way of another. It has made so many `detours` already.
+    pub fn post_or_detour(&mut self, to: NodeId, detours: u8, mut message: PeerMessage) {
+        if self.peers.health().is_reachable(to) {
+            self.refuse_if_bulky(to, &mut message);
+            self.peers.post(to, message);
+        } else if detours < MAX_DETOURS
+            && let Some(via) = self.router.detour(self.peers.health())
+        {
+            self.refuse_if_bulky(via, &mut message);
+            self.peers.post(via, PeerMessage::Detour(to, detours + 1, codec::encode(&message).into()));
+        }
+    }
+
+    /// A caller asks again while its answer is on the way, so large answers would pile up on a narrow link.
+    fn refuse_if_bulky(&mut self, via: NodeId, message: &mut PeerMessage) {
+        let PeerMessage::Answer(_, NodeFrame::Reply(_, reply @ Ok(Response::Admin(_)))) = message else {
+            return;
+        };
+        let bytes = codec::encoded_bytes(reply);
+        if bytes >= BULKY_BYTES && !self.peers.admit_bulk(via, bytes) {
+            *reply = Err(Refusal::Unavailable("another large answer is on its way between the nodes".into()));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The shards of the consumer groups' state, and the coordinator that runs wherever one is led.
+
+use serde::{Deserialize, Serialize};
+use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
+use tidelog_control::{COORDINATOR_SHARDS, Map};
+use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order};
+use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
+use tidelog_protocol::{Instant, LogId, NodeId, marks};
+
+use crate::context::{self, Context};
+
+use crate::membership::GroupMembership;
+use crate::message::{MAX_HOPS, PeerMessage};
+
+/// A shard, as the state of a Raft group.
+#[derive(Default, Serialize, Deserialize)]
+struct ShardState(CoordinatorShard);
+
+impl StateMachine for ShardState {
+    type Command = Command;
+    type Effect = Effect;
+
+    fn apply(&mut self, index: u64, command: &Command) -> Effect {
+        self.0.apply(index, command)
+    }
+}
+
+/// This node's part in each shard. Most nodes have none, and only pass requests on.
+pub(crate) struct CoordinatorShards {
+    shards: Vec<Shard>,
+}
+
+struct Shard {
+    membership: GroupMembership<ShardState, Coordinator>,
+    orders: Vec<Order>,
+}
+
+impl CoordinatorShards {
+    pub fn new(snapshot_after_bytes: u64) -> Self {
+        let memberships = (0..COORDINATOR_SHARDS)
+            .map(|shard| GroupMembership::new(LogId::CoordinatorShard(shard), snapshot_after_bytes));
+        let shards = memberships.map(|membership| Shard { membership, orders: Vec::new() });
+        Self { shards: shards.collect() }
+    }
+
+    /// Lays down every shard's first state on one of the cluster's first `voters`.
+    pub fn bootstrap(voters: &[NodeId], map: &Map, cx: &mut Context) {
+        for id in (0..COORDINATOR_SHARDS).map(LogId::CoordinatorShard) {
+            // Damage can take the record of the bootstrap and leave a shard, which is then in use already.
+            if cx.store.has_log(id) {
+                continue;
+            }
+            cx.suspicion.trust(id, 0, map, &mut cx.store);
+            Replicated::<ShardState>::bootstrap(id, voters, &mut cx.store);
+        }
+    }
+
+    pub fn reconcile(&mut self, map: &Map, cx: &mut Context) {
+        for (number, shard) in self.shards.iter_mut().enumerate() {
+            shard.membership.reconcile(
+                map.coordinator_shards().get(number).map_or(&[], Vec::as_slice),
+                map,
+                cx,
+            );
+        }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.shards.iter().filter_map(|shard| shard.membership.group())
+    }
+
+    pub fn group_mut(&mut self, shard: u32) -> Option<&mut Group> {
+        self.shards.get_mut(shard as usize)?.membership.group_mut()
+    }
+}
+
+impl Shard {
+    fn advance(&mut self, cx: &mut Context) -> Instant {
+        self.membership.advance(cx, |ShardState(shard), transition, coordinator| {
+            if let (Some(coordinator), Transition::Applied(_, command, effect)) = (coordinator, transition) {
+                coordinator.on_applied(shard, command, effect, &mut self.orders);
+            }
+        })
+    }
+
+    fn take_office(&mut self, now: Instant) -> bool {
+        self.membership.take_office(|term, replica| {
+            tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
+            Coordinator::new(now, &replica.state().0, Shards(COORDINATOR_SHARDS))
+        })
+    }
+
+    fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
+        let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
+        coordinator.turn(now, &replica.state().0, |stream| map.has_deleted(stream), &mut self.orders)
+    }
+
+    /// Returns whether anything was proposed.
+    fn carry_out_orders(&mut self, cx: &mut Context) -> bool {
+        let mut has_proposed = false;
+        for order in self.orders.drain(..) {
+            match order {
+                Order::Reply(call, answer) => cx.reply(call, answer.map(Response::Group)),
+                Order::Propose(command) => {
+                    self.membership.propose(command);
+                    has_proposed = true;
+                }
+            }
+        }
+        has_proposed
+    }
+}
+
+impl CoordinatorShards {
+    /// Gives `request` to its shard's coordinator, or moves it one step closer.
+    pub fn ask(&mut self, hops: u8, call: Call, request: GroupRequest, map: &Map, cx: &mut Context) {
+        let number = request.shard(COORDINATOR_SHARDS);
+        let (log, shard) = (LogId::CoordinatorShard(number), &mut self.shards[number as usize]);
+        if let Some(address) = cx.referral(shard.membership.wanted(), map) {
+            cx.answer(call.caller, NodeFrame::Referral(address));
+        }
+        if let Some((coordinator, _)) = shard.membership.office_mut() {
+            if hops > 1 {
+                cx.peers.post(call.caller.node, PeerMessage::Leader(log, cx.me));
+            }
+            coordinator.on_request(cx.now.instant, call, request, &mut shard.orders);
+            if coordinator.is_held_up(cx.now.instant) {
+                cx.answer(call.caller, NodeFrame::Pending(call.id));
+            }
+            return;
+        }
+        let next = shard.membership.route(cx).filter(|next| *next != cx.me && hops < MAX_HOPS);
+        if let Some(next) = next.filter(|next| cx.peers.has_room_to_relay(*next)) {
+            return cx.peers.post(next, PeerMessage::GroupCall(hops + 1, call, Box::new(request)));
+        }
+        marks::reached("call found no coordinator");
+        if hops > 0 {
+            cx.peers.post(call.caller.node, PeerMessage::NoCoordinator(number));
+        }
+        cx.reply(call, Err(Refusal::Unavailable("the group's coordinator is out of reach just now".into())));
+    }
+
+    /// `tried` could not get a call any further, perhaps because it is cut off.
+    pub fn on_no_coordinator(&self, number: u32, tried: NodeId, cx: &mut Context) {
+        if let Some(shard) = self.shards.get(number as usize) {
+            let log = LogId::CoordinatorShard(number);
+            cx.router.try_another(log, shard.membership.wanted(), tried, cx.peers.health());
+        }
+    }
+
+    /// Gives each shard and its coordinator their turn, and says when one next has work.
+    pub fn turn(&mut self, map: &Map, cx: &mut Context) -> Instant {
+        let (now, mut wake_at) = (cx.now.instant, Instant::NEVER);
+        for shard in &mut self.shards {
+            shard.membership.steer(map, cx);
+            wake_at = wake_at.min(shard.advance(cx));
+            if shard.take_office(now) {
+                cx.effects.push_back(context::Effect::ReportSoon);
+            }
+            wake_at = wake_at.min(shard.coordinate(now, map));
+            if shard.carry_out_orders(cx) {
+                wake_at = now;
+            }
+        }
+        wake_at
+    }
+}

@@ -1,0 +1,373 @@
+//! The failure detector: one status for each peer, however many groups the two nodes share.
+//!
+//! It weighs the peer's silence, its disk, and the controller's word in the map. A reset connection is believed at
+//! once, which is what makes failover after a crash quick.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidelog_protocol::timing::{CONNECT_TIMEOUT, DOWN_AFTER, RECENT, SUSPECT_AFTER};
+use tidelog_protocol::{FastMap, Instant, NodeId};
+
+use super::latency::{self, Latency};
+use super::liveness::{Interest, Liveness};
+use crate::message::{DiskTimes, Heartbeat};
+
+/// How many peers a quarantined node keeps talking to.
+const OBSERVERS: usize = 8;
+
+/// How good a bet a peer is, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Status {
+    /// It answers, or has yet to be tried.
+    Up,
+    /// It answers, but the controller has quarantined it or its disk has stalled.
+    Slow,
+    /// It has owed an answer for a while, or has stopped reporting to the controller. It is tried as a last resort.
+    Suspect,
+    /// It has not answered. Nothing but pings is sent to it.
+    Down,
+}
+
+/// What the transport should do about a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    /// Send it a heartbeat, or dial it.
+    Contact,
+    /// It has gone down, so drop what waits for it.
+    Discard,
+    /// Close its connections. New ones may do better.
+    Disconnect,
+    /// Nobody needs it.
+    Forget,
+}
+
+struct Peer {
+    liveness: Liveness,
+    latency: Latency,
+    has_connection: bool,
+    owes_pong: bool,
+    went_down_at: Option<Instant>,
+}
+
+pub(crate) struct Detector {
+    me: NodeId,
+    now: Instant,
+    peers: FastMap<NodeId, Peer>,
+    /// The nodes that the map says are slow.
+    quarantined: BTreeSet<NodeId>,
+    /// Those that it says have stopped reporting.
+    silent: BTreeSet<NodeId>,
+    /// The metadata group's, by the map.
+    voters: Vec<NodeId>,
+    /// Those that this node found slow at its last report.
+    accused: Vec<NodeId>,
+    is_watching: bool,
+    changed: Vec<NodeId>,
+}
+
+/// What the rest of the node asks.
+impl Detector {
+    pub fn status(&self, node: NodeId) -> Status {
+        let peer = self.peers.get(&node);
+        let is_overdue = |it: &Peer| it.liveness.owed_for(self.now) >= SUSPECT_AFTER + it.latency.allowance();
+        if peer.is_some_and(|peer| peer.liveness.is_down) {
+            Status::Down
+        } else if peer.is_some_and(is_overdue) || self.is_presumed_dead(node) {
+            Status::Suspect
+        } else if self.is_slow(node) {
+            Status::Slow
+        } else {
+            Status::Up
+        }
+    }
+
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_none_or(|peer| !peer.liveness.is_down)
+    }
+
+    /// Whether `node`, which may be this one, should lead nothing. One late answer does not make it so.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.is_presumed_dead(node) || self.quarantined.contains(&node) || self.has_stalled_disk(node)
+    }
+
+    fn is_presumed_dead(&self, node: NodeId) -> bool {
+        self.silent.contains(&node) && node != self.me && !self.is_connected(node)
+    }
+
+    pub fn has_stalled_disk(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.latency.has_stalled_disk)
+    }
+
+    /// Every follower of a leader behind a flapping link will have lost it once in this time.
+    pub fn was_lately_down(&self, node: NodeId) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.went_down_at).is_some_and(|at| self.now - at < RECENT)
+    }
+
+    /// Whether `node` has been tried, and answers.
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_connection && !peer.liveness.is_down)
+    }
+
+    pub fn connected(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied().filter(|node| self.is_connected(*node))
+    }
+
+    /// Whether this node is in touch with the heart of the cluster, as far as it knows.
+    pub fn reaches_most_voters(&self) -> bool {
+        let lost = self.voters.iter().filter(|voter| !self.is_reachable(**voter));
+        lost.count() <= self.voters.len().saturating_sub(1) / 2
+    }
+
+    /// The latest round trip to `node`, and the time that its disk takes to make a write durable.
+    pub fn delays(&self, node: NodeId) -> (Duration, Duration) {
+        self.peers.get(&node).map(|it| (it.latency.round_trip, it.latency.disk.write)).unwrap_or_default()
+    }
+
+    /// The peers that have been much slower than the others ever since the last call, and the others.
+    pub fn take_outliers(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let is_accused = |node| self.quarantined.contains(node) || self.accused.contains(node);
+        let peers = self.peers.iter_mut();
+        let findings = peers.filter_map(|(node, peer)| Some((*node, peer.latency.take(is_accused(node))?)));
+        let (slow, quick) = latency::outliers(findings.collect());
+        self.accused.clone_from(&slow);
+        (slow, quick)
+    }
+
+    /// A node that has gone down or come up, or has begun or ceased to be slow.
+    pub fn next_changed(&mut self) -> Option<NodeId> {
+        self.changed.pop()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+}
+
+/// What it is told, and what it has the transport do.
+impl Detector {
+    pub fn new(me: NodeId, now: Instant) -> Self {
+        let (peers, quarantined, silent, voters, accused, is_watching, changed) = Default::default();
+        Self { me, now, peers, quarantined, silent, voters, accused, is_watching, changed }
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    /// Takes the map's word for which nodes are slow or silent, and which vote.
+    pub fn follow(&mut self, slow: &BTreeSet<NodeId>, silent: &BTreeSet<NodeId>, voters: &[NodeId]) {
+        voters.clone_into(&mut self.voters);
+        // An answer here outweighs that word, but a quiet link may not have been asked for long.
+        let doubted: Vec<_> =
+            silent.difference(&self.silent).copied().filter(|node| self.is_connected(*node)).collect();
+        doubted.into_iter().for_each(|node| _ = self.want(node, Interest::Message));
+        for (held, latest) in [(&mut self.quarantined, slow), (&mut self.silent, silent)] {
+            if held != latest {
+                self.changed.extend(held.symmetric_difference(latest));
+                held.clone_from(latest);
+            }
+        }
+    }
+
+    /// `node` matters for the next few seconds. Returns whether it can be sent to.
+    pub fn want(&mut self, node: NodeId, interest: Interest) -> bool {
+        debug_assert_ne!(node, self.me);
+        let peer = self.peers.entry(node).or_insert_with(|| Peer {
+            liveness: Liveness::new(self.now),
+            latency: Latency::default(),
+            has_connection: false,
+            owes_pong: false,
+            went_down_at: None,
+        });
+        peer.liveness.want(self.now, interest);
+        self.is_watching |= peer.liveness.is_watched(self.now);
+        !peer.liveness.is_down
+    }
+
+    pub fn is_wanted(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.liveness.is_wanted(self.now))
+    }
+
+    pub fn shares_a_group(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.liveness.is_shared(self.now))
+    }
+
+    pub fn on_connected(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.has_connection = true);
+        self.on_heartbeat(node, &Heartbeat { hears_you: true, ping: true, timing: None });
+    }
+
+    /// The last connection to `node` has closed, or a dial has failed. Returns whether it is down now.
+    pub fn on_disconnected(&mut self, node: NodeId) -> bool {
+        self.peers.entry(node).and_modify(|peer| peer.has_connection = false);
+        if self.is_wanted(node) {
+            self.set_down(node, true);
+        }
+        !self.is_reachable(node)
+    }
+
+    pub fn on_heartbeat(&mut self, node: NodeId, heartbeat: &Heartbeat) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.liveness.on_heard(self.now, heartbeat.hears_you);
+        peer.owes_pong |= heartbeat.ping;
+        heartbeat.timing.iter().for_each(|timing| peer.latency.on_timing(self.now, timing));
+        if heartbeat.hears_you && peer.liveness.is_down {
+            self.set_down(node, false);
+        }
+    }
+
+    /// The heartbeat to send `node` now, if one is due or there `is_mail` for it to ride on.
+    pub fn heartbeat(&mut self, node: NodeId, is_mail: bool, disk: DiskTimes) -> Option<Heartbeat> {
+        let peer = self.peers.get_mut(&node)?;
+        let ping = peer.liveness.take_ping(self.now);
+        (ping | std::mem::take(&mut peer.owes_pong) | is_mail).then(|| Heartbeat {
+            hears_you: peer.liveness.is_heard(self.now),
+            ping,
+            timing: peer.latency.timing_to_send(self.now, disk),
+        })
+    }
+
+    /// Whether [`tick`](Self::tick) is needed more often than [`maintain`](Self::maintain).
+    pub fn is_watching(&self) -> bool {
+        self.is_watching
+    }
+
+    /// This node has itself been asleep, so its peers' silence means nothing.
+    pub fn on_overslept(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.liveness.restart_wait(self.now));
+    }
+
+    /// Checks the quiet peers that are due, all in one wake-up.
+    ///
+    /// A quarantined node has no work to be judged by. So it keeps a few peers timing it, and stays in quarantine
+    /// for as long as it is slow.
+    pub fn maintain(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.liveness.check_if_due(self.now));
+        if self.quarantined.contains(&self.me) {
+            let observers: Vec<_> = self.connected().take(OBSERVERS).collect();
+            observers.into_iter().for_each(|node| _ = self.want(node, Interest::Raft));
+        }
+    }
+
+    /// Judges silences and disks.
+    pub fn tick(&mut self, own_write_time: Duration) -> Vec<(NodeId, Action)> {
+        let (now, mut actions, mut lost) = (self.now, Vec::new(), Vec::new());
+        self.is_watching = false;
+        for (&node, Peer { liveness, latency, has_connection, .. }) in &mut self.peers {
+            let silence = liveness.silent_for(now).saturating_sub(latency.allowance());
+            self.is_watching |= liveness.is_watched(now);
+            lost.extend((!liveness.is_down && silence >= DOWN_AFTER).then_some(node));
+            if liveness.is_idle(now) {
+                actions.push((node, Action::Forget));
+            } else if *has_connection && silence >= CONNECT_TIMEOUT {
+                actions.push((node, Action::Disconnect));
+            } else if liveness.needs_ping(now) || (!*has_connection && liveness.is_wanted(now)) {
+                actions.push((node, Action::Contact));
+            }
+            if latency.judge_disk(now, own_write_time) {
+                tracing::info!(peer = %node, stalled = latency.has_stalled_disk, "a peer's disk changed");
+                self.changed.push(node);
+            }
+        }
+        self.peers.retain(|_, peer| !peer.liveness.is_idle(now));
+        if !lost.is_empty() {
+            actions.extend(self.check_for_isolation().into_iter().map(|node| (node, Action::Contact)));
+        }
+        for node in lost {
+            self.set_down(node, true);
+            actions.push((node, Action::Discard));
+        }
+        actions
+    }
+
+    /// A peer has fallen silent, and it may be this node that is cut off. Quiet links would hide that for long, and
+    /// clients would be kept waiting here. So the voters are checked now, and all if no other is being heard.
+    fn check_for_isolation(&mut self) -> Vec<NodeId> {
+        let mut doubted: Vec<_> = self.voters.iter().copied().filter(|voter| *voter != self.me).collect();
+        if !self.peers.values().any(|peer| peer.liveness.is_confirmed(self.now)) {
+            doubted.extend(self.connected());
+        }
+        doubted.iter().for_each(|node| _ = self.want(*node, Interest::Message));
+        doubted
+    }
+
+    fn set_down(&mut self, node: NodeId, is_down: bool) {
+        let Some(peer) = self.peers.get_mut(&node).filter(|it| it.liveness.is_down != is_down) else {
+            return;
+        };
+        peer.liveness.is_down = is_down;
+        peer.went_down_at = peer.went_down_at.max(is_down.then_some(self.now));
+        self.is_watching = true;
+        self.changed.push(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Timing;
+    use crate::testing::{at, ms};
+
+    const PEER: NodeId = NodeId(2);
+
+    /// It has timed `PEER` many times, and has just sent it a message.
+    fn waiting_for_a_peer(round_trip: Duration) -> Detector {
+        let mut detector = Detector::new(NodeId(1), at(1000));
+        detector.want(PEER, Interest::Message);
+        detector.on_connected(PEER);
+        for _ in 0..100 {
+            let echo = Some((0, ms(1000) - round_trip));
+            let timing = Some(Timing { sent_at_us: 0, echo, disk: DiskTimes::default() });
+            detector.on_heartbeat(PEER, &Heartbeat { hears_you: true, ping: false, timing });
+        }
+        detector.want(PEER, Interest::Message);
+        detector
+    }
+
+    fn status_after(detector: &mut Detector, waited_ms: u64) -> Status {
+        detector.set_time(at(1000 + waited_ms));
+        detector.tick(Duration::ZERO);
+        detector.status(PEER)
+    }
+
+    #[test]
+    fn a_silent_peer_is_suspected_and_then_down_until_it_hears_us() {
+        let mut detector = waiting_for_a_peer(ms(0));
+        let statuses = [239, 240, 699, 700].map(|waited| status_after(&mut detector, waited));
+        assert_eq!(statuses, [Status::Up, Status::Suspect, Status::Suspect, Status::Down]);
+        for (hears_you, status) in [(false, Status::Down), (true, Status::Up)] {
+            detector.on_heartbeat(PEER, &Heartbeat { hears_you, ping: false, timing: None });
+            assert_eq!(detector.status(PEER), status);
+        }
+    }
+
+    #[test]
+    fn a_far_peer_is_given_its_round_trip_on_top() {
+        let mut detector = waiting_for_a_peer(ms(80));
+        let statuses = [310, 330, 770, 790].map(|waited| status_after(&mut detector, waited));
+        assert_eq!(statuses, [Status::Up, Status::Suspect, Status::Suspect, Status::Down]);
+    }
+
+    #[test]
+    fn a_reset_is_believed_at_once() {
+        let mut detector = waiting_for_a_peer(ms(0));
+        assert!(detector.on_disconnected(PEER));
+        assert_eq!((detector.status(PEER), detector.next_changed()), (Status::Down, Some(PEER)));
+    }
+
+    #[test]
+    fn a_pause_of_this_node_condemns_nobody() {
+        let mut detector = waiting_for_a_peer(ms(0));
+        detector.set_time(at(3000));
+        detector.on_overslept();
+        assert_eq!(status_after(&mut detector, 2000), Status::Up);
+    }
+
+    #[test]
+    fn an_answer_outweighs_the_maps_word_that_a_node_is_silent() {
+        let (mut detector, other) = (waiting_for_a_peer(ms(0)), NodeId(3));
+        detector.follow(&BTreeSet::new(), &BTreeSet::from([PEER, other]), &[]);
+        assert_eq!([PEER, other].map(|node| detector.status(node)), [Status::Up, Status::Suspect]);
+    }
+}

@@ -1,0 +1,104 @@
+//! How long a peer takes to hear something, sync it and answer.
+//!
+//! Timings ride on heartbeats that are being sent anyway. Only the *least* delay between two reports counts, so a
+//! burst or a hiccup accuses nobody.
+
+use std::time::Duration;
+
+use tidelog_control::NOTICEABLE_DELAY;
+use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT, RETRY};
+use tidelog_protocol::{Instant, NodeId};
+
+use crate::message::{DiskTimes, Timing};
+
+/// A slow peer takes this many times as long as a typical one.
+const SLOW_FACTOR: u32 = 4;
+/// So many timings are needed to judge anyone. A quiet link has fewer.
+const ENOUGH_TIMINGS: u32 = 3;
+/// A sync that takes this long is a stall, and no leader is left to sit it out.
+const STALLED_SYNC: Duration = Duration::from_millis(500);
+/// A longer round trip moves the estimate of a peer's distance by this part of the difference.
+const DISTANCE_GAIN: u32 = 8;
+
+/// The measurements of one peer.
+#[derive(Default)]
+pub(super) struct Latency {
+    sent_at: Instant,
+    /// The peer's last `sent_at_us`, and when it arrived.
+    to_echo: Option<(u64, Instant)>,
+    least: Option<Duration>,
+    timings: u32,
+    least_before: Option<Duration>,
+    /// The latest, with whatever was queued on the way.
+    pub round_trip: Duration,
+    /// What a round trip takes with no queue. It falls at once, and rises slowly.
+    distance: Duration,
+    pub disk: DiskTimes,
+    stands_out_since: Option<Instant>,
+    pub has_stalled_disk: bool,
+}
+
+/// The least delay of one peer between two reports.
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    least: Duration,
+    /// If not, it helps to show what is typical, but the peer is not judged by it.
+    is_sure: bool,
+}
+
+impl Latency {
+    pub fn timing_to_send(&mut self, now: Instant, disk: DiskTimes) -> Option<Timing> {
+        (now - self.sent_at >= RETRY).then(|| {
+            self.sent_at = now;
+            let echo = self.to_echo.take().map(|(stamp, arrived_at)| (stamp, now - arrived_at));
+            Timing { sent_at_us: now.0, echo, disk }
+        })
+    }
+
+    pub fn on_timing(&mut self, now: Instant, timing: &Timing) {
+        (self.to_echo, self.disk) = (Some((timing.sent_at_us, now)), timing.disk);
+        if let Some((stamp, held)) = timing.echo {
+            self.round_trip = (now - Instant(stamp)).saturating_sub(held);
+            let rise = self.round_trip.saturating_sub(self.distance) / DISTANCE_GAIN;
+            self.distance = self.round_trip.min(self.distance + rise);
+            let delay = self.round_trip.saturating_add(timing.disk.write);
+            self.least = Some(self.least.map_or(delay, |least| least.min(delay)));
+            self.timings = self.timings.saturating_add(1);
+        }
+    }
+
+    /// What to add to a timeout for this peer. It is bounded, so that a slow peer cannot put off being found dead.
+    pub fn allowance(&self) -> Duration {
+        self.distance.min(HEARTBEAT)
+    }
+
+    /// What has been found since the last call. A slow peer is given little to do and answers in bursts, so one
+    /// timing is enough to keep up an accusation, and one call without any does not clear it.
+    pub fn take(&mut self, is_accused: bool) -> Option<Finding> {
+        let (least, timings) = (self.least.take(), std::mem::take(&mut self.timings));
+        let least_before = std::mem::replace(&mut self.least_before, least).filter(|_| is_accused);
+        Some(Finding { least: least.or(least_before)?, is_sure: is_accused || timings >= ENOUGH_TIMINGS })
+    }
+
+    /// Compares one sync of the peer's with a whole write of this node's. Returns whether the answer has changed.
+    pub fn judge_disk(&mut self, now: Instant, own_write_time: Duration) -> bool {
+        let stands_out = self.disk.sync >= STALLED_SYNC.max(own_write_time.saturating_mul(SLOW_FACTOR));
+        self.stands_out_since = stands_out.then(|| self.stands_out_since.unwrap_or(now));
+        // Slow disks are uneven, so where this node's own is slow too, another must stand out for a while.
+        let is_own_slow = own_write_time > NOTICEABLE_DELAY * SLOW_FACTOR;
+        let patience = if is_own_slow { REQUEST_TIMEOUT } else { Duration::ZERO };
+        let has_stalled = self.stands_out_since.is_some_and(|since| now - since >= patience);
+        std::mem::replace(&mut self.has_stalled_disk, has_stalled) != has_stalled
+    }
+}
+
+/// The peers that are much slower than the median, and the rest. If all are slow, it is this node that is.
+pub(super) fn outliers(mut findings: Vec<(NodeId, Finding)>) -> (Vec<NodeId>, Vec<NodeId>) {
+    findings.sort_unstable_by_key(|(node, finding)| (finding.least, *node));
+    let median = findings.get(findings.len().saturating_sub(1) / 2);
+    let typical = median.map_or(Duration::ZERO, |(_, finding)| finding.least);
+    let limit = NOTICEABLE_DELAY.max(typical.saturating_mul(SLOW_FACTOR));
+    findings.retain(|(_, finding)| finding.is_sure);
+    let mut quick: Vec<_> = findings.iter().map(|(node, _)| *node).collect();
+    (quick.split_off(findings.partition_point(|(_, finding)| finding.least <= limit)), quick)
+}

@@ -1,0 +1,16 @@
+//! What a node measures of its peers and of itself.
+//!
+//! The [`Detector`] gives one [`Status`] for each peer, and [`Load`] gives one signal of this node's own overload.
+//! Nothing here sends anything, or knows what the answers are used for.
+
+mod detector;
+mod disk;
+mod latency;
+mod liveness;
+mod load;
+
+pub(crate) use self::detector::{Action, Detector, Status};
+pub(crate) use self::disk::DiskTimer;
+pub(crate) use self::liveness::Interest;
+pub(crate) use self::load::Load;
+pub use self::load::{LONG_TURN, ReadBudget};

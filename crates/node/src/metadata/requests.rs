@@ -1,0 +1,133 @@
+//! Getting reports, outcomes and calls to the controller, from any node.
+
+use tidelog_control::{Map, answer_from_map};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::wire::{Refusal, Request};
+use tidelog_protocol::{Instant, LogId, marks};
+
+use super::MetadataHost;
+use crate::context::Context;
+use crate::lookup::{Lookup, look_up};
+use crate::message::{ControllerRequest, MAX_HOPS, PeerMessage};
+
+const MAX_WAITING: usize = 4096;
+
+impl MetadataHost {
+    /// Gives `request` to the controller, or moves it one step closer.
+    pub fn ask(&mut self, hops: u8, request: ControllerRequest, map: &Map, cx: &mut Context) {
+        if let Some(request) = self.try_ask(hops, request, cx) {
+            if self.parked.len() < MAX_WAITING && hops < MAX_HOPS {
+                self.parked.push_back((cx.now.instant + REQUEST_TIMEOUT, hops, request));
+            } else {
+                do_without_controller(request, map, cx);
+            }
+        }
+    }
+
+    /// Gives the request back if there is nowhere for it to go.
+    fn try_ask(
+        &mut self,
+        hops: u8,
+        request: ControllerRequest,
+        cx: &mut Context,
+    ) -> Option<ControllerRequest> {
+        let membership = &self.membership;
+        if membership.office().is_some_and(|(_, replica)| replica.state().0.bootstrap().is_some()) {
+            self.hear(request, cx);
+            return None;
+        }
+        // A node that has no map yet knows no voters, but whoever it joined through does.
+        let guide = || {
+            cx.peers
+                .health()
+                .connected()
+                .next()
+                .filter(|_| membership.group().is_none() && membership.wanted().is_empty())
+        };
+        // A voter that has long seen no leader may only be cut off from it.
+        let is_adrift = membership.group().is_some_and(|group| group.is_adrift(cx.now.instant));
+        let detour = || {
+            let voter = cx.likely_leader(LogId::Metadata, membership.wanted());
+            voter.filter(|_| is_adrift && hops == 0)
+        };
+        let next = membership.route(cx).or_else(guide).or_else(detour);
+        match next.filter(|next| *next != cx.me && hops < MAX_HOPS) {
+            Some(next) => cx.peers.post(next, PeerMessage::ControllerRequest(hops + 1, Box::new(request))),
+            None => return Some(request),
+        }
+        None
+    }
+
+    fn hear(&mut self, request: ControllerRequest, cx: &mut Context) {
+        let MetadataHost { membership, orders, .. } = self;
+        let still_leads = membership.still_leads();
+        let Some((office, replica)) = membership.office_mut() else { return };
+        let (now, map) = (cx.now, &replica.state().0);
+        cx.counters.metadata_requests += 1;
+        match request {
+            ControllerRequest::Report(report) => {
+                cx.peers.post(report.member.id, PeerMessage::Leader(LogId::Metadata, cx.me));
+                if let Some(time) = office.controller.time_of_day(now) {
+                    cx.peers.post(report.member.id, PeerMessage::Time(time));
+                }
+                office.controller.on_report(now, map, report, orders);
+            }
+            ControllerRequest::Outcome(intent, decision) => {
+                office.controller.on_outcome(now, map, intent, decision, orders)
+            }
+            ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
+                if still_leads {
+                    office.confirming.push_back((replica.group.confirm_leadership(), call, request));
+                }
+            }
+            ControllerRequest::Call(..) => marks::reached("controller's queue is full"),
+        }
+    }
+
+    pub(super) fn has_confirmed_calls(&self) -> bool {
+        let Some((office, replica)) = self.membership.office() else { return false };
+        office.confirming.front().is_some_and(|(round, ..)| replica.group.is_confirmed(*round))
+    }
+
+    pub(super) fn answer_confirmed_calls(&mut self, cx: &mut Context) {
+        while self.has_confirmed_calls()
+            && let Some((office, replica)) = self.membership.office_mut()
+            && let Some((_, call, request)) = office.confirming.pop_front()
+        {
+            let map = &replica.state().0;
+            if let Request::Admin(request) = request {
+                office.controller.on_request(cx.now, map, call, request, &mut self.orders);
+                continue;
+            }
+            let reply = match look_up(map, &request) {
+                Lookup::Found(response) => Ok(response),
+                Lookup::Missing(refusal) => Err(refusal),
+            };
+            cx.reply(call, reply);
+        }
+    }
+
+    /// Returns when the first of those that still wait runs out of patience.
+    pub(super) fn retry_parked_requests(&mut self, map: &Map, cx: &mut Context) -> Instant {
+        if self.membership.route(cx).is_some() || cx.peers.health().connected().next().is_some() {
+            for (deadline, hops, request) in std::mem::take(&mut self.parked) {
+                let unplaced = self.try_ask(hops, request, cx);
+                self.parked.extend(unplaced.map(|request| (deadline, hops, request)));
+            }
+        }
+        let now = cx.now.instant;
+        while let Some((.., request)) = self.parked.pop_front_if(|(deadline, ..)| *deadline <= now) {
+            do_without_controller(request, map, cx);
+        }
+        self.parked.front().map_or(Instant::NEVER, |(deadline, ..)| *deadline)
+    }
+}
+
+/// Reports and outcomes will be sent again. Questions get this node's own, perhaps older, view.
+fn do_without_controller(request: ControllerRequest, map: &Map, cx: &mut Context) {
+    let ControllerRequest::Call(call, request) = request else { return };
+    marks::reached("call found no controller");
+    let from_map = if let Request::Admin(request) = &request { answer_from_map(map, request) } else { None };
+    let unavailable = || Err(Refusal::Unavailable("the metadata group has no leader just now".into()));
+    cx.reply(call, from_map.unwrap_or_else(unavailable));
+}

@@ -1,0 +1,426 @@
+//! Getting each frame, message and effect to the part that it is for.
+
+use tidelog_consensus::{Group, Surroundings};
+use tidelog_control::Standing;
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{Ack, AckStatus, Batch, Call, Caller, ClientFrame, Greeting, NodeFrame, Role};
+use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
+use tidelog_replica::{PartitionRequest, Task};
+
+use super::Node;
+use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
+use crate::context::Effect;
+use crate::message::{Envelope, Hello, PeerMessage};
+use crate::peers::PeerEvent;
+use crate::routing::{Hop, OwnReplica};
+use crate::suspicion::Exposed;
+use crate::{bootstrap, clients};
+
+/// For how many batch intervals a new partition takes in the records that its parents sent back.
+const INTERVALS_OF_YOUTH: u32 = 4;
+
+/// What arrives.
+impl Node {
+    pub(super) fn on_greeting(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        match Greeting::accept(body) {
+            Ok(Role::Client) => self.clients.on_greeted(conn),
+            Ok(Role::Node) => self.cx.peers.on_greeted(conn),
+            Err(why) => self.dismiss(conn, &why.to_string(), net),
+        }
+    }
+
+    pub(super) fn on_client_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
+        let feeds = self.partitions.feeds_mut();
+        self.batcher.on_client_frame(conn);
+        match codec::decode(body) {
+            Ok(ClientFrame::Produce(batches)) => batches.into_iter().for_each(|it| self.on_write(caller, it)),
+            Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
+                self.dismiss(conn, "read your answers", net)
+            }
+            Ok(ClientFrame::Call(id, request)) => {
+                self.clients.on_call(Call { caller, id }, request, self.map.map(), &mut self.cx)
+            }
+            Ok(ClientFrame::Subscribe(subscription)) => feeds.subscribe(now, conn, &subscription, net),
+            Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
+            Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),
+            Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong),
+            Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
+            Err(_) => self.dismiss(conn, "that frame is not a request that this node knows", net),
+        }
+    }
+
+    pub(super) fn dismiss(&mut self, conn: ConnId, why: &str, net: &mut dyn Network) {
+        tracing::debug!(conn = conn.0, why, "closing a client's connection");
+        net.send(conn, &NodeFrame::Goodbye(why.into()));
+        net.close(conn);
+        self.forget_client(conn);
+    }
+
+    pub(super) fn forget_client(&mut self, conn: ConnId) {
+        self.clients.on_closed(conn);
+        self.partitions.feeds_mut().on_closed(conn);
+    }
+
+    pub(super) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        let understood = match self.cx.peers.transport().peer_on(conn) {
+            Some(from) => self.on_envelope(from, body),
+            None => codec::decode(body).map(|hello| self.on_hello(conn, &hello, net)),
+        };
+        if understood.is_err() {
+            tracing::warn!(conn = conn.0, "closing a peer's connection, on which came something unreadable");
+            self.cx.peers.close(conn, net);
+        }
+    }
+
+    fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
+        let cx = &mut self.cx;
+        if hello.member.id == cx.me && !cx.peers.transport().was_dialled(conn) {
+            let is_checking_identity = !self.identity.has_passed();
+            net.send(conn, &Hello { is_checking_identity, ..cx.peers.transport().hello(None) });
+            return cx.peers.close(conn, net);
+        }
+        if let Some(seen) = hello.watermark.as_ref().filter(|_| hello.to == Some(cx.me))
+            && let Some(exposed) = cx.suspicion.on_shown(seen.watermark, hello.map_index, &mut cx.store)
+        {
+            self.identity.look_for(seen);
+            let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
+            self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));
+        }
+        bootstrap::on_hello(conn, hello, &self.config.seeds, self.map.map(), &mut self.cx);
+        self.cx.peers.on_hello(conn, hello, net);
+        // Groups must forget the peer's last boot before they hear a word from this one.
+        self.spread_peer_events();
+    }
+
+    fn on_envelope(&mut self, from: NodeId, mut body: &[u8]) -> Result<(), codec::Malformed> {
+        let envelope: Envelope = codec::take(&mut body)?;
+        if self.cx.peers.on_envelope(from, &envelope) {
+            while !body.is_empty() {
+                self.on_message(from, codec::take(&mut body)?);
+            }
+            self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_message(&mut self, from: NodeId, message: PeerMessage) {
+        let now = self.cx.now.instant;
+        match message {
+            PeerMessage::Raft(log, message) => self.on_raft_message(from, log, message),
+            PeerMessage::PartitionRequest(request) => self.route(request),
+            PeerMessage::Answer(caller, frame) => {
+                self.learn_from_answer(from, &frame);
+                self.answer(caller, frame);
+            }
+            PeerMessage::Leader(log, leader) => {
+                let is_news = self.cx.router.on_leader(log, leader);
+                if log == LogId::Metadata {
+                    self.reporter.on_acknowledged(now, is_news);
+                }
+            }
+            PeerMessage::Detour(to, detours, encoded) => {
+                if let Ok(inner @ (PeerMessage::Answer(..) | PeerMessage::Signal(..))) =
+                    codec::decode(&encoded)
+                {
+                    self.cx.post_or_detour(to, detours, inner);
+                }
+            }
+            PeerMessage::Signal(id, signal) => {
+                self.partitions.on_signal(id, signal, self.map.map(), &mut self.cx)
+            }
+            PeerMessage::ControllerRequest(hops, request) => {
+                self.metadata.ask(hops, *request, self.map.map(), &mut self.cx)
+            }
+            PeerMessage::GroupCall(hops, call, request) => {
+                self.shards.ask(hops, call, *request, self.map.map(), &mut self.cx)
+            }
+            PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
+            PeerMessage::TransferLeadership(log, to) => {
+                self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
+            }
+            PeerMessage::Time(time) => self.cx.heard_time = Some((now, time)),
+            PeerMessage::WantMap(after) => {
+                self.cx.peers.post(from, PeerMessage::Map(self.map.update_after(after)))
+            }
+            PeerMessage::Map(update) => {
+                self.map.on_update(update);
+                self.follow_map();
+            }
+            PeerMessage::Archive(message) => {
+                self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
+            }
+            PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
+        }
+    }
+
+    pub(super) fn carry_out_effects(&mut self) {
+        while let Some(effect) = self.cx.effects.pop_front() {
+            let (cx, map) = (&mut self.cx, self.map.map());
+            match effect {
+                Effect::Answer(caller, frame) => self.answer(caller, frame),
+                Effect::Route(request) => self.route(request),
+                Effect::Forward(to, request) => {
+                    let hop = cx.router.forward(to, &request, cx.peers.health());
+                    self.take_hop(hop, request);
+                }
+                Effect::AskController(request) => self.metadata.ask(0, *request, map, cx),
+                Effect::AskCoordinator(call, request) => self.shards.ask(0, call, *request, map, cx),
+                Effect::ReportSoon => self.reporter.report_soon(cx.now.instant),
+                Effect::Joined => {
+                    self.metadata.reconcile(map, cx);
+                    self.shards.reconcile(map, cx);
+                    self.reporter.report_soon(cx.now.instant);
+                }
+            }
+        }
+    }
+}
+
+/// The Raft groups taken together, be they partitions, coordinator shards or the metadata group.
+impl Node {
+    fn on_raft_message(&mut self, from: NodeId, log: LogId, message: tidelog_consensus::Message) {
+        if message.carries_records() && !self.admission.may_follow((&self.cx.store).into()) {
+            marks::reached("follower had no room for records");
+        } else if message.is_doubted_inquiry()
+            && !self.cx.suspicion.may_vouch(&mut self.cx.peers, &mut self.cx.store)
+        {
+            self.cx.suspicion.hold_inquiry(from, log, message);
+        } else if !matches!(log, LogId::Partition(_))
+            && let Some(answer) = message.answer_without_replica()
+            && self.groups().all(|group| group.id() != log)
+        {
+            self.cx.peers.post(from, PeerMessage::Raft(log, answer));
+        } else {
+            self.with_group(log, |group, around| group.receive(from, message, around));
+        }
+    }
+
+    pub(super) fn spread_peer_events(&mut self) {
+        while let Some(event @ (PeerEvent::Health(peer) | PeerEvent::Restarted(peer))) =
+            self.cx.peers.next_event()
+        {
+            let tell = |group: &mut Group| {
+                if let PeerEvent::Restarted(_) = event {
+                    group.on_peer_restarted(peer);
+                }
+            };
+            self.for_each_group(|group| group.peers().any(|node| node == peer), tell);
+        }
+    }
+
+    /// Has these groups catch up before they vote again.
+    pub(super) fn demote_groups(&mut self, filter: impl Fn(&Group) -> bool) {
+        let now = self.cx.now.instant;
+        self.for_each_group(filter, |group| group.demote(now));
+        self.cx.suspicion.on_demoted(&self.cx.store);
+    }
+
+    /// Acts on one group, which is then advanced in the next turn.
+    fn with_group(&mut self, id: LogId, act: impl FnOnce(&mut Group, &mut Surroundings<'_>)) {
+        let group = match id {
+            LogId::Partition(id) => self.partitions.group_mut(id),
+            LogId::Metadata => self.metadata.group_mut(),
+            LogId::CoordinatorShard(shard) => self.shards.group_mut(shard),
+            LogId::Map => None,
+        };
+        if let Some(group) = group {
+            act(group, &mut self.cx.around());
+        }
+    }
+
+    pub(super) fn for_each_group(
+        &mut self,
+        filter: impl Fn(&Group) -> bool,
+        mut act: impl FnMut(&mut Group),
+    ) {
+        let chosen: Vec<_> = self.groups().filter(|group| filter(group)).map(Group::id).collect();
+        chosen.into_iter().for_each(|id| self.with_group(id, |group, _| act(group)));
+    }
+}
+
+/// The way of a request to its leader, and of the answer back.
+impl Node {
+    /// A record must not wait for two intervals. So one for a partition that has ended is sent back at once, and
+    /// nothing waits in a range that is being resharded, where it might be sent back after its wait.
+    fn on_write(&mut self, caller: Caller, batch: Batch) {
+        self.cx.counters.batches += 1;
+        let write = PartitionRequest { caller, hops: 0, task: Task::Write(batch) };
+        let is_grown = |opened_at: Timestamp| {
+            self.cx.now.wall - opened_at >= self.batcher.interval() * INTERVALS_OF_YOUTH
+        };
+        let may_wait = self.map.map().settled_since(write.partition()).is_some_and(is_grown);
+        let due = if may_wait { self.batcher.hold_write(write) } else { Some(write) };
+        due.into_iter().for_each(|write| self.route(write));
+    }
+
+    pub(super) fn route(&mut self, request: PartitionRequest) {
+        let (id, cx, map) = (request.partition(), &mut self.cx, self.map.map());
+        let replica = self.partitions.replica(id);
+        if replica.is_some_and(|replica| replica.is_final()) {
+            return self.partitions.redirect(request, map, cx);
+        }
+        let standing = map.standing(id);
+        let members = match standing {
+            Standing::Open(partition) | Standing::Sealed(partition) => &partition.replicas[..],
+            Standing::Reserved(_, child) => &child.replicas,
+            // Whoever has the voters has the newer map.
+            Standing::Unborn => map.voters(),
+            Standing::Gone => &[],
+        };
+        // A write that is in trouble is followed by a probe, so only those need look for cuts.
+        if request.is_question() {
+            cx.look_for_cuts(&request, members, map);
+        }
+        match standing {
+            Standing::Sealed(_) | Standing::Gone => self.partitions.redirect(request, map, cx),
+            Standing::Unborn => {
+                self.map.hurry(cx.now.instant);
+                self.parking
+                    .park(cx.now.instant, request)
+                    .into_iter()
+                    .for_each(|it| self.take_hop(Hop::Nowhere, it));
+            }
+            Standing::Open(_) | Standing::Reserved(..) => {
+                let own = replica.map(|replica| OwnReplica::of(&replica.group, cx.now.instant));
+                let hop = cx.router.next_hop(&request, members, own, cx.peers.health());
+                self.take_hop(hop, request);
+            }
+        }
+    }
+
+    /// Moves on the requests whose partition the map now shows, and gives up on the overdue.
+    pub(super) fn unpark(&mut self) {
+        let is_known = |node: &Self, id| node.map().standing(id) != Standing::Unborn;
+        for request in
+            self.parking.unpark(self.cx.now.instant, |id| self.map.map().standing(id) != Standing::Unborn)
+        {
+            if is_known(self, request.partition()) {
+                self.route(request)
+            } else {
+                self.take_hop(Hop::Nowhere, request)
+            }
+        }
+    }
+
+    fn take_hop(&mut self, hop: Hop, mut request: PartitionRequest) {
+        let to = match hop {
+            Hop::Nowhere => return self.cx.answer(request.caller, request.unavailable()),
+            Hop::Here => {
+                return self.batcher.hold_proposal(request).into_iter().for_each(|it| self.propose(it));
+            }
+            Hop::Forward(to) => {
+                request.hops += 1;
+                to
+            }
+            Hop::Relay(relay) => {
+                marks::reached("request went through a relay");
+                request.caller.relay = Some(relay);
+                relay
+            }
+        };
+        if !self.cx.peers.has_room_to_relay(to) {
+            return self.push_back_on(&request);
+        }
+        let leg = self.leg_to(to);
+        if request.caller.relay == Some(self.cx.me) && leg == Leg::BetweenCells && !request.is_question() {
+            // The entry node took the leader to be in this cell.
+            let hint = PeerMessage::Leader(LogId::Partition(request.partition()), to);
+            self.cx.peers.post(request.caller.node, hint);
+        }
+
+        self.send(to, Traffic::Request(leg), PeerMessage::PartitionRequest(request));
+    }
+
+    /// Gives a request to the replica here, if there still is one and there is room.
+    pub(super) fn propose(&mut self, request: PartitionRequest) {
+        let (id, caller, cx) = (request.partition(), request.caller, &mut self.cx);
+        let Some(replica) = self.partitions.replica(id).filter(|replica| !replica.is_final()) else {
+            return self.route(request);
+        };
+        let entries_in_flight = replica.group.can_propose().then(|| replica.group.entries_in_flight());
+        if request.hops > 1 && entries_in_flight.is_some() {
+            cx.peers
+                .post(caller.relay.unwrap_or(caller.node), PeerMessage::Leader(LogId::Partition(id), cx.me));
+        }
+        let has_room = match &request.task {
+            // Left in silence for as long as slow disks take, the producer would move to another node, and miss its acks.
+            Task::Write(batch) if request.is_probe() && entries_in_flight > Some(0) => {
+                cx.answer(caller, NodeFrame::Ack(Ack { session: batch.session, status: AckStatus::Pending }));
+                true
+            }
+            Task::Write(batch) if !request.is_probe() => {
+                let is_idle = entries_in_flight == Some(0) && replica.waiting_bytes() == 0;
+                self.admission.may_lead(
+                    batch.records.len(),
+                    is_idle,
+                    self.partitions.waiting_bytes(),
+                    (&cx.store).into(),
+                )
+            }
+            _ => true,
+        };
+        let refused = if has_room { self.partitions.submit(cx.now.instant, request) } else { Some(request) };
+        refused.iter().for_each(|request| self.push_back_on(request));
+    }
+
+    fn push_back_on(&mut self, request: &PartitionRequest) {
+        marks::reached("producer told to slow down");
+        self.cx.counters.busy += 1;
+        self.cx.answer(request.caller, request.busy());
+    }
+
+    /// Sends `frame` to a client, the way that its request came.
+    fn answer(&mut self, caller: Caller, mut frame: NodeFrame) {
+        let (cx, mut is_saved) = (&mut self.cx, false);
+        if let NodeFrame::Ack(Ack { status: AckStatus::Committed { is_overloaded, .. }, .. }) = &mut frame {
+            (*is_overloaded, is_saved) = (*is_overloaded || cx.is_overloaded, true);
+        }
+        if caller.node == cx.me {
+            if caller.boot == cx.store.boot() {
+                self.batcher.hold_answer(caller.conn, frame);
+            }
+            return;
+        }
+        let relay = caller.relay.filter(|relay| *relay != cx.me && cx.peers.health().is_reachable(*relay));
+        let (to, message) = (relay.unwrap_or(caller.node), PeerMessage::Answer(caller, frame));
+        if is_saved && caller.relay.is_some() && cx.peers.health().is_reachable(to) {
+            self.send(to, Traffic::Ack(self.leg_to(to)), message);
+        } else {
+            cx.post_or_detour(to, 0, message);
+        }
+    }
+
+    fn learn_from_answer(&mut self, from: NodeId, frame: &NodeFrame) {
+        let NodeFrame::Ack(Ack {
+            session,
+            status: status @ (AckStatus::Unavailable | AckStatus::Gap { .. }),
+        }) = frame
+        else {
+            return;
+        };
+        let (cx, log) = (&mut self.cx, LogId::Partition(session.partition));
+        let replicas = match self.map.map().standing(session.partition) {
+            Standing::Open(partition) => &partition.replicas[..],
+            _ => &[],
+        };
+        if *status == AckStatus::Unavailable {
+            cx.router.on_refusal(cx.now.instant, from);
+            cx.router.try_another(log, replicas, from, cx.peers.health());
+            self.with_group(log, |group, around| group.ask_if_still_leading(from, around.peers));
+        } else if replicas.contains(&from) {
+            // A probe has found the leader. The records that it asks for must not go the way that they were lost.
+            cx.router.on_leader(log, from);
+        }
+    }
+
+    fn send(&mut self, to: NodeId, traffic: Traffic, message: PeerMessage) {
+        if self.cx.peers.enqueue(to, message) && !self.batcher.hold_link(to, traffic) {
+            self.cx.peers.flush_soon(to);
+        }
+    }
+
+    fn leg_to(&self, node: NodeId) -> Leg {
+        if self.cx.router.is_neighbour(node) { Leg::WithinCell } else { Leg::BetweenCells }
+    }
+}

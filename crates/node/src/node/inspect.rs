@@ -1,0 +1,142 @@
+//! What can be seen of a node from outside: its report to the controller, its metrics, and the simulator's closer view.
+
+use std::time::Duration;
+
+use tidelog_consensus::{Group, Peers};
+use tidelog_control::{MAX_LACKING, Map, Report};
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::{BootId, Member, NodeId, PartitionId};
+
+use super::Node;
+use crate::{DuplicateNode, Metrics, ReplicaView, clients};
+
+impl Node {
+    /// Its incarnation and its boot.
+    pub fn identity(&self) -> (NodeId, BootId) {
+        (self.cx.me, self.cx.store.boot())
+    }
+
+    /// Its copy of the cluster map.
+    pub fn map(&self) -> &Map {
+        self.map.map()
+    }
+
+    /// Whether it is part of a cluster, has a map, and is not stopping.
+    pub fn is_ready(&self) -> bool {
+        self.map().node(self.cx.me).is_some() && !self.cx.is_stopping
+    }
+
+    /// Whether its map may be from long before this start, and is likely to be current in a moment.
+    pub fn is_map_catching_up(&self) -> bool {
+        clients::is_catching_up(self.map(), &self.cx)
+    }
+
+    /// Look after each turn. If there is one, the process must stop.
+    pub fn duplicate(&self) -> Option<&DuplicateNode> {
+        self.identity.duplicate()
+    }
+
+    /// Whether stopping now would cost no election.
+    pub fn may_stop(&self) -> bool {
+        !self.groups().any(|group| group.could_transfer_leadership(&self.cx.peers))
+    }
+
+    /// Whether `conn` has greeted it as a client.
+    pub fn is_client(&self, conn: ConnId) -> bool {
+        self.clients.contains(conn)
+    }
+
+    /// Every Raft group with a replica here.
+    pub(super) fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.partitions.active().map(|replica| &replica.group).chain(self.system_groups())
+    }
+
+    fn system_groups(&self) -> impl Iterator<Item = &Group> {
+        self.metadata.group().into_iter().chain(self.shards.groups())
+    }
+
+    /// How it is, and how it has been in the `interval` since its last report.
+    pub(super) fn report(&mut self, interval: Duration) -> Report {
+        let (led, commit_waits) = self.partitions.take_report(interval);
+        let (slow_peers, quick_peers) = self.cx.peers.take_outliers();
+        let (cx, files) = (&self.cx, self.partitions.files());
+        let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
+        Report {
+            member: Member { id: cx.me, address: self.config.advertise.clone() },
+            zone: self.config.zone.clone(),
+            boot: cx.store.boot(),
+            clock: cx.now.wall,
+            map_index: self.map().index(),
+            disk_full: cx.store.is_full(),
+            stopping: cx.is_stopping,
+            overloaded: cx.is_overloaded,
+            lateness: self.load.lateness,
+            sync_time: cx.peers.sync_time(cx.me),
+            led,
+            lacking: self.partitions.lacking().take(MAX_LACKING).collect(),
+            lacking_count: self.partitions.lacking().count(),
+            no_room_for: files.archive().no_room_for().take(MAX_LACKING).collect(),
+            unchecked: files.unchecked(self.map(), &cx.store),
+            recovering: self.groups().filter(|group| group.is_recovering()).map(Group::id).collect(),
+            slow_peers,
+            quick_peers,
+            commit_waits,
+            remains: self.partitions.durable_remains(&cx.store),
+            groups_led: groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
+        }
+    }
+
+    /// How it is. This looks at every group that it hosts, so do not ask at every turn.
+    pub fn metrics(&self) -> Metrics {
+        let (cx, map, tables) = (&self.cx, self.map(), self.partitions.tables());
+        let count = |test: fn(&Group) -> bool| self.groups().filter(|group| test(group)).count();
+        Metrics {
+            counters: cx.counters,
+            disk: cx.store.counters(),
+            is_ready: self.is_ready(),
+            is_disk_full: cx.store.is_full(),
+            is_controller: self.metadata.is_in_office(),
+            cluster_problems: self.metadata.count_problems(cx.now),
+            is_overloaded: self.load.is_overloaded(cx.now.instant),
+            batch_interval: self.batcher.interval(),
+            map_index: map.index(),
+            open_partitions: map.count_open(),
+            reshards_begun: map.intents_begun(),
+            pending_reshards: map.intents().len(),
+            replicas: self.partitions.active().count(),
+            leading: count(|group| group.leading_term().is_some()),
+            leaderless: count(|group| group.leader().is_none()),
+            recovering: count(Group::is_recovering),
+            sealed_files: cx.store.sealed().count(),
+            lacking_files: self.partitions.lacking().count(),
+            unchecked_files: self.partitions.files().archive().unchecked(),
+            clients: self.clients.count(),
+            peers: cx.peers.health().connected().count(),
+            subscriptions: self.partitions.feeds().subscriptions(),
+            buffered_bytes: self.admission.buffered_bytes() + self.partitions.waiting_bytes(),
+            key_table_bytes: tables.key_bytes,
+            key_table_limit_bytes: self.admission.budget().for_keys(),
+            producer_table_bytes: tables.producer_bytes,
+            refuses_new_keys: tables.refuses_new_keys(&[cx.me]),
+        }
+    }
+
+    /// How many log entries it has acknowledged after about each wait, shortest first.
+    pub fn commit_waits(&self) -> Vec<(Duration, u64)> {
+        self.partitions.commit_waits()
+    }
+
+    /// Whether it leads `partition`, and has proposed a step of a reshard that is not yet applied.
+    pub fn is_in_mid_step(&self, partition: PartitionId) -> bool {
+        self.partitions.replica(partition).is_some_and(|replica| replica.is_in_mid_step())
+    }
+
+    /// Every replica that it hosts.
+    pub fn inspect(&self) -> impl Iterator<Item = ReplicaView<'_>> {
+        let partitions = self.partitions.active().map(|it| ReplicaView {
+            group: &it.group,
+            partition: Some((it.phase(), it.offsets().end, it.digest())),
+        });
+        partitions.chain(self.system_groups().map(|group| ReplicaView { group, partition: None }))
+    }
+}

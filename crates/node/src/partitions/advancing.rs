@@ -1,0 +1,131 @@
+//! Advancing replicas, and doing what they ask.
+
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay};
+use tidelog_replica::{Effect, Outlook, Replica, Signal};
+
+use super::Partitions;
+use super::replicas::Visible;
+use super::tables::Tables;
+use crate::context::{self, Context};
+use crate::message::ControllerRequest;
+
+/// After a start every replica has megabytes to replay, and a node that did all that at once would be silent.
+const REPLAY_BYTES_PER_TURN: u64 = 2 << 20;
+
+impl Partitions {
+    /// Advances the replicas that have work.
+    pub fn advance(&mut self, map: &Map, cx: &mut Context) {
+        let (now, mut replayed_bytes) = (cx.now.instant, 0);
+        for id in self.replicas.take_due(now) {
+            let replaying = self.replicas.get(id).filter(|replica| replica.group.is_replaying(now));
+            match replaying.map(Replica::bytes) {
+                None => self.advance_replica(id, map, cx),
+                Some(_) if replayed_bytes >= REPLAY_BYTES_PER_TURN => self.replicas.ready.push(id),
+                Some(before) => {
+                    self.advance_replica(id, map, cx);
+                    replayed_bytes += self.replicas.get(id).map_or(0, |it| it.bytes().saturating_sub(before));
+                }
+            }
+        }
+    }
+
+    fn advance_replica(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        let (now, replicas) = (cx.now.instant, &mut self.replicas);
+        let Some(hosted) = replicas.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing) else {
+            return;
+        };
+        hosted.is_ready = false;
+        let replica = &mut hosted.replica;
+        if hosted.finalize_at != Instant::NEVER
+            && let Standing::Sealed(partition) = map.standing(id)
+        {
+            partition.ending.into_iter().for_each(|ending| _ = replica.learn_ending(ending));
+        }
+        replicas.waiting_bytes -= replica.waiting_bytes();
+        let table_bytes = replica.table_bytes();
+        let outlook = outlook(map, &self.tables, cx.time_of_day(), replica);
+        replica.advance(outlook, &mut cx.around(), &mut self.effects);
+        self.tables.have_changed |= replica.table_bytes() != table_bytes;
+        replicas.waiting_bytes += replica.waiting_bytes();
+
+        let seen = Visible::of(replica);
+        let (before, should_finalize) =
+            (std::mem::replace(&mut hosted.seen, seen), now >= hosted.finalize_at);
+        self.carry_out_effects(id, map, cx);
+        if seen != before {
+            self.feeds.on_supply_changed(now, id);
+        }
+        if seen.is_leading && !before.is_leading {
+            cx.counters.elections_won += 1;
+        }
+        if (seen.is_leading && !seen.is_reserved) != (before.is_leading && !before.is_reserved) {
+            cx.effects.push_back(context::Effect::ReportSoon);
+        }
+        if should_finalize {
+            self.finalize(id, map, cx);
+        }
+        self.replicas.schedule(id);
+    }
+
+    pub fn on_signal(&mut self, id: PartitionId, signal: Signal, map: &Map, cx: &mut Context) {
+        if let Signal::Prepare { intent, calls_roll: true } = &signal {
+            self.answer_roll_call(id, intent, map, cx);
+        }
+        let mut effects = std::mem::take(&mut self.effects);
+        if let Some(replica) = self.replicas.touch(id) {
+            let outlook = outlook(map, &self.tables, cx.time_of_day(), replica);
+            replica.on_signal(cx.now.instant, signal, outlook, &mut effects);
+        }
+        self.effects = effects;
+        self.carry_out_effects(id, map, cx);
+    }
+
+    /// It answers for a replica that it has yet to hear of, too. A frozen one has no time to spare.
+    fn answer_roll_call(&mut self, id: PartitionId, intent: &Intent, map: &Map, cx: &mut Context) {
+        if self.replicas.hosted.get(&id).is_none_or(|hosted| hosted.replica.frozen_by().is_none()) {
+            cx.signal(intent.coordinator, None, &Signal::Present(intent.id, id, cx.me), map);
+        }
+    }
+
+    fn carry_out_effects(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        let mut effects = std::mem::take(&mut self.effects);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Answer(caller, frame) => cx.answer(caller, frame),
+                Effect::Forward(leader, request) => {
+                    cx.effects.push_back(context::Effect::Forward(Some(leader), request))
+                }
+                Effect::Redirect(request) => self.redirect(request, map, cx),
+                Effect::Committed(block) => {
+                    cx.counters.count_block(
+                        &block,
+                        self.replicas.hosted.get(&id).is_some_and(|it| it.seen.is_leading),
+                    );
+                    self.feeds.on_committed(cx.now.instant, id, block);
+                }
+                Effect::Waited(wait) => self.commit_waits.record(wait),
+                Effect::Signal(to, replicas, signal) => cx.signal(to, replicas.as_deref(), &signal, map),
+                Effect::Outcome(intent, decision) => {
+                    cx.ask_controller(ControllerRequest::Outcome(intent, decision))
+                }
+            }
+        }
+        self.effects = effects;
+    }
+}
+
+fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: &Replica) -> Outlook<'a> {
+    let id = replica.spec().id;
+    let stream = map.stream(replica.spec().stream);
+    let is_open = || matches!(map.standing(id), Standing::Open(_));
+    Outlook {
+        intent: map.intent_of(id),
+        void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
+        key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
+        had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
+        refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
+        time,
+        is_published: replica.is_final() && !is_open(),
+    }
+}

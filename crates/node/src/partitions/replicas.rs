@@ -1,0 +1,150 @@
+//! The partition replicas on this node, and whose turn it is.
+//!
+//! A node may have thousands, so only those that something has happened to are advanced.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
+use tidelog_replica::{PartitionRequest, Phase, Replica};
+
+#[derive(Default)]
+pub(super) struct Replicas {
+    pub hosted: FastMap<PartitionId, Hosted>,
+    /// Those to advance in the next turn.
+    pub ready: Vec<PartitionId>,
+    /// Those to advance when the store next syncs.
+    awaiting_disk: Vec<PartitionId>,
+    timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
+    /// The memory held by requests that wait at any of them.
+    pub waiting_bytes: usize,
+}
+
+pub(super) struct Hosted {
+    pub replica: Replica,
+    pub is_ready: bool,
+    awaits_disk: bool,
+    /// Its earliest entry in `timers`.
+    wake_at: Instant,
+    /// When to turn it into a file, once the map shows it sealed.
+    pub finalize_at: Instant,
+    /// Its log is being turned into a file, and it only answers what it holds.
+    pub is_finalizing: bool,
+    /// What its readers and the controller last had reason to believe.
+    pub seen: Visible,
+}
+
+/// What others can notice of a replica, its records aside.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Visible {
+    leader: Option<NodeId>,
+    pub is_leading: bool,
+    pub is_reserved: bool,
+    is_final: bool,
+    is_recovering: bool,
+}
+
+impl Visible {
+    pub fn of(replica: &Replica) -> Self {
+        Self {
+            leader: replica.group.leader(),
+            is_leading: replica.group.leading_term().is_some(),
+            is_reserved: *replica.phase() == Phase::Reserved,
+            is_final: replica.is_final(),
+            is_recovering: replica.group.is_recovering(),
+        }
+    }
+}
+
+impl Replicas {
+    pub fn get(&self, id: PartitionId) -> Option<&Replica> {
+        self.hosted.get(&id).map(|hosted| &hosted.replica)
+    }
+
+    /// The replicas that still take part in their groups.
+    pub fn active(&self) -> impl Iterator<Item = &Replica> {
+        self.hosted.values().filter(|hosted| !hosted.is_finalizing).map(|hosted| &hosted.replica)
+    }
+
+    pub fn active_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.hosted.values_mut().filter(|hosted| !hosted.is_finalizing).map(|hosted| &mut hosted.replica)
+    }
+
+    /// A replica that is about to be given something, and so will be advanced in the next turn.
+    pub fn touch(&mut self, id: PartitionId) -> Option<&mut Replica> {
+        let hosted = self.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing)?;
+        if !std::mem::replace(&mut hosted.is_ready, true) {
+            self.ready.push(id);
+        }
+        Some(&mut hosted.replica)
+    }
+
+    pub fn insert(&mut self, id: PartitionId, replica: Replica) {
+        let (is_ready, awaits_disk, is_finalizing, seen) = Default::default();
+        let (wake_at, finalize_at) = (Instant::NEVER, Instant::NEVER);
+        self.hosted
+            .insert(id, Hosted { replica, is_ready, awaits_disk, wake_at, finalize_at, is_finalizing, seen });
+    }
+
+    pub fn remove(&mut self, id: PartitionId) -> Option<Replica> {
+        let replica = self.hosted.remove(&id)?.replica;
+        self.waiting_bytes -= replica.waiting_bytes();
+        Some(replica)
+    }
+
+    /// Those that the map shows sealed, and that have yet to apply the seal.
+    pub fn short_of_their_seals(&self) -> impl Iterator<Item = PartitionId> {
+        let lingering = self.hosted.iter().filter(|(_, hosted)| hosted.finalize_at != Instant::NEVER);
+        lingering.filter(|(_, hosted)| !hosted.replica.is_final()).map(|(id, _)| *id)
+    }
+
+    /// Gives the request back if its replica cannot take it.
+    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
+        let bytes = request.bytes();
+        let Some(replica) = self.touch(request.partition()) else { return Some(request) };
+        let refused = replica.submit(now, request);
+        self.waiting_bytes += if refused.is_none() { bytes } else { 0 };
+        refused
+    }
+
+    pub fn on_synced(&mut self) {
+        for id in std::mem::take(&mut self.awaiting_disk) {
+            self.hosted.entry(id).and_modify(|hosted| hosted.awaits_disk = false);
+            self.touch(id);
+        }
+    }
+
+    /// When a replica next has work.
+    pub fn wake_at(&self, now: Instant) -> Instant {
+        if self.ready.is_empty() {
+            self.timers.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
+        } else {
+            now
+        }
+    }
+
+    /// Those that have work now.
+    pub fn take_due(&mut self, now: Instant) -> Vec<PartitionId> {
+        while let Some(&Reverse((at, id))) = self.timers.peek().filter(|Reverse((at, _))| *at <= now) {
+            self.timers.pop();
+            if let Some(hosted) = self.hosted.get_mut(&id).filter(|hosted| hosted.wake_at == at) {
+                hosted.wake_at = Instant::NEVER;
+                self.touch(id);
+            }
+        }
+        std::mem::take(&mut self.ready)
+    }
+
+    /// Arranges for a replica that has just been advanced to be advanced again when it needs to be.
+    pub fn schedule(&mut self, id: PartitionId) {
+        let Some(hosted) = self.hosted.get_mut(&id) else { return };
+        if hosted.replica.group.awaits_disk() && !std::mem::replace(&mut hosted.awaits_disk, true) {
+            self.awaiting_disk.push(id);
+        }
+        let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
+        if wake_at < hosted.wake_at {
+            hosted.wake_at = wake_at;
+            self.timers.push(Reverse((wake_at, id)));
+        }
+    }
+}

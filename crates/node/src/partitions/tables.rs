@@ -1,0 +1,73 @@
+//! Keeping the tables of keys and producers within the node's memory.
+//!
+//! Nothing may be forgotten early, and a follower must apply whatever was committed. So only leaders can stop a
+//! table growing, and a node that is short of memory tells those that it shares a group with. They refuse new
+//! keys, and ask for a roll, which starts a partition's producer table afresh.
+
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::{FastMap, Instant, NodeId};
+use tidelog_replica::Replica;
+
+use super::replicas::Replicas;
+use crate::admission::Budget;
+use crate::context::Context;
+use crate::message::{PeerMessage, Shortage};
+
+#[derive(Default)]
+pub(crate) struct Tables {
+    /// What the open partitions' tables hold here.
+    pub key_bytes: usize,
+    pub producer_bytes: usize,
+    /// One has grown or shrunk since they were added up.
+    pub have_changed: bool,
+    /// Of this node and its peers, and when each was last heard of. Each is told again every second, so it needs no
+    /// word that it is over.
+    shortages: FastMap<NodeId, (Instant, Shortage)>,
+}
+
+impl Tables {
+    pub fn on_shortage(&mut self, now: Instant, node: NodeId, shortage: Shortage) {
+        self.shortages.insert(node, (now, shortage));
+    }
+
+    pub fn refuses_new_keys(&self, nodes: &[NodeId]) -> bool {
+        self.shortages_of(nodes).any(|shortage| shortage.refuses_new_keys)
+    }
+
+    pub fn wants_a_roll(&self, replica: &Replica) -> bool {
+        let mut limits = self.shortages_of(&replica.spec().replicas).filter_map(|it| it.too_many_producers);
+        limits.any(|limit| replica.producers() >= limit)
+    }
+
+    fn shortages_of(&self, nodes: &[NodeId]) -> impl Iterator<Item = Shortage> {
+        nodes.iter().filter_map(|node| Some(self.shortages.get(node)?.1))
+    }
+
+    pub fn is_any_node_short_of_keys(&self) -> bool {
+        self.shortages.values().any(|(_, shortage)| shortage.refuses_new_keys)
+    }
+
+    /// Adds the tables up, and tells the nodes that share a partition with this one if they are too large.
+    pub(super) fn weigh(&mut self, replicas: &Replicas, budget: Budget, map: &Map, cx: &mut Context) {
+        // A parent and its children hold the same keys for a while, and that is no reason to refuse any.
+
+        let open = || replicas.active().filter(|it| matches!(map.standing(it.spec().id), Standing::Open(_)));
+        self.key_bytes = open().map(Replica::key_table_bytes).sum();
+        self.producer_bytes = open().map(Replica::producer_table_bytes).sum();
+        self.have_changed = false;
+        self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
+
+        let is_crowded = self.producer_bytes > budget.for_producers(self.key_bytes);
+        let shortage = Shortage {
+            refuses_new_keys: self.key_bytes >= budget.for_keys(),
+            too_many_producers: open().map(Replica::producers).max().filter(|_| is_crowded),
+        };
+        if shortage != Shortage::default() {
+            let mut nodes: Vec<_> = open().flat_map(|it| &it.spec().replicas).copied().collect();
+            nodes.sort_unstable();
+            nodes.dedup();
+            nodes.into_iter().for_each(|node| cx.peers.post(node, PeerMessage::Shortage(shortage)));
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Connections to other nodes: dialling, the handshake, and putting messages in envelopes.
+//!
+//! A link is made when there is something to say, so there is no all-to-all. The transport has no opinion of any
+//! peer, and no timetable: it is told whom to dial, when to send and whom to drop.
+
+mod handshake;
+mod link;
+mod outbox;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::BACKOFF;
+use tidelog_protocol::wire::Bootstrap;
+use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, marks};
+use tidelog_storage::Watermark;
+
+use self::link::Link;
+use crate::message::{Envelope, Heartbeat, PeerMessage, Sighting};
+
+/// What has happened to a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Event {
+    /// A node of this cluster has said hello, and can be dialled by name from now on.
+    Met(NodeId),
+    Connected(NodeId),
+    /// It is in a boot that has not been seen before.
+    Restarted(NodeId),
+    /// It has no connection left, or a dial has failed.
+    Disconnected(NodeId),
+}
+
+#[derive(Clone, Copy)]
+enum Conn {
+    /// The other side has yet to say hello. If this side dialled a known node, this is whom it expects.
+    Dialled(Option<NodeId>),
+    Accepted,
+    Established(NodeId),
+}
+
+pub(crate) struct Transport {
+    me: Member,
+    now: Instant,
+    /// How this node's cluster was bootstrapped, once it has one. Nodes of other clusters are refused.
+    pub bootstrap: Option<Bootstrap>,
+    /// This node's, as its envelopes give it.
+    pub watermark: Watermark,
+    /// The latest of each peer, to be shown to it when it next connects.
+    pub peer_watermarks: BTreeMap<NodeId, Sighting>,
+    /// Some peer's boot has changed since those were last saved.
+    pub has_unsaved_boots: bool,
+    /// How far this node's map has got.
+    pub map_index: u64,
+    links: FastMap<NodeId, Link>,
+    conns: FastMap<ConnId, Conn>,
+    seed_dial: Option<ConnId>,
+    /// The links that have something to do in the next flush.
+    ready: Vec<NodeId>,
+    /// What all the links hold. It may be too high until the next tick.
+    waiting_bytes: usize,
+    events: VecDeque<Event>,
+}
+
+impl Transport {
+    pub fn new(me: Member, now: Instant, watermark: Watermark) -> Self {
+        let (bootstrap, peer_watermarks, links, conns, seed_dial, ready, waiting_bytes, events) =
+            Default::default();
+        Self {
+            me,
+            now,
+            bootstrap,
+            watermark,
+            peer_watermarks,
+            has_unsaved_boots: false,
+            map_index: 0,
+            links,
+            conns,
+            seed_dial,
+            ready,
+            waiting_bytes,
+            events,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn owns(&self, conn: ConnId) -> bool {
+        self.conns.contains_key(&conn)
+    }
+
+    pub fn peer_on(&self, conn: ConnId) -> Option<NodeId> {
+        if let Conn::Established(node) = self.conns.get(&conn)? { Some(*node) } else { None }
+    }
+
+    /// Where `node` last said that it can be dialled.
+    pub fn address_of(&self, node: NodeId) -> Option<&Address> {
+        self.links.get(&node)?.address.as_ref()
+    }
+
+    /// The memory held by what waits to be sent to `node`.
+    pub fn waiting_bytes_for(&self, node: NodeId) -> usize {
+        self.links.get(&node).map_or(0, Link::waiting_bytes)
+    }
+
+    /// The same for all peers together.
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    /// Bulky messages go to a peer one at a time, since Raft's must wait behind them.
+    pub fn admit_bulk(&mut self, node: NodeId, bytes: usize) -> bool {
+        self.links.get_mut(&node).is_none_or(|link| link.admit_bulk(bytes))
+    }
+
+    /// Adds `message` to the next envelope for `to`, unless more than `limit_bytes` are waiting.
+    pub fn enqueue(&mut self, to: NodeId, message: &PeerMessage, limit_bytes: usize) {
+        let link = self.links.entry(to).or_default();
+        if link.waiting_bytes() > limit_bytes {
+            return marks::reached("congested link dropped a message");
+        }
+        let before = link.outbox.len();
+        link.outbox.add(message);
+        link.posted_bytes += link.outbox.len() - before;
+        self.waiting_bytes += link.outbox.len() - before;
+    }
+
+    /// Lists `node` for the next flush.
+    pub fn wake(&mut self, node: NodeId) {
+        if !std::mem::replace(&mut self.links.entry(node).or_default().is_ready, true) {
+            self.ready.push(node);
+        }
+    }
+
+    /// The next listed node. If it is connected, this also says whether anything waits for it.
+    pub fn next_ready(&mut self) -> Option<(NodeId, Option<bool>)> {
+        let node = self.ready.pop()?;
+        let link = self.links.get_mut(&node).expect("a link is unlisted when it is forgotten");
+        link.is_ready = false;
+        Some((node, (!link.conns.is_empty()).then(|| link.owes_envelope || !link.outbox.is_empty())))
+    }
+
+    /// Sends a connected peer all that waits for it.
+    pub fn send(&mut self, node: NodeId, heartbeat: Heartbeat, net: &mut dyn Network) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
+        self.waiting_bytes -= link.waiting_bytes();
+        link.outbox.send(
+            Envelope { watermark: self.watermark, to, map_index: self.map_index, heartbeat },
+            conn,
+            net,
+        );
+        (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
+        link.owes_envelope = false;
+        self.waiting_bytes += link.backlog;
+    }
+
+    /// Takes note of an envelope from `from`. Returns whether what it holds is meant for this boot.
+    pub fn on_envelope(&mut self, from: NodeId, Envelope { watermark, to, .. }: &Envelope) -> bool {
+        let link = self
+            .links
+            .get(&from)
+            .filter(|link| *to == self.watermark.boot && link.boot == Some(watermark.boot));
+        let Some(address) = link.and_then(|link| link.address.as_ref()) else { return false };
+        match self.peer_watermarks.get_mut(&from) {
+            Some(held) if held.watermark.boot == watermark.boot => {
+                held.watermark.write = held.watermark.write.max(watermark.write)
+            }
+            _ => {
+                self.peer_watermarks
+                    .insert(from, Sighting { watermark: *watermark, address: address.clone() });
+                self.has_unsaved_boots = true;
+            }
+        }
+        true
+    }
+
+    /// Gives up on overdue dials, and looks at what the network has taken.
+    ///
+    /// Two followers have nothing to say to each other, but each keeps the other's watermark. So each peer that
+    /// `shares_a_group` is told of a new one now and then.
+    pub fn tick(&mut self, shares_a_group: impl Fn(NodeId) -> bool, net: &mut dyn Network) {
+        let (mut overdue, mut untold) = (Vec::new(), Vec::new());
+        self.waiting_bytes = 0;
+        for (&node, link) in &mut self.links {
+            link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
+            self.waiting_bytes += link.waiting_bytes();
+            overdue.extend(link.take_overdue_dial(self.now));
+            let is_stale =
+                link.told.is_some_and(|(told, at)| told != self.watermark && self.now - at >= BACKOFF);
+            link.owes_envelope |= is_stale && shares_a_group(node);
+            untold.extend(link.owes_envelope.then_some(node));
+        }
+        overdue.into_iter().for_each(|conn| self.close(conn, net));
+        untold.into_iter().for_each(|node| self.wake(node));
+    }
+
+    /// Drops the messages that wait for `node`.
+    pub fn discard(&mut self, node: NodeId) {
+        self.links.entry(node).and_modify(|link| link.outbox.clear());
+    }
+
+    pub fn disconnect(&mut self, node: NodeId, net: &mut dyn Network) {
+        let conns = self.links.get(&node).map(|link| link.conns.clone());
+        conns.into_iter().flatten().for_each(|conn| self.close(conn, net));
+    }
+
+    pub fn forget(&mut self, node: NodeId, net: &mut dyn Network) {
+        let Some(link) = self.links.remove(&node) else { return };
+        self.ready.retain(|listed| *listed != node);
+        let dialled = link.dialling.map(|(conn, _)| conn);
+        link.conns.into_iter().chain(dialled).for_each(|conn| self.close(conn, net));
+    }
+
+    pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
+        net.close(conn);
+        self.on_closed(conn);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        if let Some(Conn::Established(node) | Conn::Dialled(Some(node))) = self.conns.remove(&conn)
+            && let Some(link) = self.links.get_mut(&node)
+        {
+            link.on_closed(self.now, conn);
+            self.events.extend(link.conns.is_empty().then_some(Event::Disconnected(node)));
+        }
+    }
+}

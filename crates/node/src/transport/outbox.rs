@@ -1,0 +1,53 @@
+//! Messages that wait for a peer, already divided into the frames that will carry them.
+//!
+//! Frame buffers are kept small so that the receiver finds most of them whole in one read, and need not copy them
+//! together.
+
+use tidelog_protocol::frame_buffer::FrameBuffer;
+use tidelog_protocol::net::{ConnId, Network};
+
+use crate::message::{Envelope, PeerMessage};
+
+/// A frame buffer of this size takes no more messages.
+const FULL_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    full: Vec<FrameBuffer>,
+    full_bytes: usize,
+    open: FrameBuffer,
+}
+
+impl Outbox {
+    /// The size of the messages.
+    pub fn len(&self) -> usize {
+        self.full_bytes + self.open.bytes()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+
+    pub fn add(&mut self, message: &PeerMessage) {
+        if self.open.bytes() >= FULL_BYTES {
+            let sequel = self.open.sequel();
+            self.full_bytes += self.open.bytes();
+            self.full.push(std::mem::replace(&mut self.open, sequel));
+        }
+        self.open.add(message, message.records());
+    }
+
+    /// Sends them all, each under `envelope`. If there are none, the envelope goes by itself.
+    pub fn send(&mut self, mut envelope: Envelope, conn: ConnId, net: &mut dyn Network) {
+        for mut frame_buffer in self.full.drain(..) {
+            frame_buffer.send(&envelope, conn, net);
+            envelope.heartbeat.timing = None;
+        }
+        self.open.send(&envelope, conn, net);
+        self.full_bytes = 0;
+    }
+}

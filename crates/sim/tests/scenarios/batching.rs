@@ -1,0 +1,66 @@
+//! Writes that wait for the batch interval, and those that must not: `journal/parts-of-a-node.md`.
+
+use std::time::Duration;
+
+use crate::script::*;
+
+/// So long that a wait for it stands out from all else.
+const INTERVAL: Duration = Duration::from_millis(150);
+
+#[test]
+fn a_trickle_of_writes_makes_an_entry_an_interval() {
+    Scenario::of(4, 1).with_batch_interval(INTERVAL).reaches("write waited for the batch interval").play(
+        |s| {
+            let (entry_node, leader) = (s.outsider(P1), s.leader(P1));
+            s.write_through(entry_node);
+            s.wait(INTERVAL * 5);
+            s.save(Van(0));
+            let answers = s.count(acks(P1).to(leader));
+            let mut writes = Vec::new();
+            for van in 1..=100 {
+                writes.push(s.send(Van(van)));
+                s.wait(INTERVAL / 50);
+            }
+            writes.into_iter().for_each(|write| _ = s.saved(write));
+            let count = answers.get();
+            s.expect(
+                Promise::Sanity,
+                count < 30,
+                format_args!("followers answered {count} times for 100 writes"),
+            );
+        },
+    );
+}
+
+/// The write is sent early in an interval, so its entry node reads it well before the next begins.
+fn is_delivered_within_its_interval(s: &mut Stage, consumer: usize) -> bool {
+    s.save(Van(1));
+    let into_interval = Duration::from_micros(s.now().0 % INTERVAL.as_micros() as u64);
+    s.wait(INTERVAL - into_interval + INTERVAL / 4);
+    let (sent_at, write) = (s.now(), s.send(Van(1)));
+    s.delivered(consumer, write);
+    s.now() - sent_at < INTERVAL * 2 / 3
+}
+
+#[test]
+fn a_write_to_a_range_that_is_being_resharded_waits_for_no_interval() {
+    Scenario::of(4, 1).with_batch_interval(INTERVAL).play(|s| {
+        let entry_node = s.outsider(P1);
+        s.write_through(entry_node);
+        let consumer = s.read(ReaderOptions::default());
+        s.wait(INTERVAL * 5);
+        let is_quick = is_delivered_within_its_interval(s, consumer);
+        s.expect(Promise::Sanity, !is_quick, "a write to a settled partition did not wait");
+
+        let (elections, roll) = (s.hold(votes()), s.roll(P1));
+        let is_quick = is_delivered_within_its_interval(s, consumer);
+        s.expect(Promise::Sanity, is_quick, "a write to the parent waited");
+        s.release(elections);
+        s.succeeds(&roll);
+        let began = s.now();
+        let write = s.send(Van(1));
+        s.delivered(consumer, write);
+        // It is read once to be redirected, and once more to be saved.
+        s.expect(Promise::Sanity, s.now() - began < INTERVAL * 3 / 2, "a redirected write waited");
+    });
+}
