@@ -42,6 +42,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 
 - [Deduplication: ask the parent, inherit nothing](deduplication.md)
 - [The key table, and how children inherit it](key-table.md)
+- [Fixed limits that a month of load, or a large `--memory`, would pass](fixed-limits.md)
 - [Fifty thousand producers in one process](producer-pool.md)
 - [One congestion window](one-congestion-window.md)
 - [One pool of endpoints, with one score](one-pool-of-endpoints.md)

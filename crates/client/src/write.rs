@@ -112,7 +112,8 @@ pub enum Reason {
     },
     /// Its key has no `key_seq` saved yet, and a node has no memory to remember another. Known keys go on.
     #[error(
-        "a node has no memory for another key with a key_seq: raise --memory, add nodes, or let keys expire"
+        "no room for another key with a key_seq: split the partition if its key table is full, raise --memory, \
+         add nodes, or let keys expire"
     )]
     NoRoomForKey,
     /// The answer to a record with a `key_seq` was lost, on a stream whose keys expire, and the key table does not

@@ -99,4 +99,6 @@ pub struct PartitionReport {
     pub producers: usize,
     /// Whether one of its replicas' nodes needs the memory that the table holds.
     pub crowds_a_node: bool,
+    /// How full its key table is. At 1 it refuses new keys.
+    pub key_table_fullness: f32,
 }

@@ -127,7 +127,7 @@ impl KeyTable {
     }
 
     fn insert(&mut self, row: Row<'_>) -> u32 {
-        let place = u32::try_from(self.rows.len()).expect("a partition's keys fit in 4 GiB");
+        let place = u32::try_from(self.rows.len()).expect("leaders refuse keys and merges long before 4 GiB");
         // Doubling would waste up to half of what is often a node's largest allocation.
         if self.rows.capacity() - self.rows.len() < row.bytes() {
             self.rows.reserve_exact(self.rows.len() / 8 + 16 * row.bytes());
@@ -203,7 +203,7 @@ impl KeyTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.capacity() + self.index.allocation_size()
+        self.rows.capacity() + self.index.allocation_size() + size_of_val(self.changes())
     }
 }
 

@@ -17,6 +17,8 @@ pub enum Signal {
     },
     /// The answer.
     Prepared(IntentId, PartitionId),
+    /// From a merge's participant, meanwhile: more of its key table has reached the child.
+    Progress(IntentId),
     /// The answer to a roll call, from a node that has no frozen replica of the partition.
     Present(IntentId, PartitionId, NodeId),
     /// From a parent to a child: some of its key table.

@@ -31,11 +31,14 @@ pub struct Tuning {
     pub snapshot_after_bytes: u64,
     /// How much of a key table is sent to a child at a time.
     pub piece_bytes: usize,
+    /// A partition whose key table is this large refuses new keys. The table's places and its snapshot's size are
+    /// 32 bits wide, and must also hold a merge of two such tables and the keys that were in flight.
+    pub max_key_table_bytes: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { snapshot_after_bytes: 4 << 20, piece_bytes: 512 << 10 }
+        Self { snapshot_after_bytes: 4 << 20, piece_bytes: 512 << 10, max_key_table_bytes: 1 << 30 }
     }
 }
 
@@ -55,6 +58,6 @@ pub struct Outlook<'a> {
     pub had_key_expiry: bool,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
-    /// One of its replicas has no memory for more keys.
+    /// One of its replicas has no memory for more keys, or its key table is full.
     pub refuses_new_keys: bool,
 }

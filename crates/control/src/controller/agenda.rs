@@ -10,7 +10,7 @@ use crate::{Applied, Change, Edit, Map, Plan, Policy, Standing};
 
 /// A proposal that has not been applied after this long may be made again. The map judges each as it applies it.
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(2);
-/// Rollbacks in a row double a partition's rest, and its next intent's time, at most this often.
+/// Rollbacks in a row double a partition's rest at most this often.
 const MAX_DOUBLINGS: u32 = 3;
 /// After each leadership transfer in a row that fails, the wait for the next is this many times as long.
 const LEADER_TRANSFER_BACKOFF: u32 = 4;
@@ -111,9 +111,7 @@ impl Agenda {
             self.proposals.remove(place);
         }
         if let Some(intent) = applied.begun.and_then(|id| map.intent(id)) {
-            // The last one may have been cut short while it was still copying a large key table.
-            let rollbacks = self.rests.get(&intent.coordinator).map_or(0, |rest| rest.rollbacks);
-            let demand_at = now + self.policy.demand_after * (1 << rollbacks);
+            let demand_at = now + self.policy.demand_after;
             self.watches
                 .insert(intent.id, Watch { demand_at, is_manual: matches!(change, Change::Asked(..)) });
         }

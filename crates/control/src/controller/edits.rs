@@ -1,6 +1,6 @@
 //! Checking what an administrator asks for, and turning it into an [`Edit`] of the map.
 
-use tidelog_protocol::wire::{AdminChange, Refusal};
+use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
 use tidelog_protocol::{Address, Autoscale, Stream, StreamSettings};
 
 use super::force_seal;
@@ -37,6 +37,11 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
         AdminChange::Reshard(name, reshard) => {
+            if let Reshard::Merge(left, right) = reshard {
+                require(survey.loads.key_table_fullness(&[left, right]) <= 1.0, || {
+                    format!("partitions {left} and {right} have more keys with a key_seq than one can hold")
+                })?;
+            }
             placer.plan(survey, named(name)?.id, reshard).map(Edit::Reshard)
         }
         AdminChange::ForceSeal(name, id) => force_seal::assess(survey, &name, id).map(|_| Edit::Condemn(id)),

@@ -32,6 +32,7 @@ pub(super) struct Load {
     pub total_bytes: u64,
     pub producers: usize,
     pub crowds_a_node: bool,
+    pub key_table_fullness: f32,
     pub records_per_s: f64,
     pub bytes_per_s: f64,
     /// The hashes of recent records, oldest first.
@@ -49,6 +50,11 @@ impl Loads {
         self.by_partition.get(&id)
     }
 
+    /// How full one key table would be with the keys of all `partitions`.
+    pub fn key_table_fullness(&self, partitions: &[PartitionId]) -> f32 {
+        partitions.iter().filter_map(|id| self.get(*id)).map(|load| load.key_table_fullness).sum()
+    }
+
     pub fn get_mut(&mut self, id: PartitionId) -> Option<&mut Load> {
         self.by_partition.get_mut(&id)
     }
@@ -64,6 +70,7 @@ impl Loads {
         (load.leader, load.term, load.heard_at) = (Some(leader), report.term, now);
         (load.next_offset, load.total_bytes) = (report.next_offset, report.total_bytes);
         (load.producers, load.crowds_a_node) = (report.producers, report.crowds_a_node);
+        load.key_table_fullness = report.key_table_fullness;
 
         // Until a reshard is published, its load may be counted at the parents, the children or neither.
         if !report.interval.is_zero() && map.intent_of(report.partition).is_none() {

@@ -177,6 +177,7 @@ impl Partitions {
                 interval,
                 sample: load.sample,
                 producers: replica.producers(),
+                key_table_fullness: replica.key_table_fullness(),
                 crowds_a_node: self.tables.wants_a_roll(replica),
             })
         });

@@ -96,10 +96,11 @@ impl Replica {
             let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
             lead.resharding.advance(&mut turn);
         }
-        self.state
-            .keys
-            .note_changes(self.lead.as_ref().is_some_and(|lead| lead.resharding.is_transferring_state()));
-        self.serve_waiting(outlook, around, effects);
+        let is_transferring =
+            self.lead.as_ref().is_some_and(|it| it.resharding.is_transferring_state(&self.state));
+        self.state.keys.note_changes(is_transferring);
+        let refuses_new_keys = outlook.refuses_new_keys || self.key_table_fullness() >= 1.0;
+        self.serve_waiting(Outlook { refuses_new_keys, ..outlook }, around, effects);
         if self.lead.is_some() {
             self.commit(around, effects);
         }
@@ -195,6 +196,11 @@ impl Replica {
     /// The memory that its table of keys holds.
     pub fn key_table_bytes(&self) -> usize {
         self.state.keys.memory_bytes()
+    }
+
+    /// How near that table is to its [limit](Tuning::max_key_table_bytes), which is 1.
+    pub fn key_table_fullness(&self) -> f32 {
+        self.state.keys.encoded().len() as f32 / self.tuning.max_key_table_bytes as f32
     }
 
     /// The memory that both hold.

@@ -11,12 +11,11 @@ use crate::Effect;
 use crate::piece::Piece;
 use crate::state::Command;
 
-/// How long the others have to get ready, counted from the last roll call that all their nodes answered.
+/// How long the others have to get ready, counted from the last roll call that all their nodes answered, or
+/// from when a key table last got further on its way.
 const PREPARING_TIME: Duration = Duration::from_millis(2500);
 /// The roll is called only in this part of an attempt. A healthy one is over before, and a hopeless one must end.
 const ROLL_CALLS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(10);
-/// The time to prepare is longer by a second for each so much of the key table.
-const STATE_TRANSFER_BYTES_PER_S: usize = 8 << 20;
 /// The children's replicas hear of the intent at about the same time as the coordinator, so the first
 /// `Prepare` usually finds no leader yet. It is repeated sooner at first.
 const FIRST_REPEAT: Duration = Duration::from_millis(5);
@@ -37,6 +36,8 @@ struct Attempt {
     repeat_at: Instant,
     prepared: Vec<PartitionId>,
     roll_call: RollCall,
+    /// When either parent's state transfer last made progress.
+    progressed_at: Option<Instant>,
     frozen_participant: Option<(Ending, Piece)>,
     opened: Vec<PartitionId>,
 }
@@ -68,6 +69,12 @@ impl AsCoordinator {
         }
     }
 
+    pub fn on_progress(&mut self, now: Instant, intent: IntentId) {
+        if let Some(attempt) = self.attempt_at(intent).filter(|attempt| attempt.step == Step::Preparing) {
+            attempt.progressed_at = Some(now);
+        }
+    }
+
     pub fn on_frozen(&mut self, intent: IntentId, frozen: (Ending, Piece)) {
         if let Some(attempt) = self.attempt_at(intent) {
             attempt.frozen_participant = Some(frozen);
@@ -87,8 +94,8 @@ impl AsCoordinator {
     }
 
     pub fn on_overdue(&mut self, intent: Intent, turn: &mut Turn<'_>) {
-        let present_at = self.attempt_at(intent.id).and_then(|it| it.roll_call.all_present_at(&intent));
-        if present_at.is_some_and(|at| turn.now - at < PREPARING_TIME) {
+        let alive_at = self.attempt_at(intent.id).and_then(|it| it.alive_at());
+        if alive_at.is_some_and(|at| turn.now - at < PREPARING_TIME) {
             marks::reached("coordinator waited for slow participants");
         } else {
             self.on_demand(intent, turn);
@@ -139,6 +146,7 @@ impl Attempt {
             repeat_at: turn.now,
             prepared: Vec::new(),
             roll_call: RollCall::default(),
+            progressed_at: None,
             frozen_participant: None,
             opened: Vec::new(),
         };
@@ -161,15 +169,20 @@ impl Attempt {
         if turn.now >= self.repeat_at {
             self.repeat_at = turn.now + self.send_signals(decision, state_transfer, turn);
         }
-        let waiting_since = self.roll_call.all_present_at(&self.intent).unwrap_or(self.began);
+        let waiting_since = self.alive_at().unwrap_or(self.began);
         match step {
             Step::Sealing => Some(Command::Seal(self.intent.clone(), self.frozen_participant.clone())),
-            Step::Preparing | Step::Freezing if turn.now - waiting_since >= time_to_prepare(turn) => {
+            Step::Preparing | Step::Freezing if turn.now - waiting_since >= PREPARING_TIME => {
                 marks::reached("coordinator gave up on an intent");
                 Some(Command::Abort(self.intent.id))
             }
             _ => None,
         }
+    }
+
+    /// The last sign that waiting may be worth it.
+    fn alive_at(&self) -> Option<Instant> {
+        self.roll_call.all_present_at(&self.intent).max(self.progressed_at)
     }
 
     fn step_for(&self, decision: Option<&Decision>, has_transferred_state: bool) -> Step {
@@ -256,9 +269,4 @@ impl Attempt {
     fn log(&self, step: &str) {
         tracing::info!(intent = %self.intent.id, partition = %self.intent.coordinator, step = %step, "reshard");
     }
-}
-
-fn time_to_prepare(turn: &Turn<'_>) -> Duration {
-    PREPARING_TIME
-        + Duration::from_secs((turn.state.keys.encoded().len() / STATE_TRANSFER_BYTES_PER_S) as u64)
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_consensus::Group;
-use tidelog_protocol::{Instant, Intent, PartitionId, codec};
+use tidelog_protocol::{Decision, Instant, Intent, PartitionId, codec};
 
 use self::child::AsChild;
 use self::coordinator::AsCoordinator;
@@ -77,10 +77,19 @@ impl Resharding {
                     self.state_transfer.as_mut().filter(|state_transfer| state_transfer.is_from(source))
                 {
                     state_transfer.on_inherited(turn.now, child, reached, leader);
+                    if state_transfer.has_progressed(turn) {
+                        match state_transfer.intent() {
+                            intent if intent.coordinator == turn.spec.id => {
+                                self.coordinator.on_progress(turn.now, intent.id)
+                            }
+                            intent => turn.signal(intent, intent.coordinator, Signal::Progress(intent.id)),
+                        }
+                    }
                 }
             }
             Signal::Open(intent, start, last_pieces) => self.child.on_open(intent, start, last_pieces),
             Signal::Prepared(intent, from) => self.coordinator.on_prepared(intent, from),
+            Signal::Progress(intent) => self.coordinator.on_progress(turn.now, intent),
             Signal::Frozen(intent, ending, piece) => self.coordinator.on_frozen(intent, (ending, piece)),
             Signal::Opened(intent, child) => {
                 self.coordinator.on_opened(intent, child);
@@ -130,8 +139,11 @@ impl Resharding {
         self.state_transfer.iter_mut().for_each(|state_transfer| state_transfer.advance(turn));
     }
 
-    pub fn is_transferring_state(&self) -> bool {
-        self.state_transfer.is_some()
+    /// An aborted intent stays in the map for as long as the metadata group is away, and needs no more of it.
+    pub fn is_transferring_state(&self, state: &State) -> bool {
+        self.state_transfer
+            .as_ref()
+            .is_some_and(|it| state.decision(it.intent().id) != Some(Decision::Aborted))
     }
 
     /// Whether a command is in flight. It may be a seal, so nothing may be appended behind it.

@@ -33,6 +33,8 @@ pub(super) struct StateTransfer {
     heirs: Vec<Heir>,
     /// Asked for as it began, and answered while the children elect their leaders.
     round: Round,
+    /// The least that the slowest child has ever lacked.
+    least_left_bytes: usize,
 }
 
 struct Heir {
@@ -78,6 +80,7 @@ impl StateTransfer {
             earlier_changes: turn.state.keys.changes().len(),
             heirs: intent.children.iter().map(heir).collect(),
             round: turn.group.confirm_leadership(),
+            least_left_bytes: turn.state.keys.encoded().len(),
         }
     }
 
@@ -122,13 +125,24 @@ impl StateTransfer {
         }
     }
 
+    /// Whether it is closer to its end than at any earlier call. One that writes outrun is not, and so is given up.
+    pub fn has_progressed(&mut self, turn: &Turn<'_>) -> bool {
+        let left_bytes = self.heirs.iter().map(|heir| self.left_bytes(heir, turn)).max().unwrap_or(0);
+        let has_progressed = left_bytes < self.least_left_bytes;
+        self.least_left_bytes = self.least_left_bytes.min(left_bytes);
+        has_progressed
+    }
+
     /// Whether writes may be stopped now. That must leave only a small last piece for every child.
     ///
     /// The followers must also have answered since the reshard began. Behind a one-way cut they would commit the
     /// stop under another leader, who cannot reach the other partitions.
     pub fn is_nearly_done(&self, turn: &Turn<'_>) -> bool {
         let is_followed = turn.group.is_confirmed(self.round);
-        is_followed && self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
+        // The controller refuses such a merge too, but by reports that may be old.
+        let is_too_large = self.intent.participant.is_some()
+            && turn.state.keys.encoded().len() > turn.tuning.max_key_table_bytes;
+        is_followed && !is_too_large && self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
     }
 
     /// All that `child` still lacks, if that is little. Only for a parent that has stopped taking writes.
@@ -144,8 +158,12 @@ impl StateTransfer {
     }
 
     fn has_nearly_all(&self, heir: &Heir, turn: &Turn<'_>) -> bool {
+        self.left_bytes(heir, turn) <= turn.tuning.piece_bytes / LAST_PIECE_SHARE
+    }
+
+    fn left_bytes(&self, heir: &Heir, turn: &Turn<'_>) -> usize {
         let (base, changes) = self.left_for(heir, turn);
-        base.len() + changes.len() * ROW_BYTES <= turn.tuning.piece_bytes / LAST_PIECE_SHARE
+        base.len() + changes.len() * ROW_BYTES
     }
 
     /// The places of the base that `heir` lacks, and the changes.

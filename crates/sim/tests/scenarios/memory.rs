@@ -2,7 +2,8 @@
 
 use tidelog_client::Reason;
 use tidelog_client::machine::PoolOptions;
-use tidelog_protocol::PartitionId;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Refusal, Request, Reshard};
+use tidelog_protocol::{Autoscale, PartitionId};
 
 use crate::script::*;
 
@@ -45,6 +46,81 @@ fn a_follower_has_no_memory_for_more_keys() {
         for reading in [numbered(1, 1), numbered(1, 2), numbered(2, 1)] {
             s.save(reading);
         }
+    });
+}
+
+/// It holds about a thousand keys.
+fn with_small_key_tables(partitions: u32) -> Scenario {
+    Scenario::of(3, partitions).with_nodes(|node| node.tuning.max_key_table_bytes = 32 << 10)
+}
+
+#[test]
+fn a_full_key_table_takes_new_keys_once_it_is_split_and_cannot_be_merged_again() {
+    with_small_key_tables(1).play(|s| {
+        let newcomer = fill_with_keys(s);
+        s.save(numbered(1, 1));
+        let split = s.split(P1);
+        s.succeeds(&split);
+        (newcomer..newcomer + 200).for_each(|van| _ = s.save(numbered(van, 0)));
+        s.wait(secs(2));
+        let merge = AdminChange::Reshard(STREAM.into(), Reshard::Merge(PartitionId(2), PartitionId(3)));
+        let answer = s.ask(Request::Admin(AdminRequest::Change(Nonce(1), merge, None)));
+        let is_refused = matches!(answer, Ok(Err(Refusal::Invalid(why))) if why.contains("more keys"));
+        s.expect(Promise::Overload, is_refused, "two key tables are merged beyond the limit");
+    });
+}
+
+#[test]
+fn a_stream_that_autoscales_splits_before_a_key_table_is_full() {
+    let autoscale =
+        Autoscale { min: 1, max: 64, records_per_s: Some(1e6), bytes_per_s: None, merge_delay: secs(4) };
+    with_small_key_tables(1).with_stream(|stream| stream.autoscale = Some(autoscale)).play(|s| {
+        for first in (0..3000).step_by(100) {
+            let writes: Vec<_> = (first..first + 100).map(|van| s.send(numbered(van, 0))).collect();
+            writes.into_iter().for_each(|write| _ = s.saved(write));
+            s.wait(secs(1));
+        }
+    });
+}
+
+#[test]
+fn a_key_table_takes_half_a_minute_to_hand_on() {
+    for is_merge in [false, true] {
+        Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 64).play(|s| {
+            // Only the right parent has keys, so the coordinator of a merge has nothing to send.
+            let range = s.range_of(P2);
+            let vans = (0..).filter(|van| range.contains(Van(*van).hash())).take(2000);
+            let writes: Vec<_> = vans.map(|van| s.send(numbered(van, 0))).collect();
+            writes.into_iter().for_each(|write| _ = s.saved(write));
+            s.slow_all_disks(ms(50));
+            let reshard = if is_merge { s.merge(P1, P2) } else { s.roll(P2) };
+            s.wait(secs(30));
+            s.slow_all_disks(ms(1));
+            s.expect(Promise::Recovery, s.map().intent_of(P2).is_some(), "the reshard was given up");
+            s.succeeds(&reshard);
+        });
+    }
+}
+
+#[test]
+fn an_aborted_reshard_stays_in_the_map_while_writes_go_on() {
+    Scenario::of(3, 1).play(|s| {
+        let leader = s.leader(P1);
+        s.assume_apart(P1, METADATA);
+        s.hold(raft(P2));
+        s.hold(outcomes());
+        s.roll(P1);
+        s.wait(secs(15));
+        let writes: Vec<_> = (0..2000).map(|key_seq| s.send(numbered(1, key_seq))).collect();
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+        s.wait(secs(2));
+        s.expect(Promise::Scenario, s.map().intent_of(P1).is_some(), "the abort was published");
+        let held_bytes = s.node(leader).expect("it is running").metrics().key_table_bytes;
+        s.expect(
+            Promise::Overload,
+            held_bytes < 4000,
+            "the leader notes every change for children that never open",
+        );
     });
 }
 

@@ -20,7 +20,9 @@ pub struct Region {
 
 impl Region {
     pub fn of(at: u64, bytes: &[u8]) -> Self {
-        Self { at, bytes: bytes.len() as u32, checksum: XxHash3_64::oneshot(bytes) }
+        // Cut short, the size would have an intact snapshot taken for a damaged one.
+        let size = bytes.len().try_into().expect("a chunk or a snapshot is under 4 GiB");
+        Self { at, bytes: size, checksum: XxHash3_64::oneshot(bytes) }
     }
 
     pub fn holds(&self, bytes: &[u8]) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! To reach the wanted count, the busiest split and the quietest neighbours merge. Whatever the count,
 //! one that is surely [`HOT`] splits, and neighbours that together are surely [`COLD`] merge. No merge
-//! goes above [`FULLEST_MERGE`], which is well short of hot, so neither undoes the other.
+//! goes above [`FULLEST_MERGE`], which is well short of hot, so neither undoes the other. The same goes for
+//! the size of their key tables.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use crate::controller::survey::{Survey, Wish};
 const HOT: f64 = 1.8;
 const FULLEST_MERGE: f64 = 1.45;
 pub(super) const COLD: f64 = 0.5;
+/// A partition whose key table is this full splits, whatever its load. No merge fills one more than half as far.
+const CROWDED_KEYS: f32 = 0.25;
 
 pub(super) struct Choice<'a> {
     survey: &'a Survey<'a>,
@@ -86,7 +89,7 @@ impl<'a> Choice<'a> {
 
     /// Splits, busiest first. Returns how many hot partitions found no room below the maximum.
     fn split(&mut self, wanted: usize, stream_load: f64) -> usize {
-        let is_due = |part: &Part| self.count < wanted || part.is_hot();
+        let is_due = |part: &Part| self.count < wanted || part.is_hot() || part.has_crowded_keys();
         let mut order: Vec<_> = (0..self.parts.len()).filter(|n| is_due(&self.parts[*n])).collect();
         order.sort_by(|a, b| {
             let (a, b) = (&self.parts[*a], &self.parts[*b]);
@@ -102,6 +105,8 @@ impl<'a> Choice<'a> {
                     median(),
                     format!("the stream has {} partitions, and its minimum is {}", self.count, self.min),
                 )
+            } else if part.has_crowded_keys() {
+                (None, format!("its key table is {:.0}% full", 100.0 * report.key_table_fullness))
             } else if (part.is_hot() || self.count < wanted && part.load > 1.0)
                 && let Some(at) = median()
             {
@@ -128,7 +133,12 @@ impl<'a> Choice<'a> {
         order.sort_by(|a, b| sum(&self.parts, *a).total_cmp(&sum(&self.parts, *b)));
         for n in order {
             let (left, right, load) = (&self.parts[n], &self.parts[n + 1], sum(&self.parts, n));
-            if self.count <= self.min || left.report.is_none() || right.report.is_none() {
+            let keys = self.survey.loads.key_table_fullness(&[left.partition.id, right.partition.id]);
+            if self.count <= self.min
+                || left.report.is_none()
+                || right.report.is_none()
+                || keys > CROWDED_KEYS / 2.0
+            {
                 continue;
             }
             let has_stayed_cold = |part: &Part| {
@@ -181,6 +191,10 @@ impl<'a> Part<'a> {
             load,
             doubt,
         }
+    }
+
+    fn has_crowded_keys(&self) -> bool {
+        self.report.is_some_and(|report| report.key_table_fullness >= CROWDED_KEYS)
     }
 
     fn is_hot(&self) -> bool {

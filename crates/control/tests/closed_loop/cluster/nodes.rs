@@ -169,6 +169,7 @@ impl Cluster {
             interval,
             sample,
             producers: 0,
+            key_table_fullness: 0.0,
             crowds_a_node: false,
         })
     }
