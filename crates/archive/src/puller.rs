@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use tidelog_protocol::timing::{RECENT, RETRY};
 use tidelog_protocol::{Ending, Instant, NodeId, Pace, Partition, PartitionId, Random, marks};
 use tidelog_storage::{Part, Progress, Repair, Store};
 
@@ -16,8 +17,6 @@ const MAX_TRANSFERS: usize = 4;
 const LEAST_BYTES_A_FILE: u64 = 128 << 10;
 /// Checking our own bytes takes no network and no writing.
 const CHECKING_DISCOUNT: u64 = 8;
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const LAST_RETRY: Duration = Duration::from_secs(3);
 /// A holder that has not answered is asked last for this long, so that a dead one does not delay each file.
 const QUARANTINED_FOR: Duration = Duration::from_secs(10);
 
@@ -223,7 +222,7 @@ impl Puller {
         self.transfers.remove(&id);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
         marks::reached("archive: repair put off");
-        let wait = LAST_RETRY.min(FIRST_RETRY * (1 << wish.failures.min(16)));
+        let wait = RECENT.min(RETRY * (1 << wish.failures.min(16)));
         wish.failures = wish.failures.saturating_add(1);
         self.queue.insert((now + wait.mul_f64(self.random.random_range(0.5..1.0)), id));
         // Its holders may have changed.

@@ -1,16 +1,14 @@
 //! One file's repair: stepping it on, and finding a holder for each part that it needs.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
+use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::{Instant, NodeId, marks};
 use tidelog_storage::{Part, Repair, Store};
 
 use crate::message::{Message, Outbox};
 
-/// How long a holder has to answer. It doubles while none does, in case the link is only slow.
-const PATIENCE: Duration = Duration::from_millis(500);
 /// Each holder is tried this often for one part. Repairing with two damaged holders can take two goes.
 const ROUNDS: usize = 3;
 
@@ -62,7 +60,8 @@ impl Transfer {
             return 0;
         };
         out.push((*source, Message::Ask(repair.partition(), part)));
-        self.deadline = Some(now + PATIENCE * (1 << (self.misses / self.sources.len())));
+        // The time doubles while no holder answers, in case the link is only slow.
+        self.deadline = Some(now + BACKOFF * (1 << (self.misses / self.sources.len())));
         self.repair = Some(repair);
         if let Part::Bytes { bytes, .. } = part { bytes.into() } else { 0 }
     }

@@ -11,15 +11,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 use tidelog_storage::Lost;
 
 use crate::Membership;
 use crate::message::Body;
 
-/// How long an unsuspected replica waits for every member before a majority will do. It is also the
-/// time that peers have to come forward with a sign of rollback.
-const PATIENCE: Duration = Duration::from_millis(1000);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A member that has not asked again by then has caught up, or has gone.
 pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
@@ -99,7 +97,8 @@ impl Inquiry {
             return Vec::new();
         }
         self.next_ask = now + ASK_EVERY;
-        self.patient_until = self.patient_until.min(now + PATIENCE);
+        // After that a majority will do. It is also the time that peers have to come forward with a sign of rollback.
+        self.patient_until = self.patient_until.min(now + REQUEST_TIMEOUT);
         self.members().filter(|member| *member != self.me).collect()
     }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{
     Call, GroupChange, GroupKey, GroupRequest, GroupResponse, LEASE, MAX_NAME_BYTES, Refusal, Shards, Tenure,
 };
@@ -19,12 +20,8 @@ use crate::shard::{Command, CoordinatorShard, Effect, Step};
 const EXPIRE_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(1));
 /// However many members there are, the log gets at most one entry in this time.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(20);
-const HELD_UP_AFTER: Duration = Duration::from_millis(250);
-const BETWEEN_CHECKS: Duration = Duration::from_millis(250);
 /// When there are no members, only deleted streams are looked for.
 const BETWEEN_IDLE_CHECKS: Duration = Duration::from_secs(5);
-/// A check that is this late shows that it was the coordinator that was away, and not the members.
-const LONG_ABSENCE: Duration = Duration::from_secs(1);
 
 /// What the coordinator needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -75,7 +72,7 @@ impl Coordinator {
         }
         if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = &request {
             if self.last_heard.is_empty() {
-                self.check_at = self.check_at.min(now + BETWEEN_CHECKS);
+                self.check_at = self.check_at.min(now + ACK_TIMEOUT);
             }
             self.last_heard.entry(key.clone()).or_default().insert(heartbeat.member, now);
         }
@@ -90,7 +87,7 @@ impl Coordinator {
 
     /// Whether commands are taking so long that a new request's caller should be told to wait.
     pub fn is_held_up(&self, now: Instant) -> bool {
-        self.proposed.is_some() && now - self.earlier_propose_from >= HELD_UP_AFTER
+        self.proposed.is_some() && now - self.earlier_propose_from >= ACK_TIMEOUT
     }
 
     /// The command that it proposed has just been applied to `shard`.
@@ -132,8 +129,7 @@ impl Coordinator {
                     .filter(|id| is_deleted(*id))
                     .for_each(|id| self.waiting.push(None, Step::Forget(id)));
             }
-            self.check_at =
-                now + if self.last_heard.is_empty() { BETWEEN_IDLE_CHECKS } else { BETWEEN_CHECKS };
+            self.check_at = now + if self.last_heard.is_empty() { BETWEEN_IDLE_CHECKS } else { ACK_TIMEOUT };
         }
         if self.proposed.is_some() || self.waiting.is_empty() {
             return self.check_at;
@@ -172,7 +168,8 @@ impl Coordinator {
     }
 
     fn expire_quiet_members(&mut self, now: Instant) {
-        if now - self.check_at >= LONG_ABSENCE {
+        // A check that is this late shows that it was the coordinator that was away, and not the members.
+        if now - self.check_at >= REQUEST_TIMEOUT {
             marks::reached("coordinator forgave the silence of its own absence");
             self.last_heard.values_mut().flat_map(FastMap::values_mut).for_each(|heard| *heard = now);
         }

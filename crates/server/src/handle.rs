@@ -1,15 +1,11 @@
 //! What other threads may ask of the node's loop.
 
-use std::time::Duration;
-
 use tidelog_node::Node;
+use tidelog_protocol::timing::RECENT;
 use tokio::sync::oneshot;
 
 use crate::mailbox::Mailbox;
 use crate::node_loop::{Command, NodeLoop};
-
-/// A loop that takes longer than this to answer is still opening its folder, or is stuck.
-const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Lets HTTP routes look at the running node.
 #[derive(Clone, Debug)]
@@ -28,6 +24,7 @@ impl NodeHandle {
     ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
         self.0.post(Command::Look(Box::new(move |node_loop| drop(reply.send(look(node_loop))))));
-        tokio::time::timeout(PATIENCE, answer).await.ok()?.ok()
+        // A loop that takes longer is still opening its folder, or is stuck.
+        tokio::time::timeout(RECENT, answer).await.ok()?.ok()
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::SeedableRng;
 use tidelog_node::Node;
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Address, Instant, KeyedHasher, Random};
 use tidelog_storage::{OpenError, RealDisk};
@@ -20,8 +21,6 @@ use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
 use crate::node_loop::{Command, NodeLoop};
 use crate::{NodeHandle, Options, Routes, Security, http, process};
 
-/// A process that has just been killed takes a moment to let go of its folder and its ports.
-const PREDECESSOR_TIME: Duration = Duration::from_secs(1);
 /// What connections must leave for the store's files.
 const FILE_DESCRIPTORS: usize = 600;
 /// What clients must leave for other nodes.
@@ -111,13 +110,14 @@ fn claim_port(address: &Address, flag: &str, security: &Security) -> Result<TcpL
     )
 }
 
-/// Tries again for as long as the error could be a dying predecessor's doing.
+/// Tries again for as long as the error could be a dying predecessor's doing. A process that has just been killed
+/// takes a moment to let go of its folder and its ports.
 fn patiently<T, E>(mut claim: impl FnMut() -> Result<T, E>, is_taken: impl Fn(&E) -> bool) -> Result<T, E> {
     let began = std::time::Instant::now();
     loop {
         match claim() {
-            Err(error) if is_taken(&error) && began.elapsed() < PREDECESSOR_TIME => {
-                std::thread::sleep(PREDECESSOR_TIME / 50);
+            Err(error) if is_taken(&error) && began.elapsed() < REQUEST_TIMEOUT => {
+                std::thread::sleep(REQUEST_TIMEOUT / 50);
             }
             outcome => return outcome,
         }

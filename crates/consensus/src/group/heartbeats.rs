@@ -3,19 +3,15 @@
 use std::time::Duration;
 
 use raft::{Progress, ProgressState, SnapshotStatus};
+use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::{Instant, NodeId, marks};
 
 use super::Group;
 use crate::Peers;
 
-/// How long a follower that lacks something may stand still before it is sent a heartbeat.
-const HEARTBEAT_TICK: Duration = Duration::from_millis(50);
-/// The heartbeats then thin out, to one in this many ticks. Each draws entries, which a follower that has no
-/// room only drops.
+/// A follower that stands still gets fewer and fewer heartbeats, down to one in this many ticks. Each draws
+/// entries, which a follower that has no room only drops.
 const SPARSEST_TICKS: u32 = 8;
-/// How long one may wait that lacks only news of a commit. In a quiet group the next entry usually brings
-/// that.
-const NEWS_WITHIN: Duration = Duration::from_millis(500);
 /// How many ticks a snapshot may go unanswered.
 const SNAPSHOT_TICKS: u32 = 40;
 
@@ -64,9 +60,9 @@ impl Group {
     /// How soon to tick, if any follower owes an answer.
     fn patience_with_followers(&self, peers: &dyn Peers) -> Option<Duration> {
         let last = self.raw.raft.raft_log.last_index();
-        let lags =
-            self.wanting(peers).map(|(_, it)| if it.matched < last { HEARTBEAT_TICK } else { NEWS_WITHIN });
-        lags.chain((self.raw.raft.pending_read_count() > 0).then_some(HEARTBEAT_TICK)).min()
+        // In a quiet group the next entry usually brings news of a commit, so that can wait.
+        let lags = self.wanting(peers).map(|(_, it)| if it.matched < last { RETRY } else { BACKOFF });
+        lags.chain((self.raw.raft.pending_read_count() > 0).then_some(RETRY)).min()
     }
 
     /// The reachable followers that lack an entry, or the news that one is committed.

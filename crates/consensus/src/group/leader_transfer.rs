@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use raft::ProgressState;
+use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::{Instant, NodeId, marks};
 
 use super::Group;
 use crate::{Peers, Surroundings};
 
-/// How long writes wait for a successor to take over, apart from its syncs.
-const LEADER_TRANSFER_TIME: Duration = Duration::from_millis(500);
 /// A successor syncs the last entry and then its own vote. Each may queue behind another.
 const SYNCS_A_LEADER_TRANSFER: u32 = 4;
 /// The longest that writes wait for those.
@@ -67,8 +66,7 @@ impl Group {
     /// But a successor is not waited for if only its own disk is slow.
     fn leader_transfer_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
         let sync_time = peers.sync_time(self.me).min(peers.sync_time(successor));
-        LEADER_TRANSFER_TIME
-            + LEADER_TRANSFER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_LEADER_TRANSFER))
+        BACKOFF + LEADER_TRANSFER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_LEADER_TRANSFER))
     }
 
     /// Whether it leads, and some other voter could.
@@ -85,8 +83,7 @@ impl Group {
             self.raw.raft.abort_leader_transfer();
             // If the group has gone on without this replica, only the answer to a heartbeat will say so.
             self.raw.ping();
-            self.tenure().leader_transfer =
-                LeaderTransfer { until: None, not_before: now + LEADER_TRANSFER_TIME * 2 };
+            self.tenure().leader_transfer = LeaderTransfer { until: None, not_before: now + BACKOFF * 2 };
         }
         if around.reluctant {
             self.transfer_leadership(None, around);

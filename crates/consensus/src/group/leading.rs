@@ -1,9 +1,8 @@
 //! What only a leader does: proposing, and keeping what its other duties need for the term.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
+use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::{Instant, codec};
 
 use super::Group;
@@ -12,9 +11,6 @@ use super::heartbeats::Heartbeats;
 use super::leader_transfer::LeaderTransfer;
 use crate::Surroundings;
 use crate::log::Command;
-
-/// How often, at most, a leader whose disk has stalled asks whether it has been deposed.
-const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// What a leader keeps for one term.
 #[derive(Default)]
@@ -91,7 +87,7 @@ impl Group {
     /// Followers depose a stalled leader. It has nothing more to send them, and may not hear its successor.
     fn check_if_deposed(&mut self, now: Instant) {
         if self.has_stalled_disk(now) && now >= self.tenure().no_check_before {
-            self.tenure().no_check_before = now + CHECK_EVERY;
+            self.tenure().no_check_before = now + BACKOFF;
             self.raw.ping();
         }
     }

@@ -1,9 +1,8 @@
 //! Moving a group on: entries to disk, messages to peers, and commits to the owner.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use raft::eraftpb;
+use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
 use tidelog_storage::{Entry, HardState};
 
@@ -14,11 +13,6 @@ use crate::{Peers, Surroundings};
 
 /// How much is replayed in one turn, so that a starting node keeps answering its peers.
 const REPLAY_BYTES: u64 = 1 << 20;
-/// How long replay waits for a damaged entry to be repaired before it looks again.
-const REPAIRING_TIME: Duration = Duration::from_millis(200);
-
-/// A disk that has held a promise up for this long is taken to have stalled.
-const STALL_TIME: Duration = Duration::from_millis(1000);
 
 /// What the owner of a group applies, in order.
 pub enum Committed<'a> {
@@ -123,7 +117,7 @@ impl Group {
     }
 
     pub(super) fn has_stalled_disk(&self, now: Instant) -> bool {
-        self.unsynced.front().is_some_and(|oldest| now - oldest.since >= STALL_TIME)
+        self.unsynced.front().is_some_and(|oldest| now - oldest.since >= REQUEST_TIMEOUT)
     }
 
     /// Whether the next [`advance`](Self::advance) will replay some of the log, which is slow.
@@ -161,7 +155,7 @@ impl Group {
         let committed = self.raw.raft.raft_log.applied;
         let Ok(entries) = self.log.entries(self.applied.index + 1, committed + 1, REPLAY_BYTES) else {
             marks::reached("replay met a damaged entry");
-            self.replay_at = now + REPAIRING_TIME;
+            self.replay_at = now + ACK_TIMEOUT;
             return;
         };
         entries.iter().for_each(|entry| self.apply(entry, apply));

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Call, Nonce, Refusal, Response};
 use tidelog_protocol::{Instant, Now};
 
@@ -17,8 +18,6 @@ use crate::{Change, Map};
 
 /// The longest that a question is held.
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
-/// How often held requests are looked at.
-const RECHECK: Duration = Duration::from_millis(20);
 const MAX_HELD: usize = 4096;
 const MAX_WAITING: usize = 16_384;
 /// A client that asks again has given up on its earlier calls, but duplicates may arrive in any order.
@@ -78,7 +77,7 @@ impl Controller {
     /// Serves the held requests that can be, and says when to look again.
     pub(super) fn serve_held(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) -> Instant {
         if now.instant >= self.requests.recheck_at {
-            self.requests.recheck_at = now.instant + RECHECK.max(map.report_interval() / 25);
+            self.requests.recheck_at = now.instant + POLL.max(map.report_interval() / 25);
             for held in std::mem::take(&mut self.requests.held) {
                 self.serve(now, map, held, orders);
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, codec};
 
 use crate::appender::Appender;
@@ -60,7 +61,7 @@ impl Replica {
             lead: None,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
-            hold_time: serving::HOLD_TIME,
+            hold_time: REQUEST_TIMEOUT,
             propose_at: Instant::NEVER,
             published: None,
         }

@@ -1,8 +1,7 @@
 //! Requests: waiting through an election or a reshard, and then going into the log, on to the leader, or back.
 
-use std::time::Duration;
-
 use tidelog_consensus::Surroundings;
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{Ack, End, NodeFrame, Response};
 use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
@@ -10,8 +9,6 @@ use tidelog_storage::SLOW_SYNC;
 use super::{Lead, Replica};
 use crate::{Effect, Outlook, PartitionRequest, Phase, Question, Task};
 
-/// How long a request waits for an election or a reshard before it is turned away.
-pub(super) const HOLD_TIME: Duration = Duration::from_millis(1000);
 /// A large entry takes two syncs, and each may queue behind another. A queue that stands still for no longer
 /// than that shows a slow disk, and no overload.
 const SYNCS_A_COMMIT: u32 = 4;
@@ -106,9 +103,9 @@ impl Replica {
                 self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
             }
         }
-        self.hold_time = HOLD_TIME;
+        self.hold_time = REQUEST_TIMEOUT;
         if self.takes_writes() {
-            self.hold_time = HOLD_TIME.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
+            self.hold_time = REQUEST_TIMEOUT.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
         }
         while let Some((_, request)) = self.waiting.pop_front_if(|(since, _)| *since + self.hold_time <= now)
         {

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tidelog_protocol::timing::{ACK_TIMEOUT, RETRY};
 use tidelog_protocol::{Decision, Ending, Instant, Intent, IntentId, NodeId, PartitionId, marks};
 
 use super::roll_call::RollCall;
-use super::{REPEAT_EVERY, Signal, StateTransfer, Turn};
+use super::{Signal, StateTransfer, Turn};
 use crate::Effect;
 use crate::piece::Piece;
 use crate::state::Command;
@@ -19,8 +20,6 @@ const ROLL_CALLS: Range<Duration> = Duration::from_millis(500)..Duration::from_s
 /// The children's replicas hear of the intent at about the same time as the coordinator, so the first
 /// `Prepare` usually finds no leader yet. It is repeated sooner at first.
 const FIRST_REPEAT: Duration = Duration::from_millis(5);
-/// The controller may be gone for long, and nothing waits for it but the next reshard.
-const REPORT_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct AsCoordinator {
@@ -211,7 +210,7 @@ impl Attempt {
                 for other in self.others().filter(|other| calls_roll || !self.prepared.contains(other)) {
                     turn.signal(intent, other, Signal::Prepare { intent: intent.clone(), calls_roll });
                 }
-                return (turn.now - self.began).clamp(FIRST_REPEAT, REPEAT_EVERY);
+                return (turn.now - self.began).clamp(FIRST_REPEAT, RETRY);
             }
             (Step::Freezing, _) => {
                 intent
@@ -228,12 +227,13 @@ impl Attempt {
                 }
                 if self.step == Step::Reporting {
                     turn.effects.push(Effect::Outcome(intent.id, decision));
-                    return REPORT_EVERY;
+                    // The controller may be gone for long, and nothing waits for it but the next reshard.
+                    return ACK_TIMEOUT;
                 }
             }
             (_, None) => {}
         }
-        REPEAT_EVERY
+        RETRY
     }
 
     fn open_children(&self, endings: &[Ending], state_transfer: &StateTransfer, turn: &mut Turn<'_>) {

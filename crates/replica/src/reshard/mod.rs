@@ -13,8 +13,6 @@ mod participant;
 mod roll_call;
 mod state_transfer;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tidelog_consensus::Group;
 use tidelog_protocol::{Decision, Instant, Intent, PartitionId, codec};
@@ -26,9 +24,6 @@ use self::participant::AsParticipant;
 use self::state_transfer::StateTransfer;
 use crate::state::{Command, State};
 use crate::{Effect, Outlook, Phase, Signal, Spec, Tuning};
-
-/// How often a signal is repeated until it has had its effect.
-const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
 /// What the roles work with.
 pub(crate) struct Turn<'a> {

@@ -1,14 +1,10 @@
 //! The right parent of a merge freezes when asked, and stays frozen until it learns the decision.
 
-use std::time::Duration;
-
+use tidelog_protocol::timing::{DOWN_AFTER, RETRY};
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, marks};
 
-use super::{REPEAT_EVERY, Signal, StateTransfer, Turn};
+use super::{Signal, StateTransfer, Turn};
 use crate::state::{Command, Phase};
-
-/// How long it stays frozen before it presses the coordinator.
-const PATIENCE: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct AsParticipant {
@@ -84,10 +80,10 @@ impl AsParticipant {
 
     fn press_for_decision(&mut self, intent: &Intent, turn: &mut Turn<'_>) {
         self.press.take_if(|(id, _)| *id != intent.id);
-        let (_, at) = self.press.get_or_insert((intent.id, turn.now + PATIENCE));
+        let (_, at) = self.press.get_or_insert((intent.id, turn.now + DOWN_AFTER));
         if turn.now >= *at {
             marks::reached("frozen parent pressed for a decision");
-            *at = turn.now + REPEAT_EVERY;
+            *at = turn.now + RETRY;
             turn.signal(intent, intent.coordinator, Signal::Decide(intent.clone()));
         }
     }

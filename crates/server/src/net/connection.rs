@@ -1,10 +1,10 @@
 //! One connection's socket, buffers and readiness.
 
 use std::io;
-use std::time::Duration;
 
 use tidelog_protocol::inbox::Inbox;
 use tidelog_protocol::net::ConnId;
+use tidelog_protocol::timing::HEARTBEAT;
 use tidelog_protocol::{CredentialId, Instant};
 
 use super::outbox::Outbox;
@@ -13,8 +13,6 @@ use super::writer_threads::WriteJob;
 
 /// A client that leaves this much unread is not listened to until it has caught up.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
-/// How often a client is told that its frame is still being read. It would leave after three times as long.
-const REASSURE_EVERY: Duration = Duration::from_millis(200);
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +114,7 @@ impl Connection {
         if self.inbox.held_bytes() == 0 {
             self.reassure_at = Instant::NEVER;
         } else if has_delivered || is_due || self.reassure_at == Instant::NEVER {
-            self.reassure_at = now + REASSURE_EVERY;
+            self.reassure_at = now + HEARTBEAT;
         }
         is_due && self.party == Party::Client
     }

@@ -8,6 +8,7 @@ use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use tidelog_protocol::Instant;
 use tidelog_protocol::net::ConnId;
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::NodeFrame;
 
 use super::connection::Party;
@@ -16,9 +17,6 @@ use super::table::Table;
 pub(super) const DOOR: Token = Token(0);
 
 const ACCEPTS_PER_TURN: usize = 128;
-/// How long the backlog is left to wait when no connection can be accepted.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What connections may take up.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +77,7 @@ impl Door {
                 return;
             }
             if table.open.len() >= self.limits.connections {
-                self.accept_at = now + ACCEPT_PAUSE;
+                self.accept_at = now + RETRY;
                 return self.hurry_strangers(now, table);
             }
             match self.listener.accept().and_then(|(socket, _)| table.accept(socket, now)) {
@@ -94,7 +92,7 @@ impl Door {
                     if !std::mem::replace(&mut self.is_failing, true) {
                         tracing::warn!(%error, "cannot accept connections just now");
                     }
-                    self.accept_at = now + ACCEPT_PAUSE;
+                    self.accept_at = now + RETRY;
                 }
             }
         }
@@ -104,7 +102,7 @@ impl Door {
         self.expire_strangers(now, table);
         let moved_bytes = table.traffic.received_bytes + table.traffic.sent_bytes;
         let may_have_grown = moved_bytes - self.swept_bytes > self.limits.client_bytes as u64 / 4;
-        if may_have_grown && now - self.swept_at >= SWEEP_INTERVAL {
+        if may_have_grown && now - self.swept_at >= RETRY {
             (self.swept_at, self.swept_bytes) = (now, moved_bytes);
             self.shed_hoarders(table);
         }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame};
-use tidelog_protocol::{Address, FastSet, Instant, Random, codec};
+use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
 
 use self::pipe::{Pipe, PipeId, Segment};
 use self::transit::Transit;
@@ -63,6 +63,8 @@ pub(crate) struct Net {
     pub fingerprint: u64,
     /// What is added to the journey of all that a host sends.
     pub handicaps: BTreeMap<Host, Duration>,
+    /// Where each node is.
+    pub zones: FastMap<Host, usize>,
     /// Something between two nodes has been blocked, held back or long queued, so news may be stale.
     pub has_held_up: bool,
     now: Instant,
@@ -79,12 +81,13 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(weather: Weather, random: Random) -> Self {
-        let (fingerprint, handicaps, has_held_up, now, pipes, ports, cuts, snares, agenda, to_wake) =
+        let (fingerprint, handicaps, zones, has_held_up, now, pipes, ports, cuts, snares, agenda, to_wake) =
             Default::default();
         Self {
             weather,
             fingerprint,
             handicaps,
+            zones,
             has_held_up,
             now,
             random,

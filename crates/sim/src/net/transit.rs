@@ -84,14 +84,24 @@ impl Net {
         self.pipes[id.0].has_hung_up = true;
     }
 
+    fn distance(&self, id: PipeId) -> Duration {
+        let [from, to] = [id, id.reverse()].map(|pipe| self.zones.get(&self.pipes[pipe.0].from));
+        if from.zip(to).is_some_and(|(from, to)| from != to) {
+            self.weather.between_zones
+        } else {
+            Duration::ZERO
+        }
+    }
+
     pub(super) fn send(&mut self, id: PipeId, segment: Segment) {
+        let distance = self.distance(id);
         let pipe = &mut self.pipes[id.0];
         if pipe.has_hung_up {
             return;
         }
         let bytes = if let Segment::Frame(frame) = &segment { frame.len() } else { 0 };
         let handicap = self.handicaps.get(&pipe.from).copied().unwrap_or_default();
-        let unhindered = self.now + handicap + self.weather.delay(&mut self.random);
+        let unhindered = self.now + handicap + distance + self.weather.delay(&mut self.random);
         let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
         pipe.in_flight.push_back((unhindered.max(behind) + self.weather.time_to_send(bytes), segment));
         pipe.unread_bytes += bytes;

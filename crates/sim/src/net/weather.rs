@@ -12,6 +12,8 @@ use crate::dice::{Dice, ms, secs};
 pub struct Weather {
     /// The least time that a frame takes.
     pub latency: Duration,
+    /// What is added to that between nodes in different zones.
+    pub between_zones: Duration,
     /// The most that chance adds to it.
     pub jitter: Duration,
     /// What one connection carries each way.
@@ -32,6 +34,7 @@ impl Weather {
     /// A good network in one data centre.
     pub const FAIR: Self = Self {
         latency: Duration::from_micros(200),
+        between_zones: Duration::ZERO,
         jitter: Duration::from_micros(100),
         bytes_per_ms: 100_000,
         window_bytes: 256 << 10,
@@ -46,6 +49,7 @@ impl Weather {
         let (loss, duplication, reordering) = (share(), share(), share());
         Self {
             latency: random.span(Duration::from_micros(50), ms(10)),
+            between_zones: Duration::ZERO,
             jitter: random.span(Duration::from_micros(10), ms(10)),
             bytes_per_ms: random.magnitude(500, 100_000),
             window_bytes: 1 << random.random_range(10..=18),

@@ -50,10 +50,12 @@ impl World {
     /// Starts a node on a new machine, with the first `seeds` nodes as its seeds.
     pub fn add_node(&mut self, seeds: usize) -> Checked<usize> {
         let node = self.servers.len();
+        let zone = node / self.setup.zone_run % self.setup.zones;
+        self.net.zones.insert(Host::Node(node), zone);
         let config = Config {
             advertise: Host::Node(node).address(),
             seeds: (0..seeds).map(|seed| Host::Node(seed).address()).collect(),
-            zone: format!("zone-{}", node / self.setup.zone_run % self.setup.zones),
+            zone: format!("zone-{zone}"),
             ..self.setup.config.clone()
         };
         self.servers.push(Server::new(config));

@@ -15,6 +15,7 @@ mod coverage;
 mod crashes;
 mod cuts;
 mod damage;
+mod far_zones;
 mod floods;
 mod groups;
 mod large;
