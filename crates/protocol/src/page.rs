@@ -33,17 +33,39 @@ pub struct Page {
 
 impl Page {
     /// The records. It ends after the first error.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Result<SavedRecord<'_>, Malformed>> {
-        let (mut rest, mut offset, mut time) = (&self.bytes[..], self.from, 0u64);
-        std::iter::from_fn(move || {
-            let mut take = |rest: &mut _| {
-                let (offset_step, time_step): (u64, i64) = codec::take(rest)?;
-                offset = offset.checked_add(offset_step).filter(|at| *at < self.next).ok_or(Malformed)?;
-                time = time.wrapping_add_signed(time_step);
-                Ok(SavedRecord { offset, saved_at: Timestamp(time), record: Record::take(rest)?.0 })
-            };
-            (!rest.is_empty()).then(|| take(&mut rest).inspect_err(|_| rest = &[]))
-        })
+        Cursor { rest: &self.bytes, offset: self.from, time: 0, end: self.next }
+    }
+}
+
+struct Cursor<'a> {
+    rest: &'a [u8],
+    offset: Offset,
+    time: u64,
+    end: Offset,
+}
+
+impl<'a> Iterator for Cursor<'a> {
+    type Item = Result<SavedRecord<'a>, Malformed>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut rest = Some(std::mem::take(&mut self.rest)).filter(|rest| !rest.is_empty())?;
+        // Most records are a short step from the last, and were saved with it.
+        let steps = match *rest {
+            [step @ ..0x80, 0, ref after @ ..] => {
+                rest = after;
+                Ok((u64::from(step), 0))
+            }
+            _ => codec::take(&mut rest),
+        };
+        Some(steps.and_then(|(offset_step, time_step)| {
+            let offset = self.offset.checked_add(offset_step).filter(|at| *at < self.end).ok_or(Malformed)?;
+            let (time, record) = (self.time.wrapping_add_signed(time_step), Record::take(&mut rest)?.0);
+            (self.rest, self.offset, self.time) = (rest, offset, time);
+            Ok(SavedRecord { offset, saved_at: Timestamp(time), record })
+        }))
     }
 }
 
@@ -62,9 +84,12 @@ impl PageWriter {
     }
 
     /// Adds one encoded record. Offsets must rise.
+    #[inline]
     pub fn push(&mut self, offset: Offset, saved_at: Timestamp, record: &[u8]) {
-        let steps = (offset - self.last.0, saved_at.0.wrapping_sub(self.last.1.0) as i64);
-        codec::encode_into(&steps, &mut self.bytes);
+        match (offset - self.last.0, saved_at.0.wrapping_sub(self.last.1.0) as i64) {
+            (step @ ..0x80, 0) => self.bytes.extend([step as u8, 0]),
+            steps => codec::encode_into(&steps, &mut self.bytes),
+        }
         self.bytes.extend_from_slice(record);
         self.last = (offset, saved_at);
     }

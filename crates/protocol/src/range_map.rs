@@ -1,5 +1,7 @@
 //! A value for every hash, stored as runs.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{BadHash, HashRange, KeyHash};
@@ -9,11 +11,22 @@ use crate::{BadHash, HashRange, KeyHash};
 ///
 /// Checkpoints, retention floors and producers' routes are all such maps, and all only ever
 /// [`raise`](Self::raise) their values, so news may arrive late, twice or out of order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Runs<T>")]
 pub struct RangeMap<T> {
     /// Each run's first hash, ascending from zero.
     runs: Vec<(KeyHash, T)>,
+}
+
+/// A derived `clone_from` would not reuse the memory.
+impl<T: Clone> Clone for RangeMap<T> {
+    fn clone(&self) -> Self {
+        Self { runs: self.runs.clone() }
+    }
+
+    fn clone_from(&mut self, source: &Self) {
+        self.runs.clone_from(&source.runs);
+    }
 }
 
 impl<T: Clone + PartialEq> RangeMap<T> {
@@ -63,7 +76,18 @@ impl<T: Clone + PartialEq> RangeMap<T> {
         ranges: impl IntoIterator<Item = (HashRange, U)>,
         mut change: impl FnMut(&mut T, &U),
     ) {
-        let mut ranges = ranges.into_iter().peekable();
+        let (mut ranges, mut must_join) = (ranges.into_iter().peekable(), false);
+        // A reader moves the same runs on with every page, and that needs no new memory.
+        while let Some(runs) = ranges.peek().and_then(|(range, _)| self.whole_runs(*range))
+            && let Some((_, with)) = ranges.next()
+        {
+            self.runs[runs.clone()].iter_mut().for_each(|(_, value)| change(value, &with));
+            let around = &self.runs[runs.start.saturating_sub(1)..self.runs.len().min(runs.end + 1)];
+            must_join |= around.windows(2).any(|pair| pair[0].1 == pair[1].1);
+        }
+        if must_join {
+            self.runs.dedup_by(|(_, later), (_, earlier)| later == earlier);
+        }
         let Some((first, _)) = ranges.peek() else { return };
         // The runs on either side are rebuilt too, since they may join those that change.
         let start = self.run_of(first.first()).saturating_sub(1);
@@ -91,6 +115,13 @@ impl<T: Clone + PartialEq> RangeMap<T> {
     /// How many runs there are.
     pub fn run_count(&self) -> usize {
         self.runs.len()
+    }
+
+    /// The runs that make up `range`, unless it cuts one.
+    fn whole_runs(&self, range: HashRange) -> Option<Range<usize>> {
+        let runs = self.run_of(range.first())..self.run_of(range.last()) + 1;
+        let last = self.runs.get(runs.end).map_or(u64::MAX, |(next, _)| next.0 - 1);
+        (self.runs[runs.start].0 == range.first() && last == range.last().0).then_some(runs)
     }
 
     fn run_of(&self, hash: KeyHash) -> usize {

@@ -64,7 +64,7 @@ impl<'a> Record<'a> {
 
     /// Decodes the record at the front of `bytes` and steps past it. Its encoding is returned too,
     /// so that it can be passed on as it is.
-    #[inline]
+    #[inline(always)]
     pub fn take(bytes: &mut &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let start = *bytes;
         let (hash, rest) = start.split_first_chunk().ok_or(Malformed)?;

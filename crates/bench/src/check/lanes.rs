@@ -12,6 +12,7 @@ pub struct Lanes<T> {
 }
 
 impl<T: Copy + Default> Lanes<T> {
+    #[inline]
     pub fn get(&self, lane: Lane) -> T {
         self.pages
             .get(&(lane / PAGE_LANES))

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use audit::{Audit, Written};
 pub use tidelog_check::{Extent, Extents};
-pub use trail::{Findings, Run, Trail};
+pub use trail::{Findings, Genuine, Run, Trail};
 
 /// What must never happen. A record counts once for each group or reader that it went wrong for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ impl Story {
     fn gets(mut self, member: usize, record: Record<'_>) -> Self {
         self.now_ns += 1;
         let saved = SavedRecord { offset: self.now_ns, saved_at: Timestamp(0), record };
-        self.members[member].deliver(&saved, self.now_ns);
+        self.members[member].deliver([saved].into_iter(), self.now_ns, &mut Vec::new());
         self
     }
 

@@ -1,5 +1,7 @@
 //! What one reader has delivered.
 
+use std::hint::black_box;
+
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, RangeMap, SavedRecord};
 use twox_hash::XxHash3_64;
@@ -58,6 +60,14 @@ struct Delivered {
     offset: Offset,
 }
 
+/// A record that has proved to be a reading, and meant for its reader.
+#[derive(Clone, Copy, Debug)]
+pub struct Genuine {
+    pub reading: Reading,
+    pub hash: KeyHash,
+    offset: Offset,
+}
+
 /// A key that has two lanes.
 #[derive(Debug, Default)]
 struct SharedKey {
@@ -79,21 +89,32 @@ impl Trail {
         Self { uncommitted: Some(Vec::new()), ..self }
     }
 
-    /// Notes a delivery, and gives the reading unless it is not one.
+    /// Notes the delivery of `records`, a nanosecond apart from `now_ns` on. Leaves the readings in `genuine`.
+    pub fn deliver<'a>(
+        &mut self,
+        records: impl Iterator<Item = SavedRecord<'a>>,
+        now_ns: u64,
+        genuine: &mut Vec<Genuine>,
+    ) {
+        genuine.clear();
+        records.for_each(|SavedRecord { offset, record, .. }| {
+            match self.stamp.read(record.key, record.value) {
+                None => self.findings.errors.corrupt += 1,
+                Some(_) if !self.range.contains(record.hash) => self.findings.errors.phantom += 1,
+                Some(reading) => genuine.push(Genuine { reading, hash: record.hash, offset }),
+            }
+        });
+        // Nearly every lane is out of the cache. In a loop that does nothing else, the misses overlap.
+        black_box(genuine.iter().fold(0, |sum, it| sum ^ self.runs.get(it.reading.lane).next));
+        genuine.iter().zip(now_ns..).for_each(|(record, now_ns)| self.follow(record, now_ns));
+    }
+
     #[inline]
-    pub fn deliver(&mut self, saved: &SavedRecord<'_>, now_ns: u64) -> Option<Reading> {
-        let Some(reading) = self.stamp.read(saved.record.key, saved.record.value) else {
-            self.findings.errors.corrupt += 1;
-            return None;
-        };
-        if !self.range.contains(saved.record.hash) {
-            self.findings.errors.phantom += 1;
-            return None;
-        }
+    fn follow(&mut self, &Genuine { reading, hash, offset }: &Genuine, now_ns: u64) {
         let run = self.runs.get_mut(reading.lane);
         if (run.first..run.next).contains(&reading.seq) {
             self.findings.errors.duplicated += 1;
-            return Some(reading);
+            return;
         }
         if run.is_empty() || reading.seq != run.next {
             self.findings.errors.reordered += u64::from(reading.seq < run.first);
@@ -103,25 +124,24 @@ impl Trail {
         (run.next, run.ended_ns) = (reading.seq + 1, now_ns);
         if let Some(uncommitted) = &mut self.uncommitted {
             let Reading { lane, seq, .. } = reading;
-            uncommitted.push(Delivered { lane, seq, hash: saved.record.hash, offset: saved.offset });
+            uncommitted.push(Delivered { lane, seq, hash, offset });
         }
         if let Some(after) = reading.after {
-            self.interleave(saved, reading, after);
+            self.interleave(hash, offset, reading, after);
         }
-        Some(reading)
     }
 
     /// A record that was acknowledged before another was sent comes first, whoever sent them.
-    fn interleave(&mut self, saved: &SavedRecord<'_>, reading: Reading, after: u32) {
-        let key = self.shared.entry(saved.record.hash).or_default();
+    fn interleave(&mut self, hash: KeyHash, offset: Offset, reading: Reading, after: u32) {
+        let key = self.shared.entry(hash).or_default();
         let side = usize::from(reading.lane >= self.keys);
-        let late = reading.seq < key.overtaken[side] || saved.offset < key.next_offset;
+        let late = reading.seq < key.overtaken[side] || offset < key.next_offset;
         self.findings.errors.reordered += u64::from(late);
         key.overtaken[1 - side] = key.overtaken[1 - side].max(after);
-        key.next_offset = saved.offset + 1;
+        key.next_offset = offset + 1;
         let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
         let digest = &mut self.findings.order_digest;
-        *digest = digest.wrapping_add(XxHash3_64::oneshot_with_seed(saved.offset, &identity.to_le_bytes()));
+        *digest = digest.wrapping_add(XxHash3_64::oneshot_with_seed(offset, &identity.to_le_bytes()));
     }
 
     /// Ends the runs that have not grown since `idle_since_ns`. That frees the memory of ranges which

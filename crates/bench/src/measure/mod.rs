@@ -6,7 +6,7 @@ mod stalls;
 mod tick;
 mod waits;
 
-pub use near_seal::{Delivery, NearSeal, Seal};
+pub use near_seal::{NearSeal, Seal};
 pub use reshards::{Activity, Kind, Reshards};
 pub use stalls::{Stall, StallLog, Stalls};
 pub use tick::{PhaseCounts, ReaderCounts, TICK, Tick};

@@ -12,10 +12,10 @@ use tidelog_protocol::{HashRange, RangeMap};
 use tokio::task::spawn_local;
 
 use super::Worker;
-use crate::check::{Extent, Trail};
+use crate::check::{Extent, Genuine, Trail};
 use crate::clock::{Micros, SECOND};
 use crate::link::{AuditId, News, Order, Role};
-use crate::measure::{Delivery, NearSeal, Tick};
+use crate::measure::{NearSeal, Tick};
 use crate::workload::{self, Mode};
 
 /// A group's member forgets the keys that it has had nothing of for this long. They have gone to others.
@@ -27,6 +27,8 @@ pub struct Readers {
     near_seal: RefCell<NearSeal>,
     /// Rises with each delivery, even within a page, so that the audit can put them in order.
     last_delivery_ns: Cell<u64>,
+    /// The readings of the last page, kept for their memory.
+    genuine: RefCell<Vec<Genuine>>,
 }
 
 /// One member's place, which outlives its deaths.
@@ -73,6 +75,7 @@ impl Readers {
             slots: slots.collect(),
             near_seal: RefCell::default(),
             last_delivery_ns: Cell::default(),
+            genuine: RefCell::default(),
             worker,
         })
     }
@@ -120,30 +123,31 @@ impl Readers {
     /// Checks and times what a member has just been given.
     fn deliver(&self, slot: &Slot, records: &Records) {
         let (tick, timetable) = (&mut *self.worker.tick.borrow_mut(), self.worker.timetable.borrow());
-        let (mut trail, mut near_seal) = (slot.trail.borrow_mut(), self.near_seal.borrow_mut());
-        let mut now_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get());
-        let (now, started) = (now_ns / 1_000, timetable.after(slot.spec.start_at));
-        let is_timed = !slot.spec.history && slot.slow.is_none();
+        let genuine = &mut *self.genuine.borrow_mut();
+        let now_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get() + 1);
+        self.last_delivery_ns.set(now_ns + records.len() as u64);
         let mut extent = None;
-        for saved in records.iter() {
-            now_ns += 1;
-            let (hash, here) = (saved.record.hash, Extent::of(saved.record.hash, saved.offset));
+        let measured = records.iter().inspect(|saved| {
+            let here = Extent::of(saved.record.hash, saved.offset);
             extent = Some(extent.map_or(here, |extent| here.with(extent)));
-            let Some(intended) = trail.deliver(&saved, now_ns).map(|reading| reading.intended) else {
-                continue;
-            };
-            let counts = &mut tick.readers[slot.audit.readers];
-            if intended < started {
-                (counts.backlog, counts.caught_up) = (counts.backlog + 1, now);
-            }
-            if let Some(phase) = timetable.phase_at(intended).filter(|_| is_timed) {
-                let wait = now.saturating_sub(intended);
+        });
+        slot.trail.borrow_mut().deliver(measured, now_ns, genuine);
+
+        let (now, started) = (now_ns / 1_000, timetable.after(slot.spec.start_at));
+        let counts = &mut tick.readers[slot.audit.readers];
+        if let backlog @ 1.. = genuine.iter().filter(|it| it.reading.intended < started).count() {
+            (counts.backlog, counts.caught_up) = (counts.backlog + backlog as u64, now);
+        }
+        if !slot.spec.history && slot.slow.is_none() {
+            genuine.retain(|it| {
+                let Some(phase) = timetable.phase_at(it.reading.intended) else { return false };
+                let wait = now.saturating_sub(it.reading.intended);
                 counts.delivery.record(wait);
                 tick.phases[phase].delivery.record(wait);
-                near_seal.deliver(Delivery { hash, intended, wait });
-            }
+                true
+            });
+            self.near_seal.borrow_mut().deliver(now, genuine.iter().map(|it| (it.hash, it.reading.intended)));
         }
-        self.last_delivery_ns.set(now_ns);
         extent.into_iter().for_each(|extent| tick.extents.add(records.partition(), extent));
         tick.readers[slot.audit.readers].records += records.len() as u64;
         if !slot.spec.history {

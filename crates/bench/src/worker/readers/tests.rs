@@ -35,7 +35,7 @@ fn verdict_on_a_repeat(is_first_in_doubt: bool, orders: &[Order]) -> (Errors, u6
         SavedRecord { offset: 0, saved_at: Timestamp(0), record: Record::new(KeyHash(7), KEY, &value) };
     let members: Vec<_> = readers.slots.iter().filter(|slot| slot.spec.mode == Mode::Group).take(2).collect();
     for (now_ns, member) in (1..).zip(&members) {
-        member.trail.borrow_mut().deliver(&saved, now_ns);
+        member.trail.borrow_mut().deliver([saved].into_iter(), now_ns, &mut Vec::new());
     }
     members[0].is_in_doubt.set(is_first_in_doubt);
 
