@@ -120,6 +120,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [One slow node](slow-nodes.md)
 - [What an idle node does](calm-links.md)
 - [Getting the map to 1,000 nodes](spreading-the-map.md)
+- [A map of any size: fragments, below both Raft and the map](large-messages.md)
 - [Tails come from leaders](tails-from-followers.md)
 - [2,000 readers set off at once](many-readers-of-history.md)
 - [1,000 starved nodes take each other for dead](false-alarms.md)

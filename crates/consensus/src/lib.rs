@@ -47,6 +47,9 @@ pub trait Peers {
     /// How long the disk of `node`, which may be this one, has lately taken to sync. Zero if that is not known.
     fn sync_time(&self, node: NodeId) -> std::time::Duration;
 
+    /// Whether a snapshot of `log` is still on its way to `to`, or has to wait for others.
+    fn is_sending_snapshot(&self, to: NodeId, log: LogId) -> bool;
+
     /// How long a message last took to get to `node` and back. Zero if that is not known.
     fn round_trip(&self, node: NodeId) -> std::time::Duration;
 

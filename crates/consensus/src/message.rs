@@ -38,6 +38,11 @@ impl Message {
         matches!(self.0, Body::Inquire { demand: NOTHING_WILL_DO, .. })
     }
 
+    /// Whether it carries a snapshot, which may be of any size.
+    pub fn is_snapshot(&self) -> bool {
+        matches!(self.0, Body::Raft(_, Raft::Snapshot(..)))
+    }
+
     /// What it is for.
     pub fn purpose(&self) -> Purpose {
         let Body::Raft(_, message) = &self.0 else { return Purpose::Inquiry };

@@ -28,6 +28,8 @@ pub struct Config {
     pub connections_for_batching: usize,
     /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
     pub hop_cost: usize,
+    /// A map or a snapshot that is larger than this is sent in fragments of this size.
+    pub fragment_bytes: usize,
     /// How its replicas batch and snapshot.
     pub tuning: Tuning,
     /// How it stores.
@@ -51,6 +53,7 @@ impl Config {
             batch_interval: Duration::from_millis(16),
             connections_for_batching: 160,
             hop_cost: 12,
+            fragment_bytes: 128 << 10,
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),
             archive: tidelog_archive::Options::default(),

@@ -14,6 +14,8 @@ use tidelog_protocol::{Address, BootId, Decision, IntentId, LogId, Member, NodeI
 use tidelog_replica::{PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
 
+use crate::transport::Fragment;
+
 /// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
 /// Two nodes that are each partly cut off may have no neighbour in common.
@@ -109,6 +111,8 @@ pub(crate) enum PeerMessage {
     WantMap(u64),
     /// Some of the map.
     Map(MapUpdate),
+    /// Part of a large map or snapshot, or the ack of one.
+    Fragment(Fragment),
     /// About copying or repairing a partition's file.
     Archive(tidelog_archive::Message),
     /// "My tables have outgrown my memory."

@@ -7,14 +7,14 @@ use std::time::Duration;
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Ack, AckStatus, Bootstrap, NodeFrame};
-use tidelog_protocol::{Address, Instant, LogId, Member, NodeId};
+use tidelog_protocol::{Address, Instant, LogId, Member, NodeId, codec};
 use tidelog_storage::{Step, Store};
 
 use crate::admission::Budget;
 use crate::health::{Action, Detector, DiskTimer, Interest, Status};
 use crate::message::{Envelope, Hello, PeerMessage};
 use crate::suspicion;
-use crate::transport::{Event, Transport};
+use crate::transport::{Event, Fragment, Transfers, Transport};
 
 /// How many peers are dialled at a time only to be shown their watermarks.
 const SHOWINGS: usize = 4;
@@ -32,6 +32,7 @@ pub(crate) struct Peers {
     me: NodeId,
     now: Instant,
     transport: Transport,
+    transfers: Transfers,
     detector: Detector,
     disk: DiskTimer,
     budget: Budget,
@@ -66,7 +67,7 @@ impl Peers {
             _ => (Interest::Message, false),
         };
         let is_reachable = self.detector.want(to, interest);
-        if is_reachable {
+        if is_reachable && !self.transfers.send_if_large(self.now, to, &message) {
             self.transport.enqueue(to, &message, self.budget.for_one_peer(carries_records));
         }
         is_reachable
@@ -78,6 +79,9 @@ impl Peers {
     }
 
     pub fn flush(&mut self, store: &Store, map: &Map, net: &mut dyn Network) {
+        for (to, fragment) in self.transfers.take_fragments() {
+            self.post(to, PeerMessage::Fragment(fragment));
+        }
         if std::mem::take(&mut self.spoke_raft) {
             self.transport.watermark = store.watermark();
         }
@@ -119,17 +123,42 @@ impl Peers {
         now: Instant,
         bootstrap: Option<Bootstrap>,
         budget: Budget,
+        fragment_bytes: usize,
         store: &Store,
     ) -> Self {
         let (id, mut transport) = (me.id, Transport::new(me, now, store.watermark()));
         (transport.bootstrap, transport.peer_watermarks) = (bootstrap, suspicion::load_watermarks(store));
         let (disk, to_self, restarted, spoke_raft, had_backlog) = Default::default();
-        let detector = Detector::new(id, now);
-        Self { me: id, now, transport, detector, disk, budget, to_self, restarted, spoke_raft, had_backlog }
+        let (transfers, detector) = (Transfers::new(fragment_bytes), Detector::new(id, now));
+        Self {
+            me: id,
+            now,
+            transport,
+            transfers,
+            detector,
+            disk,
+            budget,
+            to_self,
+            restarted,
+            spoke_raft,
+            had_backlog,
+        }
     }
 
     pub fn transport(&self) -> &Transport {
         &self.transport
+    }
+
+    pub fn transfers(&self) -> &Transfers {
+        &self.transfers
+    }
+
+    /// Gives the message that this fragment completes.
+    pub fn on_fragment(&mut self, from: NodeId, fragment: Fragment) -> Option<PeerMessage> {
+        let encoded = self.transfers.on_fragment(self.now, from, fragment)?;
+        codec::decode(&encoded)
+            .inspect_err(|_| tracing::warn!(peer = %from, "a snapshot arrived unreadable"))
+            .ok()
     }
 
     pub fn join(&mut self, bootstrap: Bootstrap) {
@@ -176,7 +205,10 @@ impl Peers {
             match event {
                 Event::Met(node) => self.check(node),
                 Event::Connected(node) => self.detector.on_connected(node),
-                Event::Restarted(node) => self.restarted.push(node),
+                Event::Restarted(node) => {
+                    self.transfers.on_restarted(node);
+                    self.restarted.push(node);
+                }
                 Event::Disconnected(node) if self.detector.on_disconnected(node) => {
                     self.transport.discard(node);
                     self.transport.wake(node);
@@ -287,6 +319,7 @@ impl Peers {
     /// Checks quiet peers. The watermarks of nodes that have left are dropped, if the `map` is current.
     pub fn maintain(&mut self, map: &Map, is_map_current: bool) {
         self.detector.maintain();
+        self.transfers.maintain(self.now);
         self.show_old_watermarks(map);
         self.transport.peer_watermarks.retain(|node, _| !is_map_current || map.node(*node).is_some());
     }
@@ -330,6 +363,10 @@ impl tidelog_consensus::Peers for Peers {
 
     fn sync_time(&self, node: NodeId) -> Duration {
         if node == self.me { self.disk.last_known(self.now) } else { self.detector.delays(node).1 }
+    }
+
+    fn is_sending_snapshot(&self, to: NodeId, log: LogId) -> bool {
+        self.transfers.is_busy(to, log)
     }
 
     fn round_trip(&self, node: NodeId) -> Duration {

@@ -16,7 +16,7 @@ pub const HEADER_BYTES: usize = 8;
 pub const MAX_GREETING_BYTES: usize = 4 << 10;
 /// The longest body that a client may send.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
-/// The longest body that a node may send. Only snapshots and listings come near it.
+/// The longest body that a node may send. Only listings come near it.
 pub const MAX_BYTES: usize = 128 << 20;
 
 /// Why a connection's bytes cannot be trusted any further.

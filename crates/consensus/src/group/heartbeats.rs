@@ -104,6 +104,7 @@ impl Group {
             }
         }
         self.tenure().heartbeats = heartbeats;
+        lost_snapshots.retain(|follower| !peers.is_sending_snapshot(*follower, self.id));
         for follower in lost_snapshots {
             marks::reached("snapshot sent again");
             self.raw.report_snapshot(follower.0, SnapshotStatus::Failure);

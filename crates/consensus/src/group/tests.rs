@@ -13,6 +13,10 @@ use super::*;
 struct Quiet;
 
 impl Peers for Quiet {
+    fn is_sending_snapshot(&self, _: NodeId, _: LogId) -> bool {
+        false
+    }
+
     fn is_reachable(&self, _: NodeId) -> bool {
         true
     }

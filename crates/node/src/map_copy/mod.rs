@@ -143,9 +143,14 @@ impl MapCopy {
         }
     }
 
+    /// Whether a map at index `after` is too far behind to be sent only the changes.
+    pub fn needs_whole(&self, after: u64) -> bool {
+        after < self.recent_after
+    }
+
     /// What brings a map at index `after` up to date.
     pub fn update_after(&self, after: u64) -> MapUpdate {
-        if after < self.recent_after {
+        if self.needs_whole(after) {
             return MapUpdate::Whole(codec::encode(&self.map).into());
         }
         let first = self.recent.partition_point(|(index, _)| *index <= after);

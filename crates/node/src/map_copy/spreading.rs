@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF, POLL};
-use tidelog_protocol::{Instant, NodeId};
+use tidelog_protocol::{Instant, LogId, NodeId};
 
 use super::MapCopy;
 use crate::message::PeerMessage;
@@ -86,7 +86,9 @@ impl MapCopy {
         self.note_catching_up(now);
         let Some(behind) = &mut self.spreading.behind else { return Instant::NEVER };
         if now >= behind.ask_at {
-            peers.post(behind.peer, PeerMessage::WantMap(self.map.index()));
+            if !peers.transfers().is_receiving(now, LogId::Map) {
+                peers.post(behind.peer, PeerMessage::WantMap(self.map.index()));
+            }
             (behind.ask_at, behind.has_asked) = (now + BACKOFF, true);
         }
         behind.ask_at

@@ -140,6 +140,11 @@ impl Node {
                 self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
             }
             PeerMessage::Time(time) => self.cx.heard_time = Some((now, time)),
+            PeerMessage::Fragment(fragment) => {
+                self.cx.peers.on_fragment(from, fragment).into_iter().for_each(|it| self.on_message(from, it))
+            }
+            PeerMessage::WantMap(after)
+                if self.map.needs_whole(after) && self.cx.peers.transfers().is_busy(from, LogId::Map) => {}
             PeerMessage::WantMap(after) => {
                 self.cx.peers.post(from, PeerMessage::Map(self.map.update_after(after)))
             }

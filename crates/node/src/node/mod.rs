@@ -93,7 +93,7 @@ impl Node {
                 is_overloaded: false,
                 is_stopping: false,
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
-                peers: Peers::new(me, now.instant, bootstrap, budget, &store),
+                peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store),
                 store,
                 suspicion,
                 random,

@@ -3,6 +3,7 @@
 //! A link is made when there is something to say, so there is no all-to-all. The transport has no opinion of any
 //! peer, and no timetable: it is told whom to dial, when to send and whom to drop.
 
+mod fragments;
 mod handshake;
 mod link;
 mod outbox;
@@ -17,6 +18,7 @@ use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, marks};
 use tidelog_storage::Watermark;
 
+pub(crate) use self::fragments::{Fragment, Transfers};
 use self::link::Link;
 use crate::message::{Envelope, Heartbeat, PeerMessage, Sighting};
 

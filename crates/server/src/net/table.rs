@@ -122,10 +122,12 @@ impl Table {
     /// Closes a connection of our own accord, telling a client why.
     pub fn turn_away(&mut self, conn: ConnId, farewell: &NodeFrame) {
         let Some(connection) = self.open.get_mut(&conn) else { return };
-        if connection.party != Party::Node {
+        if connection.party == Party::Node {
+            tracing::warn!(conn = conn.0, ?farewell, "closed another node's connection");
+        } else {
             frame::write(farewell, connection.outbox.buffer());
+            tracing::debug!(conn = conn.0, ?farewell, "turned a connection away");
         }
-        tracing::debug!(conn = conn.0, ?farewell, "turned a connection away");
         self.traffic.turned_away += 1;
         self.close(conn);
         self.failed.insert(conn);

@@ -94,6 +94,7 @@ impl Setup {
         if random.chance(0.3) {
             config.hop_cost = 0;
         }
+        config.fragment_bytes = random.magnitude(512, 128 << 10) as usize;
         config.strict_recovery = random.chance(0.1);
         let control = &mut config.control;
         control.gone_after = control.down_after + random.span(ms(100), secs(8));

@@ -19,6 +19,7 @@ mod far_zones;
 mod floods;
 mod groups;
 mod large;
+mod large_map;
 mod late_signals;
 mod links;
 mod memberships;

@@ -1,0 +1,47 @@
+//! A map that takes a link far longer to carry than a peer may be silent for.
+
+use tidelog_protocol::StreamSettings;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::Weather;
+
+use crate::script::*;
+
+/// Makes about 2 MB of map, out of tags, and then slows every link to 4 Mbit/s.
+fn inflate_the_map(s: &mut Stage) {
+    let tags = (0..50).map(|n| (n.to_string(), "x".repeat(500))).collect();
+    let settings = StreamSettings { tags, replicas: 1, ..StreamSettings::default() };
+    for n in 0..80 {
+        let (name, hash, settings) = (format!("ballast-{n}"), Default::default(), settings.clone());
+        s.administer(AdminChange::CreateStream { name, partitions: 1, hash, settings });
+    }
+    s.wait(secs(1));
+    s.set_weather(Weather { bytes_per_ms: 500, ..Weather::FAIR });
+}
+
+#[test]
+fn a_new_node_is_sent_a_large_map_through_lost_connections() {
+    Scenario::of(3, 1).reaches("message sent in fragments").play(|s| {
+        inflate_the_map(s);
+        let index = s.map().index();
+        s.join();
+        for _ in 0..10 {
+            s.wait(secs(2));
+            s.reset_connection(Host::Node(3));
+        }
+        s.expect(Promise::Recovery, s.map_on(3).is_some_and(|map| map.index() >= index), "it has no map");
+    });
+}
+
+#[test]
+fn a_new_voter_is_sent_a_large_snapshot_while_writes_go_on() {
+    Scenario::of(4, 1).reaches("snapshot installed").play(|s| {
+        let ([.., leaver], heir) = (s.members::<3>(METADATA), s.outsider(METADATA));
+        inflate_the_map(s);
+        s.start_traffic();
+        s.administer(AdminChange::Drain(Host::Node(leaver).address()));
+        let id = s.id_of(heir).expect("it is running");
+        let votes = s
+            .comes_true(secs(20), |world| world.replicas_of(METADATA).any(|(_, it)| it.voters.contains(&id)));
+        s.expect(Promise::Recovery, votes, "the newcomer never gets its vote");
+    });
+}
