@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use tidelog_consensus::Surroundings;
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::wire::{Ack, AckStatus, Call, Caller, GroupRequest, NodeFrame, Refusal, Response};
+use tidelog_protocol::wire::{
+    AckStatus, Call, Caller, GroupRequest, NodeFrame, Refusal, Response, WriteAcks,
+};
 use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, PartitionId, Random, TimeOfDay, codec};
-use tidelog_replica::{PartitionRequest, Signal, Task};
+use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Store;
 
 use crate::Counters;
@@ -21,7 +23,7 @@ const BULKY_BYTES: usize = 8 << 10;
 /// What one part wants of another. The node carries these out in order.
 pub(crate) enum Effect {
     /// Send this to a client, wherever it is connected.
-    Answer(Caller, NodeFrame),
+    Answer(Caller, Answer),
     /// Find this request's leader.
     Route(PartitionRequest),
     /// Pass it on to this node, or for want of one to any that may know a way.
@@ -72,8 +74,8 @@ impl Context {
         self.is_stopping || self.store.is_full()
     }
 
-    pub fn answer(&mut self, caller: Caller, frame: NodeFrame) {
-        self.effects.push_back(Effect::Answer(caller, frame));
+    pub fn answer(&mut self, caller: Caller, answer: impl Into<Answer>) {
+        self.effects.push_back(Effect::Answer(caller, answer.into()));
     }
 
     pub fn reply(&mut self, call: Call, reply: Result<Response, Refusal>) {
@@ -107,13 +109,12 @@ impl Context {
     /// Refers the client of `request` if there is cause, and has any relays that may be cut off checked.
     pub fn look_for_cuts(&mut self, request: &PartitionRequest, members: &[NodeId], map: &Map) {
         if let Some(address) = self.referral(members, map) {
-            let referral = match &request.task {
-                Task::Write(batch) => {
-                    NodeFrame::Ack(Ack { session: batch.session, status: AckStatus::Referral(address) })
+            match &request.task {
+                Task::Write(writes) => {
+                    self.answer(request.caller, WriteAcks::all(writes, &AckStatus::Referral(address)))
                 }
-                Task::Ask(..) => NodeFrame::Referral(address),
-            };
-            self.answer(request.caller, referral);
+                Task::Ask(..) => self.answer(request.caller, NodeFrame::Referral(address)),
+            }
         }
         if request.is_at_entry_node() {
             let relays = self.router.doubted_relays(
@@ -159,9 +160,8 @@ impl Context {
 
     /// A caller asks again while its answer is on the way, so large answers would pile up on a narrow link.
     fn refuse_if_bulky(&mut self, via: NodeId, message: &mut PeerMessage) {
-        let PeerMessage::Answer(_, NodeFrame::Reply(_, reply @ Ok(Response::Admin(_)))) = message else {
-            return;
-        };
+        let PeerMessage::Answer(_, Answer::Frame(frame)) = message else { return };
+        let NodeFrame::Reply(_, reply @ Ok(Response::Admin(_))) = &mut **frame else { return };
         let bytes = codec::encoded_bytes(reply);
         if bytes >= BULKY_BYTES && !self.peers.admit_bulk(via, bytes) {
             *reply = Err(Refusal::Unavailable("another large answer is on its way between the nodes".into()));

@@ -9,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
-use tidelog_protocol::wire::{Bootstrap, Call, Caller, GroupRequest, NodeFrame, Request};
+use tidelog_protocol::wire::{Bootstrap, Call, Caller, GroupRequest, Request};
 use tidelog_protocol::{Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
-use tidelog_replica::{PartitionRequest, Signal, Task};
+use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
 
 use crate::transport::Fragment;
@@ -90,7 +90,7 @@ pub(crate) enum PeerMessage {
     /// On its way to a partition's leader.
     PartitionRequest(PartitionRequest),
     /// On its way back to a client of the receiver.
-    Answer(Caller, NodeFrame),
+    Answer(Caller, Answer),
     /// "That node leads this: next time, go the shortest way to it."
     Leader(LogId, NodeId),
     /// Between the partitions in a reshard.
@@ -122,14 +122,14 @@ pub(crate) enum PeerMessage {
 impl PeerMessage {
     /// The runs of records inside it, in order.
     pub fn records(&self) -> impl Iterator<Item = &Bytes> {
-        let (blocks, batch) = match self {
+        let (blocks, writes) = match self {
             Self::Raft(_, message) => (Some(message.blocks()), None),
-            Self::PartitionRequest(PartitionRequest { task: Task::Write(batch), .. }) => {
-                (None, Some(&batch.records))
+            Self::PartitionRequest(PartitionRequest { task: Task::Write(writes), .. }) => {
+                (None, Some(&writes.encoded))
             }
             _ => (None, None),
         };
-        blocks.into_iter().flatten().chain(batch)
+        blocks.into_iter().flatten().chain(writes)
     }
 }
 

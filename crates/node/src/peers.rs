@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Ack, AckStatus, Bootstrap, NodeFrame};
+use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, Instant, LogId, Member, NodeId, codec};
+use tidelog_replica::Answer;
 use tidelog_storage::{Step, Store};
 
 use crate::admission::Budget;
@@ -61,9 +62,7 @@ impl Peers {
         }
         let (interest, carries_records) = match &message {
             PeerMessage::Raft(_, raft) => (Interest::Raft, raft.carries_records()),
-            PeerMessage::Answer(_, NodeFrame::Ack(Ack { status: AckStatus::Committed { .. }, .. })) => {
-                (Interest::Ack, false)
-            }
+            PeerMessage::Answer(_, Answer::Acks(acks)) if acks.are_saved() => (Interest::Ack, false),
             _ => (Interest::Message, false),
         };
         let is_reachable = self.detector.want(to, interest);

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::SeedableRng;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Batch, Caller, Session};
+use tidelog_protocol::wire::{Batch, Caller, Tag, Writes};
 use tidelog_protocol::{Address, BootId, Instant, NodeId, PartitionId, ProducerId, Random, StreamId, frame};
 use tidelog_replica::{PartitionRequest, Task};
 
@@ -25,23 +24,27 @@ pub fn caller(entry_node: NodeId) -> Caller {
     Caller { node: entry_node, boot: BootId(1), conn: ConnId(1), relay: None }
 }
 
-pub fn session() -> Session {
-    Session { tag: 0, partition: PartitionId(1), producer: ProducerId::random(&mut random()) }
+pub fn batch(partition: u64) -> Batch<'static> {
+    Batch {
+        tag: Tag::default(),
+        producer: ProducerId(1),
+        stream: StreamId(1),
+        partition: PartitionId(partition),
+        epoch: 0,
+        first_seq: 0,
+        unsettled: 0,
+        fresh: true,
+        records: b"records",
+    }
 }
 
 /// A write that has yet to leave `entry_node`.
 pub fn write(entry_node: NodeId) -> PartitionRequest {
-    let records = Bytes::from_static(b"records");
-    let batch = Batch {
-        session: session(),
-        stream: StreamId(1),
-        epoch: 0,
-        first_seq: 0,
-        fresh: true,
-        unsettled: Default::default(),
-        records,
-    };
-    PartitionRequest { caller: caller(entry_node), hops: 0, task: Task::Write(batch) }
+    PartitionRequest {
+        caller: caller(entry_node),
+        hops: 0,
+        task: Task::Write(Writes::one(ConnId(1), &batch(1))),
+    }
 }
 
 /// A network that only keeps what is written to it. Connections are numbered as they are dialled or accepted.

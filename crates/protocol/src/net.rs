@@ -9,6 +9,11 @@ use crate::{Address, Instant, Now, frame};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnId(pub u64);
 
+impl ConnId {
+    /// In place of a connection, where there is more than one.
+    pub const SEVERAL: Self = Self(u64::MAX);
+}
+
 /// What a state machine may ask of the network. Nothing here blocks or fails on the spot: every
 /// failure comes back later as [`Endpoint::on_closed`].
 ///

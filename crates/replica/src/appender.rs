@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
-use tidelog_protocol::wire::{Ack, AckStatus, Batch, Caller, NodeFrame, Skip};
+use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writes};
 use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Records, codec, marks};
 
 use crate::Outlook;
 use crate::keys::Span;
-use crate::producers::Advances;
+use crate::producers::{Advances, Row};
 use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
 
@@ -23,10 +23,12 @@ const MAX_SEQ: u64 = u64::MAX / 2;
 /// Lives for one term of leadership.
 #[derive(Default)]
 pub(crate) struct Appender {
-    /// The next number of each session that has entries in flight.
-    ahead: FastMap<ProducerId, u64>,
-    /// The same for keys, each with the offset of its last record in flight.
-    keys_ahead: FastMap<Bytes, (Span, Offset)>,
+    /// The next number of each producer that has entries in flight, and the last draft that it is in.
+    ahead: FastMap<ProducerId, (u64, u64)>,
+    /// How many drafts have been proposed.
+    drafts: u64,
+    /// What each key with records in flight has had, and the offset of its last.
+    keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
     /// One past the last record in flight.
     next_offset: Offset,
     in_flight: VecDeque<InFlight>,
@@ -36,8 +38,9 @@ pub(crate) struct Appender {
 /// The acks that wait for an entry.
 struct InFlight {
     index: u64,
+    draft: u64,
     since: Instant,
-    acks: Vec<(Caller, Ack)>,
+    acks: Vec<(Caller, WriteAcks)>,
 }
 
 /// An entry in the making.
@@ -47,7 +50,7 @@ pub(crate) struct Draft {
     has_key_seqs: bool,
     refuses_new_keys: bool,
     may_forget_keys: bool,
-    acks: Vec<(Caller, Ack)>,
+    acks: Vec<(Caller, WriteAcks)>,
 }
 
 impl Appender {
@@ -72,17 +75,40 @@ impl Appender {
         }
     }
 
-    /// Adds whatever is new in `batch` to the draft. A refusal is returned, as it need not wait.
+    /// Adds whatever is new in `writes` to the draft. Any refusals are returned, as they need not wait.
     pub fn add(
         &mut self,
         draft: &mut Draft,
-        (caller, batch): (Caller, &Batch),
+        (caller, writes): (Caller, &Writes),
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
-    ) -> Result<(), AckStatus> {
-        let producer = batch.session.producer;
-        let row = state.producers.get(producer);
-        let known = self.ahead.get(&producer).copied().or(row.map(|row| row.next_seq));
+    ) -> Option<WriteAcks> {
+        let mut batches: Vec<_> = writes.iter().map(|(conn, batch)| (conn, batch, None)).collect();
+        // Nearly every row misses the cache. In a loop of their own, the misses overlap.
+        batches.iter_mut().for_each(|(_, batch, row)| *row = state.producers.get(batch.producer));
+
+        let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
+        let mut refusals = WriteAcks::with_capacity(spec.id, 0);
+        for (conn, batch, row) in &batches {
+            match self.add_batch(draft, (batch, *row), (spec, state), around) {
+                Ok(status) => acks.push(*conn, batch.tag, status),
+                Err(status) => refusals.push(*conn, batch.tag, status),
+            }
+        }
+        draft.acks.extend((!acks.acks.is_empty()).then_some((caller, acks)));
+        (!refusals.acks.is_empty()).then_some(refusals)
+    }
+
+    /// Gives the status that the batch will have once the draft has committed, or else its refusal.
+    fn add_batch(
+        &mut self,
+        draft: &mut Draft,
+        (batch, row): (&Batch<'_>, Option<Row>),
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> Result<AckStatus, AckStatus> {
+        let producer = batch.producer;
+        let known = self.ahead.get(&producer).map(|(next_seq, _)| *next_seq).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
         if batch.first_seq > expected_seq {
             marks::reached("batch left a gap");
@@ -94,7 +120,7 @@ impl Appender {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
-        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(&batch.records).flatten()) {
+        for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).flatten()) {
             if seq < expected_seq {
                 marks::reached("repeated record skipped");
                 continue;
@@ -104,13 +130,7 @@ impl Appender {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
             } else if let Some(key_seq) = record.key_seq
-                && let Err(skip) = self.admit(
-                    batch.records.slice_ref(record.key),
-                    key_seq,
-                    record.may_be_stored,
-                    draft,
-                    state,
-                )
+                && let Err(skip) = self.admit(record.key, key_seq, record.may_be_stored, draft, state)
             {
                 marks::reached("key table turned a record away");
                 skipped.push((seq, skip));
@@ -120,32 +140,22 @@ impl Appender {
             }
         }
         if next_seq > expected_seq {
-            self.ahead.insert(producer, next_seq);
+            self.ahead.insert(producer, (next_seq, self.drafts));
             draft.advances.push(producer, row, next_seq);
         }
-        let (leader, is_overloaded) = (around.store.node(), false);
-        let status = AckStatus::Committed {
-            first_seq: expected_seq,
-            next_seq,
-            first_offset,
-            skipped,
-            leader,
-            is_overloaded,
-        };
-        draft.acks.push((caller, Ack { session: batch.session, status }));
-        Ok(())
+        Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped })
     }
 
     /// Judges a `key_seq` that would be the draft's next record.
     fn admit(
         &mut self,
-        key: Bytes,
+        key: &[u8],
         key_seq: u64,
         may_be_stored: bool,
         draft: &mut Draft,
         state: &State,
     ) -> Result<(), Skip> {
-        let known = self.keys_ahead.get(&key).map(|(span, _)| *span).or_else(|| state.keys.get(&key));
+        let known = self.keys_ahead.get(key).map(|(span, _)| *span).or_else(|| state.keys.get(key));
         let status = Span::admit(known, key_seq);
         // However long ago it was first sent, it must not be stored twice, nor called refused.
         if may_be_stored && draft.may_forget_keys && status != Err(Skip::AlreadySaved) {
@@ -155,7 +165,7 @@ impl Appender {
             marks::reached("new key refused for want of memory");
             return Err(Skip::NoRoomForKey);
         }
-        self.keys_ahead.insert(key, (status?, draft.block.next_offset()));
+        self.keys_ahead.insert(key.into(), (status?, draft.block.next_offset()));
         draft.has_key_seqs = true;
         Ok(())
     }
@@ -174,7 +184,8 @@ impl Appender {
             self.in_flight.back().map_or(0, |last| last.index)
         };
         assert!(self.in_flight.back().is_none_or(|last| last.index <= index), "acks wait in the log's order");
-        self.in_flight.push_back(InFlight { index, since, acks });
+        self.in_flight.push_back(InFlight { index, draft: self.drafts, since, acks });
+        self.drafts += 1;
     }
 
     /// How many drafts have acks that wait.
@@ -187,32 +198,24 @@ impl Appender {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
-            for (caller, ack) in entry.acks {
-                if let AckStatus::Committed { next_seq, .. } = ack.status
-                    && self.ahead.get(&ack.session.producer) == Some(&next_seq)
-                {
-                    self.ahead.remove(&ack.session.producer);
-                }
-                effects.push(Effect::Answer(caller, NodeFrame::Ack(ack)));
-            }
+            self.ahead.retain(|_, (_, draft)| *draft > entry.draft);
+            effects.extend(entry.acks.into_iter().map(|(caller, acks)| Effect::Answer(caller, acks.into())));
         }
     }
 
     /// The term is over. What was in flight may or may not commit, and its producers must ask.
     pub fn abandon(self, effects: &mut Vec<Effect>) {
-        for (caller, Ack { session, .. }) in self.in_flight.into_iter().flat_map(|entry| entry.acks) {
+        for (caller, mut acks) in self.in_flight.into_iter().flat_map(|entry| entry.acks) {
             marks::reached("write left in doubt by a deposed leader");
-            effects.push(Effect::Answer(
-                caller,
-                NodeFrame::Ack(Ack { session, status: AckStatus::Unavailable }),
-            ));
+            acks.acks.iter_mut().for_each(|(_, ack)| ack.status = AckStatus::Unavailable);
+            effects.push(Effect::Answer(caller, acks.into()));
         }
     }
 }
 
 /// Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
-fn check(batch: &Batch, spec: &Spec) -> Result<(), &'static str> {
-    for record in Records(&batch.records) {
+fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
+    for record in Records(batch.records) {
         let (record, _) = record.map_err(|_| "a record is malformed or too large")?;
         if record.filler {
             continue;

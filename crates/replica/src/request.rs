@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Ack, AckStatus, Batch, CallId, Caller, NodeFrame, Refusal};
+use tidelog_protocol::wire::{AckStatus, CallId, Caller, NodeFrame, Refusal, WriteAcks, Writes};
 use tidelog_protocol::{Decision, IntentId, NodeId, PartitionId};
 
 use crate::Signal;
@@ -24,7 +24,7 @@ pub struct PartitionRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Append these records.
-    Write(Batch),
+    Write(Writes),
     /// Answer this, with all that was committed before it was asked.
     Ask(CallId, PartitionId, Question),
 }
@@ -47,14 +47,14 @@ impl PartitionRequest {
     /// The partition that it is for.
     pub fn partition(&self) -> PartitionId {
         match &self.task {
-            Task::Write(batch) => batch.session.partition,
+            Task::Write(writes) => writes.partition,
             Task::Ask(_, partition, _) => *partition,
         }
     }
 
     /// Whether it only asks what became of earlier batches.
     pub fn is_probe(&self) -> bool {
-        matches!(&self.task, Task::Write(batch) if batch.records.is_empty())
+        matches!(&self.task, Task::Write(writes) if writes.is_probe())
     }
 
     /// Whether it is a probe, or any other request without records.
@@ -62,28 +62,55 @@ impl PartitionRequest {
         self.is_probe() || matches!(self.task, Task::Ask(..))
     }
 
+    /// How many batches it has, or one if it is a question.
+    pub fn batches(&self) -> usize {
+        if let Task::Write(writes) = &self.task { writes.iter().count() } else { 1 }
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + if let Task::Write(batch) = &self.task { batch.records.len() } else { 0 }
+        size_of::<Self>() + if let Task::Write(writes) = &self.task { writes.encoded.len() } else { 0 }
     }
 
     /// The answer that says that no leader was found.
-    pub fn unavailable(&self) -> NodeFrame {
+    pub fn unavailable(&self) -> Answer {
         self.turned_away(AckStatus::Unavailable, "has no leader just now")
     }
 
     /// The answer that says that a queue is full.
-    pub fn busy(&self) -> NodeFrame {
+    pub fn busy(&self) -> Answer {
         self.turned_away(AckStatus::Busy, "is overloaded")
     }
 
-    fn turned_away(&self, status: AckStatus, why: &str) -> NodeFrame {
+    fn turned_away(&self, status: AckStatus, why: &str) -> Answer {
         match &self.task {
-            Task::Write(batch) => NodeFrame::Ack(Ack { session: batch.session, status }),
+            Task::Write(writes) => WriteAcks::all(writes, &status).into(),
             Task::Ask(id, partition, _) => {
                 NodeFrame::Reply(*id, Err(Refusal::Unavailable(format!("partition {partition} {why}"))))
+                    .into()
             }
         }
+    }
+}
+
+/// What goes back the way that a request came.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// For the caller's connection.
+    Frame(Box<NodeFrame>),
+    /// For the connections that they name.
+    Acks(WriteAcks),
+}
+
+impl From<NodeFrame> for Answer {
+    fn from(frame: NodeFrame) -> Self {
+        Self::Frame(Box::new(frame))
+    }
+}
+
+impl From<WriteAcks> for Answer {
+    fn from(acks: WriteAcks) -> Self {
+        Self::Acks(acks)
     }
 }
 
@@ -91,7 +118,7 @@ impl PartitionRequest {
 #[derive(Debug)]
 pub enum Effect {
     /// Send this to a client.
-    Answer(Caller, NodeFrame),
+    Answer(Caller, Answer),
     /// Pass this on to the leader.
     Forward(NodeId, PartitionRequest),
     /// The partition is sealed. Tell the client so, and where to go instead.

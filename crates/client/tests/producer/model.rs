@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tidelog_protocol::wire::{AckStatus, Batch, Refusal, Response, Routes, Skip};
 use tidelog_protocol::{
-    HashFunction, HashRange, KeyHash, NodeId, Offset, PartitionId, ProducerId, Random, Record, Records,
-    Stream, StreamId,
+    HashFunction, HashRange, KeyHash, Offset, PartitionId, ProducerId, Random, Record, Records, Stream,
+    StreamId,
 };
 
 pub const STREAM: &str = "readings";
@@ -109,19 +109,19 @@ impl Model {
     }
 
     /// What an entry node with an up-to-date map may say instead of relaying.
-    pub fn bounce(&self, batch: &Batch) -> Option<AckStatus> {
-        let has_ended = !self.partitions.get(&batch.session.partition)?.children.is_empty();
+    pub fn bounce(&self, batch: &Batch<'_>) -> Option<AckStatus> {
+        let has_ended = !self.partitions.get(&batch.partition)?.children.is_empty();
         (batch.fresh && has_ended)
             .then(|| AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes() })
     }
 
     /// With `well_informed`, a sealed partition knows every route. Without, only its own children.
-    pub fn append(&mut self, batch: &Batch, well_informed: bool) -> AckStatus {
+    pub fn append(&mut self, batch: &Batch<'_>, well_informed: bool) -> AckStatus {
         if Some(batch.stream) != self.stream {
             return AckStatus::StreamDeleted;
         }
-        let partition = &self.partitions[&batch.session.partition];
-        let next_seq = partition.decided.get(&batch.session.producer).copied().unwrap_or(0);
+        let partition = &self.partitions[&batch.partition];
+        let next_seq = partition.decided.get(&batch.producer).copied().unwrap_or(0);
         if partition.expired {
             AckStatus::Forgotten { routes: self.routes() }
         } else if !partition.children.is_empty() {
@@ -136,25 +136,18 @@ impl Model {
         }
     }
 
-    fn commit(&mut self, batch: &Batch, first_seq: u64) -> AckStatus {
-        let id = batch.session.partition;
+    fn commit(&mut self, batch: &Batch<'_>, first_seq: u64) -> AckStatus {
+        let id = batch.partition;
         let (first_offset, mut next_seq, mut skipped) =
             (self.partitions[&id].next_offset, first_seq, Vec::new());
-        for record in Records(&batch.records).skip((first_seq - batch.first_seq) as usize) {
+        for record in Records(batch.records).skip((first_seq - batch.first_seq) as usize) {
             skipped.extend(self.store(id, record.unwrap().0).err().map(|skip| (next_seq, skip)));
             next_seq += 1;
         }
         if next_seq > first_seq {
-            self.partitions.get_mut(&id).unwrap().decided.insert(batch.session.producer, next_seq);
+            self.partitions.get_mut(&id).unwrap().decided.insert(batch.producer, next_seq);
         }
-        AckStatus::Committed {
-            first_seq,
-            next_seq,
-            first_offset,
-            skipped,
-            leader: NodeId(1 + id.0 % 3),
-            is_overloaded: false,
-        }
+        AckStatus::Committed { first_seq, next_seq, first_offset, skipped }
     }
 
     fn store(&mut self, id: PartitionId, record: Record<'_>) -> Result<(), Skip> {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Reason, Write};
-use tidelog_protocol::wire::{Ack, AckStatus, ClientFrame, NodeFrame, Refusal, Request};
+use tidelog_protocol::wire::{AckStatus, ClientFrame, NodeFrame, Refusal, Request};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, marks};
 
 use crate::model::STREAM;
-use crate::world::{NODES, World};
+use crate::world::{NODES, World, ack};
 
 const SOON: Duration = Duration::from_millis(100);
 
@@ -227,9 +227,9 @@ fn having_been_busy_excuses_no_entry_node_that_finds_no_leader() {
     world.cut_off.insert(NODES[0].into());
     let token = world.submit(producer, Write::new("van", "x"));
     world.run_ms(10);
-    let session = world.batches().next().unwrap().1.session;
+    let tag = world.batches().next().unwrap().1.tag;
     for status in [AckStatus::Busy, AckStatus::Unavailable] {
-        world.tell(&NodeFrame::Ack(Ack { session, status }));
+        world.tell(&ack(tag, status));
     }
     world.run_ms(1800);
     assert!(is_saved(&world, token));
@@ -298,13 +298,13 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
     world.cut_off.insert(NODES[0].into());
     world.submit(referred, last("draws a referral, which takes the partition to another node"));
     world.run_ms(10);
-    let session = world.batches().last().unwrap().1.session;
+    let tag = world.batches().last().unwrap().1.tag;
     world.cut_off.clear();
     world.paused.insert(NODES[0].into());
     world.submit(producer, last("stuck at the entry node"));
     world.run_ms(3);
-    world.tell(&NodeFrame::Ack(Ack { session, status: AckStatus::Referral(NODES[1].into()) }));
-    while !world.batches().any(|(_, batch)| batch.session != session && !batch.records.is_empty()) {
+    world.tell(&ack(tag, AckStatus::Referral(NODES[1].into())));
+    while !world.batches().any(|(_, batch)| batch.tag != tag && !batch.records.is_empty()) {
         world.run_ms(1);
     }
     world.weather.loss = 1.0;

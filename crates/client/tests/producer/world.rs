@@ -11,7 +11,8 @@ use tidelog_client::machine::{Endpoints, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Batch, ClientFrame, Contact, Greeting, Members, NodeFrame, Request, Response,
+    Ack, AckStatus, Acks, Batch, Batches, ClientFrame, Contact, Greeting, Members, NodeFrame, Request,
+    Response, Tag,
 };
 use tidelog_protocol::{Address, Instant, Member, NodeId, Now, PartitionId, Random, codec, frame};
 
@@ -37,8 +38,9 @@ pub struct Connections {
     pub dialled: u64,
 }
 
+#[allow(clippy::large_enum_variant, reason = "few are kept at a time")]
 enum Event {
-    AtLeader(ConnId, Batch),
+    AtLeader(ConnId, Batches),
     AtClient(ConnId, NodeFrame),
 }
 
@@ -121,10 +123,10 @@ impl World {
         }
     }
 
-    pub fn batches(&self) -> impl Iterator<Item = (&Address, &Batch)> {
+    pub fn batches(&self) -> impl Iterator<Item = (&Address, Batch<'_>)> {
         self.heard.iter().flat_map(|(node, frame)| {
-            let batches = if let ClientFrame::Produce(batches) = frame { &batches[..] } else { &[] };
-            batches.iter().map(move |batch| (node, batch))
+            let batches = if let ClientFrame::Produce(batches) = frame { Some(batches) } else { None };
+            batches.into_iter().flat_map(each).map(move |batch| (node, batch))
         })
     }
 
@@ -153,7 +155,7 @@ impl World {
         let reply = match frame {
             ClientFrame::Produce(_) if self.cut_off.contains(node) => return,
             ClientFrame::Produce(batches) => {
-                return batches.into_iter().for_each(|batch| self.relay(conn, batch));
+                return each(&batches).for_each(|batch| self.relay(conn, batch));
             }
             ClientFrame::Gather(_) => return,
             ClientFrame::Ping => NodeFrame::Pong,
@@ -181,28 +183,28 @@ impl World {
         self.after_ms(1, Event::AtClient(conn, reply));
     }
 
-    fn relay(&mut self, conn: ConnId, batch: Batch) {
+    fn relay(&mut self, conn: ConnId, batch: Batch<'_>) {
         if let Some(status) =
             self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.weather.stale_map))
         {
             // Slow, but not doubled: it never left the client's connection.
-            let (ms, ack) = (self.delay_ms(), Ack { session: batch.session, status });
-            self.after_ms(ms, Event::AtClient(conn, NodeFrame::Ack(ack)));
-        } else if !self.unreachable.contains(&batch.session.partition) {
-            self.between_nodes(|| Event::AtLeader(conn, batch.clone()));
+            let ms = self.delay_ms();
+            self.after_ms(ms, Event::AtClient(conn, ack(batch.tag, status)));
+        } else if !self.unreachable.contains(&batch.partition) {
+            self.between_nodes(|| Event::AtLeader(conn, [batch].into_iter().collect()));
         }
     }
 
     fn happen(&mut self, event: Event) {
         match event {
-            Event::AtLeader(conn, batch) => {
+            Event::AtLeader(conn, one) => {
+                let batch = each(&one).next().unwrap();
                 let status = match self.random.random_bool(self.weather.busy) {
                     true if self.random.random() => AckStatus::Unavailable,
                     true => AckStatus::Busy,
                     false => self.model.append(&batch, !self.random.random_bool(self.weather.stale_map)),
                 };
-                let ack = Ack { session: batch.session, status };
-                self.between_nodes(|| Event::AtClient(conn, NodeFrame::Ack(ack.clone())));
+                self.between_nodes(|| Event::AtClient(conn, ack(batch.tag, status.clone())));
             }
             Event::AtClient(conn, _) if !self.net.open.contains_key(&conn) => {}
             Event::AtClient(conn, frame) => {
@@ -233,6 +235,14 @@ impl World {
     fn after_ms(&mut self, ms: u64, event: Event) {
         self.events.entry(self.now + Duration::from_millis(ms)).or_default().push(event);
     }
+}
+
+pub fn ack(tag: Tag, status: AckStatus) -> NodeFrame {
+    NodeFrame::Acks(Acks { acks: vec![Ack { tag, status }], is_overloaded: false })
+}
+
+fn each(batches: &Batches) -> impl Iterator<Item = Batch<'_>> {
+    batches.iter().map(|batch| batch.unwrap().0)
 }
 
 impl Network for Connections {

@@ -1,36 +1,93 @@
-//! The writes that wait at their entry node for the next batch interval.
+//! The batches that wait at their entry node, sorted by partition.
+//!
+//! A batch is copied once, still encoded, to the end of its partition's buffer. From there on it costs nothing of its
+//! own until the leader reads it: the buffer is routed, relayed and answered as one request.
 
-use tidelog_protocol::{PartitionId, marks};
-use tidelog_replica::PartitionRequest;
+use indexmap::IndexMap;
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{Batch, Writes};
+use tidelog_protocol::{KeyedHasher, PartitionId};
 
-/// This much gains nothing by waiting for more.
-const FULL_BYTES: usize = 1 << 20;
+/// This much for one partition fills a log entry, and gains nothing by waiting for more.
+const FULL_WRITES_BYTES: usize = 256 << 10;
+/// The same for all partitions together.
+const FULL_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub(super) struct Intake {
-    writes: Vec<PartitionRequest>,
+    buffers: IndexMap<PartitionId, Buffer, KeyedHasher>,
     bytes: usize,
+    has_urgent: bool,
+    /// These go in this turn, ahead of what their partitions have been sent since.
+    closed: Vec<Writes>,
+}
+
+struct Buffer {
+    encoded: Vec<u8>,
+    may_wait: bool,
 }
 
 impl Intake {
-    pub fn add(&mut self, write: PartitionRequest) {
-        marks::reached("write waited for the batch interval");
-        self.bytes += write.bytes();
-        self.writes.push(write);
+    /// Takes a batch and its encoding. `may_wait` is asked once for each buffer.
+    #[inline]
+    pub fn add(
+        &mut self,
+        conn: ConnId,
+        (batch, encoded): (Batch<'_>, &[u8]),
+        may_wait: impl FnOnce() -> bool,
+    ) {
+        if batch.is_probe() {
+            self.close(batch.partition);
+            return self.closed.push(Writes::one(conn, &batch));
+        }
+        let buffer = self
+            .buffers
+            .entry(batch.partition)
+            .or_insert_with(|| Buffer { encoded: Vec::new(), may_wait: may_wait() });
+        let before = buffer.encoded.len();
+        Writes::append(conn, encoded, &mut buffer.encoded);
+        self.bytes += buffer.encoded.len() - before;
+        self.has_urgent |= !buffer.may_wait;
+        if buffer.encoded.len() >= FULL_WRITES_BYTES {
+            self.close(batch.partition);
+        }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes >= FULL_BYTES
+    fn close(&mut self, partition: PartitionId) {
+        if let Some(Buffer { encoded, .. }) = self.buffers.swap_remove(&partition) {
+            self.bytes -= encoded.len();
+            self.closed.push(Writes { partition, encoded: encoded.into() });
+        }
     }
 
-    /// The requests to route, in order.
-    pub fn into_requests(self) -> Vec<PartitionRequest> {
-        self.writes
+    /// These partitions now have a reason not to wait.
+    pub fn hurry(&mut self, is_urgent: impl Fn(PartitionId) -> bool) {
+        for (_, buffer) in self.buffers.iter_mut().filter(|(partition, _)| is_urgent(**partition)) {
+            (buffer.may_wait, self.has_urgent) = (false, true);
+        }
     }
 
-    /// The same for some partitions only.
-    pub fn take_for(&mut self, is_chosen: impl Fn(PartitionId) -> bool) -> Vec<PartitionRequest> {
-        let chosen = self.writes.extract_if(.., |write| is_chosen(write.partition()));
-        chosen.inspect(|write| self.bytes -= write.bytes()).collect()
+    pub fn is_empty(&self) -> bool {
+        self.buffers.is_empty() && self.closed.is_empty()
+    }
+
+    /// Whether some of it should go at once.
+    pub fn has_urgent(&self) -> bool {
+        self.has_urgent || !self.closed.is_empty() || self.bytes >= FULL_BYTES
+    }
+
+    /// All of it if it `is_due`, and otherwise what should not wait. Each partition's are in order.
+    pub fn take(&mut self, is_due: bool) -> Vec<Writes> {
+        let takes_all = is_due || self.bytes >= FULL_BYTES;
+        let mut taken = std::mem::take(&mut self.closed);
+        if std::mem::take(&mut self.has_urgent) || takes_all {
+            for (partition, Buffer { encoded, .. }) in
+                self.buffers.extract_if(.., |_, it| takes_all || !it.may_wait)
+            {
+                self.bytes -= encoded.len();
+                taken.push(Writes { partition, encoded: encoded.into() });
+            }
+        }
+        taken
     }
 }

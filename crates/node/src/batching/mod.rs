@@ -7,16 +7,16 @@
 mod aligned;
 mod answers;
 mod demand;
-mod gathering;
 mod intake;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::NodeFrame;
-use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId};
+use tidelog_protocol::wire::{Batches, NodeFrame, WriteAcks, Writes};
+use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, marks};
 use tidelog_replica::PartitionRequest;
 use tidelog_storage::Job;
 
@@ -105,7 +105,8 @@ pub(crate) struct Batcher {
     now: Instant,
     hops: u32,
     demand: Demand,
-    writes: Batch<Intake>,
+    writes: Intake,
+    writes_due_at: Instant,
     proposals: Batch<Vec<PartitionRequest>>,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
@@ -116,7 +117,18 @@ pub(crate) struct Batcher {
 impl Batcher {
     pub fn new(schedule: Box<dyn Schedule>) -> Self {
         let (now, demand, writes, proposals, links, answers, jobs) = Default::default();
-        Self { schedule, now, hops: 1, demand, writes, proposals, links, answers, jobs }
+        Self {
+            schedule,
+            now,
+            hops: 1,
+            demand,
+            writes,
+            writes_due_at: Instant::NEVER,
+            proposals,
+            links,
+            answers,
+            jobs,
+        }
     }
 
     pub fn set_time(&mut self, now: Now) {
@@ -142,25 +154,41 @@ impl Batcher {
         self.schedule.interval()
     }
 
-    /// Gives the write back if it should go at once.
-    pub fn hold_write(&mut self, write: PartitionRequest) -> Option<PartitionRequest> {
-        let Some(intake) = self.writes.hold(self.now, self.schedule.deadline(Traffic::Write)) else {
-            return Some(write);
+    /// Takes a client's batches, and says how many there were. Those for a partition that `may_wait` go with the next
+    /// interval, and the rest in this turn.
+    pub fn hold_writes(
+        &mut self,
+        conn: ConnId,
+        batches: &Batches,
+        may_wait: impl Fn(PartitionId) -> bool,
+    ) -> Result<u64, Malformed> {
+        self.writes_due_at = self.writes_due_at.min(self.schedule.deadline(Traffic::Write));
+        let is_early = self.writes_due_at > self.now;
+        let waits = |partition| {
+            let waits = is_early && may_wait(partition);
+            if waits {
+                marks::reached("write waited for the batch interval");
+            }
+            waits
         };
-        intake.add(write);
-        if intake.is_full() {
-            self.writes.due_at = self.now;
+        batches.iter().try_fold(0, |count, batch| {
+            let (batch, encoded) = batch?;
+            self.writes.add(conn, (batch, encoded), || waits(batch.partition));
+            Ok(count + 1)
+        })
+    }
+
+    pub fn take_writes(&mut self) -> Vec<Writes> {
+        let writes = self.writes.take(self.now >= self.writes_due_at);
+        if self.writes.is_empty() {
+            self.writes_due_at = Instant::NEVER;
         }
-        None
+        writes
     }
 
-    pub fn take_writes(&mut self) -> Vec<PartitionRequest> {
-        self.writes.take_if_due(self.now).into_requests()
-    }
-
-    /// The writes that wait for partitions which now have a reason not to.
-    pub fn take_writes_for(&mut self, is_urgent: impl Fn(PartitionId) -> bool) -> Vec<PartitionRequest> {
-        self.writes.items.take_for(is_urgent)
+    /// Some partitions now have a reason not to wait.
+    pub fn hurry_writes(&mut self, is_urgent: impl Fn(PartitionId) -> bool) {
+        self.writes.hurry(is_urgent);
     }
 
     /// Gives the request back if it should go at once.
@@ -192,6 +220,10 @@ impl Batcher {
         self.answers.add(conn, frame, self.schedule.deadline(Traffic::Answer));
     }
 
+    pub fn hold_acks(&mut self, acks: WriteAcks) {
+        self.answers.add_acks(acks, self.schedule.deadline(Traffic::Answer));
+    }
+
     /// The client on `conn` wants its next `count` acks together.
     pub fn gather_acks(&mut self, conn: ConnId, count: u8) {
         self.answers.gather(self.now, conn, count);
@@ -216,7 +248,8 @@ impl Batcher {
     pub fn wake_at(&self) -> Instant {
         let clients_at = self.wait().clients_at.unwrap_or(Instant::NEVER);
         let links_at = self.links[0].due_at.min(self.links[1].due_at);
-        let held_at = self.writes.due_at.min(self.proposals.due_at).min(self.jobs.due_at);
+        let writes_at = if self.writes.has_urgent() { self.now } else { self.writes_due_at };
+        let held_at = writes_at.min(self.proposals.due_at).min(self.jobs.due_at);
         clients_at.min(links_at).min(held_at).min(self.answers.wake_at())
     }
 

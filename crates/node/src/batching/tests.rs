@@ -1,8 +1,8 @@
 use tidelog_protocol::Timestamp;
-use tidelog_protocol::wire::{Ack, AckStatus, Routes};
+use tidelog_protocol::wire::{AckStatus, Batch as ClientBatch, Routes};
 
 use super::*;
-use crate::testing::{Recorder, at, ms, session, write};
+use crate::testing::{Recorder, at, batch, ms, write};
 
 const ME: NodeId = NodeId(1);
 const PEER: NodeId = NodeId(2);
@@ -22,7 +22,7 @@ fn busy(hops: u32) -> Batcher {
 
 /// The first whole millisecond from now at which `is_released`.
 fn release_time(batcher: &mut Batcher, mut is_released: impl FnMut(&mut Batcher) -> bool) -> u64 {
-    let mut times = batcher.now.0 / 1000..200;
+    let mut times = batcher.now.0 / 1000..300;
     let is_due = |millis: &u64| {
         set_time(batcher, *millis);
         is_released(batcher)
@@ -30,8 +30,16 @@ fn release_time(batcher: &mut Batcher, mut is_released: impl FnMut(&mut Batcher)
     times.find(is_due).unwrap()
 }
 
-fn ack(status: AckStatus) -> NodeFrame {
-    NodeFrame::Ack(Ack { session: session(), status })
+fn ack(conn: ConnId, status: AckStatus) -> WriteAcks {
+    WriteAcks::all(&Writes::one(conn, &batch(1)), &status)
+}
+
+fn saved() -> AckStatus {
+    AckStatus::Committed { first_seq: 0, next_seq: 1, first_offset: 0, skipped: Vec::new() }
+}
+
+fn hold(batcher: &mut Batcher, conn: u64, batches: impl IntoIterator<Item = ClientBatch<'static>>) {
+    batcher.hold_writes(ConnId(conn), &batches.into_iter().collect(), |_| true).unwrap();
 }
 
 #[test]
@@ -52,7 +60,8 @@ fn with_no_interval_nothing_is_held() {
     let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
     set_time(&mut batcher, 100);
     batcher.on_client_frame(ConnId(1));
-    assert!(batcher.hold_write(write(ME)).is_some() && batcher.hold_proposal(write(ME)).is_some());
+    hold(&mut batcher, 1, [batch(1)]);
+    assert!(batcher.take_writes().len() == 1 && batcher.hold_proposal(write(ME)).is_some());
     assert!(!batcher.hold_link(PEER, Traffic::Ack(Leg::WithinCell)));
     assert_eq!((batcher.wait(), batcher.wake_at()), (Wait::default(), Instant::NEVER));
 }
@@ -69,9 +78,10 @@ fn a_node_polls_its_clients_only_while_they_are_busy() {
 fn writes_leave_at_a_multiple_of_the_wall_clock_unless_their_partition_cannot_wait() {
     let mut batcher = busy(1);
     set_time(&mut batcher, 115);
-    assert!(batcher.hold_write(write(ME)).is_none());
-    assert_eq!([false, true].map(|is_urgent| batcher.take_writes_for(|_| is_urgent).len()), [0, 1]);
-    batcher.hold_write(write(ME));
+    hold(&mut batcher, 1, [batch(1), batch(2)]);
+    assert!(batcher.take_writes().is_empty());
+    batcher.hurry_writes(|partition| partition == PartitionId(2));
+    assert_eq!(batcher.take_writes(), [Writes::one(ConnId(1), &batch(2))]);
     assert_eq!(release_time(&mut batcher, |it| !it.take_writes().is_empty()), 127);
 }
 
@@ -104,14 +114,50 @@ fn an_ack_rides_with_the_next_requests_on_its_link() {
 }
 
 #[test]
-fn a_redirect_goes_at_once_behind_its_clients_earlier_answers() {
+fn a_redirect_goes_at_once_with_its_clients_earlier_answers() {
     let (mut batcher, mut net) = (busy(1), Recorder::default());
     let (redirected, other) = (net.accept(), net.accept());
-    [redirected, other].into_iter().for_each(|conn| batcher.hold_answer(conn, ack(AckStatus::Pending)));
-    batcher.hold_answer(redirected, ack(AckStatus::Forgotten { routes: Routes::default() }));
+    [redirected, other].into_iter().for_each(|conn| batcher.hold_acks(ack(conn, AckStatus::Pending)));
+    batcher.hold_acks(ack(redirected, AckStatus::Forgotten { routes: Routes::default() }));
     batcher.send_answers(&mut net);
-    assert_eq!([redirected, other].map(|conn| net.take_frames(conn).len()), [2, 0]);
+    assert_eq!([redirected, other].map(|conn| net.take_frames(conn).len()), [1, 0]);
     let is_sent =
         |it: &mut Batcher| it.send_answers(&mut net).is_empty() && !net.take_frames(other).is_empty();
     assert_eq!(release_time(&mut batcher, is_sent), 119);
+}
+
+#[test]
+fn many_clients_batches_leave_as_one_request_for_each_partition() {
+    let mut batcher = busy(1);
+    set_time(&mut batcher, 115);
+    (0..5).for_each(|conn| hold(&mut batcher, conn, [batch(1), batch(2)]));
+    set_time(&mut batcher, 127);
+    let conns =
+        |writes: &Writes| (writes.partition.0, writes.iter().map(|(conn, _)| conn.0).collect::<Vec<_>>());
+    let all: Vec<_> = (0..5).collect();
+    assert_eq!(batcher.take_writes().iter().map(conns).collect::<Vec<_>>(), [(1, all.clone()), (2, all)]);
+}
+
+#[test]
+fn a_probe_goes_alone_and_at_once_behind_its_partitions_earlier_batches() {
+    let mut batcher = busy(1);
+    set_time(&mut batcher, 115);
+    hold(&mut batcher, 1, [batch(1), batch(2), batch(1).probe()]);
+    assert_eq!(batcher.take_writes(), [batch(1), batch(1).probe()].map(|it| Writes::one(ConnId(1), &it)));
+}
+
+/// When a client that asked for three acks together gets any, if these come.
+fn gathered_at(statuses: &[AckStatus]) -> u64 {
+    let (mut batcher, mut net) = (busy(1), Recorder::default());
+    let conn = net.accept();
+    batcher.gather_acks(conn, 3);
+    statuses.iter().for_each(|status| batcher.hold_acks(ack(conn, status.clone())));
+    release_time(&mut batcher, |it| it.send_answers(&mut net).is_empty() && !net.take_frames(conn).is_empty())
+}
+
+#[test]
+fn gathered_acks_wait_for_the_last_or_a_refusal_but_not_for_ever() {
+    assert_eq!(gathered_at(&[saved(), saved(), saved()]), 119);
+    assert_eq!(gathered_at(&[saved(), AckStatus::Busy]), 119);
+    assert_eq!(gathered_at(&[saved(), saved()]), 257);
 }

@@ -3,9 +3,11 @@
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_control::Standing;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Ack, AckStatus, Batch, Call, Caller, ClientFrame, Greeting, NodeFrame, Role};
+use tidelog_protocol::wire::{
+    AckStatus, Batches, Call, Caller, ClientFrame, Greeting, NodeFrame, Role, WriteAcks, Writes,
+};
 use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
-use tidelog_replica::{PartitionRequest, Task};
+use tidelog_replica::{Answer, PartitionRequest, Task};
 
 use super::Node;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
@@ -34,7 +36,11 @@ impl Node {
         let feeds = self.partitions.feeds_mut();
         self.batcher.on_client_frame(conn);
         match codec::decode(body) {
-            Ok(ClientFrame::Produce(batches)) => batches.into_iter().for_each(|it| self.on_write(caller, it)),
+            Ok(ClientFrame::Produce(batches)) => {
+                if self.on_batches(conn, &batches).is_err() {
+                    self.dismiss(conn, "that frame holds a malformed batch", net)
+                }
+            }
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)
             }
@@ -44,7 +50,7 @@ impl Node {
             Ok(ClientFrame::Subscribe(subscription)) => feeds.subscribe(now, conn, &subscription, net),
             Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
             Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),
-            Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong),
+            Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong.into()),
             Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
             Err(_) => self.dismiss(conn, "that frame is not a request that this node knows", net),
         }
@@ -109,9 +115,11 @@ impl Node {
         match message {
             PeerMessage::Raft(log, message) => self.on_raft_message(from, log, message),
             PeerMessage::PartitionRequest(request) => self.route(request),
-            PeerMessage::Answer(caller, frame) => {
-                self.learn_from_answer(from, &frame);
-                self.answer(caller, frame);
+            PeerMessage::Answer(caller, answer) => {
+                if let Answer::Acks(acks) = &answer {
+                    self.learn_from_acks(from, acks);
+                }
+                self.answer(caller, answer);
             }
             PeerMessage::Leader(log, leader) => {
                 let is_news = self.cx.router.on_leader(log, leader);
@@ -163,7 +171,7 @@ impl Node {
         while let Some(effect) = self.cx.effects.pop_front() {
             let (cx, map) = (&mut self.cx, self.map.map());
             match effect {
-                Effect::Answer(caller, frame) => self.answer(caller, frame),
+                Effect::Answer(caller, answer) => self.answer(caller, answer),
                 Effect::Route(request) => self.route(request),
                 Effect::Forward(to, request) => {
                     let hop = cx.router.forward(to, &request, cx.peers.health());
@@ -248,15 +256,18 @@ impl Node {
 impl Node {
     /// A record must not wait for two intervals. So one for a partition that has ended is sent back at once, and
     /// nothing waits in a range that is being resharded, where it might be sent back after its wait.
-    fn on_write(&mut self, caller: Caller, batch: Batch) {
-        self.cx.counters.batches += 1;
-        let write = PartitionRequest { caller, hops: 0, task: Task::Write(batch) };
-        let is_grown = |opened_at: Timestamp| {
-            self.cx.now.wall - opened_at >= self.batcher.interval() * INTERVALS_OF_YOUTH
-        };
-        let may_wait = self.map.map().settled_since(write.partition()).is_some_and(is_grown);
-        let due = if may_wait { self.batcher.hold_write(write) } else { Some(write) };
-        due.into_iter().for_each(|write| self.route(write));
+    fn on_batches(&mut self, conn: ConnId, batches: &Batches) -> Result<(), codec::Malformed> {
+        let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);
+        let is_grown = |opened_at: Timestamp| self.cx.now.wall - opened_at >= youth;
+        let may_wait = |partition| map.settled_since(partition).is_some_and(is_grown);
+        self.cx.counters.batches += self.batcher.hold_writes(conn, batches, may_wait)?;
+        Ok(())
+    }
+
+    /// These have waited long enough.
+    pub(super) fn on_writes(&mut self, writes: Writes) {
+        let caller = clients::caller_on(ConnId::SEVERAL, &self.cx);
+        self.route(PartitionRequest { caller, hops: 0, task: Task::Write(writes) });
     }
 
     pub(super) fn route(&mut self, request: PartitionRequest) {
@@ -350,14 +361,14 @@ impl Node {
         }
         let has_room = match &request.task {
             // Left in silence for as long as slow disks take, the producer would move to another node, and miss its acks.
-            Task::Write(batch) if request.is_probe() && entries_in_flight > Some(0) => {
-                cx.answer(caller, NodeFrame::Ack(Ack { session: batch.session, status: AckStatus::Pending }));
+            Task::Write(writes) if request.is_probe() && entries_in_flight > Some(0) => {
+                cx.answer(caller, WriteAcks::all(writes, &AckStatus::Pending));
                 true
             }
-            Task::Write(batch) if !request.is_probe() => {
+            Task::Write(writes) if !request.is_probe() => {
                 let is_idle = entries_in_flight == Some(0) && replica.waiting_bytes() == 0;
                 self.admission.may_lead(
-                    batch.records.len(),
+                    writes.encoded.len(),
                     is_idle,
                     self.partitions.waiting_bytes(),
                     (&cx.store).into(),
@@ -371,24 +382,26 @@ impl Node {
 
     fn push_back_on(&mut self, request: &PartitionRequest) {
         marks::reached("producer told to slow down");
-        self.cx.counters.busy += 1;
+        self.cx.counters.busy += request.batches() as u64;
         self.cx.answer(request.caller, request.busy());
     }
 
-    /// Sends `frame` to a client, the way that its request came.
-    fn answer(&mut self, caller: Caller, mut frame: NodeFrame) {
+    /// Sends `answer` back the way that its request came.
+    fn answer(&mut self, caller: Caller, mut answer: Answer) {
         let (cx, mut is_saved) = (&mut self.cx, false);
-        if let NodeFrame::Ack(Ack { status: AckStatus::Committed { is_overloaded, .. }, .. }) = &mut frame {
-            (*is_overloaded, is_saved) = (*is_overloaded || cx.is_overloaded, true);
+        if let Answer::Acks(acks) = &mut answer {
+            is_saved = acks.are_saved();
+            acks.is_overloaded |= is_saved && cx.is_overloaded;
         }
         if caller.node == cx.me {
-            if caller.boot == cx.store.boot() {
-                self.batcher.hold_answer(caller.conn, frame);
-            }
-            return;
+            return match answer {
+                _ if caller.boot != cx.store.boot() => {}
+                Answer::Frame(frame) => self.batcher.hold_answer(caller.conn, *frame),
+                Answer::Acks(acks) => self.batcher.hold_acks(acks),
+            };
         }
         let relay = caller.relay.filter(|relay| *relay != cx.me && cx.peers.health().is_reachable(*relay));
-        let (to, message) = (relay.unwrap_or(caller.node), PeerMessage::Answer(caller, frame));
+        let (to, message) = (relay.unwrap_or(caller.node), PeerMessage::Answer(caller, answer));
         if is_saved && caller.relay.is_some() && cx.peers.health().is_reachable(to) {
             self.send(to, Traffic::Ack(self.leg_to(to)), message);
         } else {
@@ -396,16 +409,10 @@ impl Node {
         }
     }
 
-    fn learn_from_answer(&mut self, from: NodeId, frame: &NodeFrame) {
-        let NodeFrame::Ack(Ack {
-            session,
-            status: status @ (AckStatus::Unavailable | AckStatus::Gap { .. }),
-        }) = frame
-        else {
-            return;
-        };
-        let (cx, log) = (&mut self.cx, LogId::Partition(session.partition));
-        let replicas = match self.map.map().standing(session.partition) {
+    fn learn_from_acks(&mut self, from: NodeId, acks: &WriteAcks) {
+        let Some(status @ (AckStatus::Unavailable | AckStatus::Gap { .. })) = acks.kind() else { return };
+        let (cx, log) = (&mut self.cx, LogId::Partition(acks.partition));
+        let replicas = match self.map.map().standing(acks.partition) {
             Standing::Open(partition) => &partition.replicas[..],
             _ => &[],
         };

@@ -207,9 +207,8 @@ impl Node {
         cx.router.follow(map);
         self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
         cx.suspicion.on_reconciled(map, &mut cx.store);
-        let urgent = self.batcher.take_writes_for(|partition| map.settled_since(partition).is_none());
+        self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
         self.carry_out_effects();
-        urgent.into_iter().for_each(|write| self.route(write));
         self.unpark();
     }
 
@@ -245,7 +244,7 @@ impl Node {
     fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
         let metadata_at = self.metadata.turn(&mut self.map, &mut self.cx);
         self.follow_map();
-        self.batcher.take_writes().into_iter().for_each(|write| self.route(write));
+        self.batcher.take_writes().into_iter().for_each(|writes| self.on_writes(writes));
         self.batcher.take_proposals().into_iter().for_each(|request| self.propose(request));
         self.carry_out_effects();
         // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.

@@ -92,7 +92,7 @@ impl Partitions {
         let mut effects = std::mem::take(&mut self.effects);
         for effect in effects.drain(..) {
             match effect {
-                Effect::Answer(caller, frame) => cx.answer(caller, frame),
+                Effect::Answer(caller, answer) => cx.answer(caller, answer),
                 Effect::Forward(leader, request) => {
                     cx.effects.push_back(context::Effect::Forward(Some(leader), request))
                 }

@@ -20,7 +20,7 @@ pub struct Caller {
     pub node: NodeId,
     /// That node's boot, since the next one numbers its connections anew.
     pub boot: BootId,
-    /// The client's connection there.
+    /// The client's connection there, or [`ConnId::SEVERAL`] for [`Writes`](super::Writes), which name their own.
     pub conn: ConnId,
     /// The node that acts for that one, in a very large cluster. Answers go back through it.
     pub relay: Option<NodeId>,

@@ -4,6 +4,7 @@
 //! and receives [`NodeFrame`]s. Any node takes any write or call, and relays it to whoever can answer.
 //! Subscriptions alone go straight to a node that holds the partition.
 
+mod ack;
 mod admin;
 mod call;
 mod greeting;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
+pub use ack::*;
 pub use admin::*;
 pub use call::*;
 pub use greeting::*;
@@ -26,7 +28,7 @@ pub use read::*;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientFrame {
     /// Records for any number of partitions, from any number of producers.
-    Produce(Vec<Batch>),
+    Produce(Batches),
     /// A question, for a [`NodeFrame::Reply`]. It may be lost, so ask again.
     Call(CallId, Request),
     /// Starts a push of records.
@@ -47,8 +49,8 @@ pub enum NodeFrame {
     /// Why the node is closing the connection. It stays the first variant in every version, so that
     /// any client can be told that its version is unknown.
     Goodbye(String),
-    /// What became of a batch.
-    Ack(Ack),
+    /// What became of some batches.
+    Acks(Acks),
     /// The answer to a call.
     Reply(CallId, Result<Response, Refusal>),
     /// News of a subscription.

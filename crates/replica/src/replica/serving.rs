@@ -2,7 +2,7 @@
 
 use tidelog_consensus::Surroundings;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{Ack, End, NodeFrame, Response};
+use tidelog_protocol::wire::{End, NodeFrame, Response};
 use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
 
@@ -59,7 +59,7 @@ impl Replica {
                             Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
                         }
                     };
-                    effects.push(Effect::Answer(request.caller, NodeFrame::Reply(*id, Ok(response))));
+                    effects.push(Effect::Answer(request.caller, NodeFrame::Reply(*id, Ok(response)).into()));
                 }
                 _ if self.is_final() => effects.push(Effect::Redirect(request)),
                 _ => effects.extend(self.submit(now, request).map(|it| Effect::Answer(it.caller, it.busy()))),
@@ -169,16 +169,13 @@ impl Replica {
         let record_bytes = bytes - count * size_of::<PartitionRequest>();
         let mut draft = lead.appender.draft(&self.state, record_bytes, &outlook);
         for (_, request) in self.waiting.drain(..count) {
-            let Task::Write(batch) = &request.task else {
+            let Task::Write(writes) = &request.task else {
                 lead.confirming.push_back((self.group.confirm_leadership(), request));
                 continue;
             };
-            let added =
-                lead.appender.add(&mut draft, (request.caller, batch), (&self.spec, &self.state), around);
-            if let Err(status) = added {
-                let ack = Ack { session: batch.session, status };
-                effects.push(Effect::Answer(request.caller, NodeFrame::Ack(ack)));
-            }
+            let refusals =
+                lead.appender.add(&mut draft, (request.caller, writes), (&self.spec, &self.state), around);
+            effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
         }
         lead.appender.propose(draft, since, &mut self.group, around);
     }

@@ -61,8 +61,8 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
 }
 
 /// About how long the redirect of a batch is.
-pub(super) fn redirect_bytes(map: &Map, batch: &Batch) -> usize {
-    let routes = map.routes_from(batch.stream, batch.session.partition, batch.epoch);
+pub(super) fn redirect_bytes(map: &Map, batch: &Batch<'_>) -> usize {
+    let routes = map.routes_from(batch.stream, batch.partition, batch.epoch);
     CALL_BYTES + ROUTE_BYTES * routes.map_or(0, |routes| routes.partitions.len())
 }
 

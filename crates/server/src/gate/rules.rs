@@ -5,8 +5,8 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, AdminChange, AdminRequest, Batch, ClientFrame, GroupChange, GroupRequest, NodeFrame,
-    Push, Refusal, Request,
+    Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClientFrame, GroupChange, GroupRequest,
+    NodeFrame, Push, Refusal, Request,
 };
 use tidelog_protocol::{Credential, CredentialId, Instant, PartitionId, Right, StreamId};
 
@@ -27,10 +27,7 @@ impl<'a> Bearer<'a> {
     pub fn screen(&mut self, mut frame: ClientFrame, refusals: &mut Vec<NodeFrame>) -> Option<ClientFrame> {
         let refusal = match &mut frame {
             ClientFrame::Produce(batches) => {
-                batches.retain(|batch| {
-                    let refused = |status| NodeFrame::Ack(Ack { session: batch.session, status });
-                    self.admit_batch(batch).map_err(|status| refusals.push(refused(status))).is_ok()
-                });
+                refusals.extend(self.screen_batches(batches));
                 None
             }
             ClientFrame::Call(id, request) => {
@@ -50,13 +47,29 @@ impl<'a> Bearer<'a> {
         allowed
     }
 
-    fn admit_batch(&mut self, batch: &Batch) -> Result<(), AckStatus> {
+    /// Takes out those that are not allowed, and gives their acks. A malformed one is for the node to refuse.
+    fn screen_batches(&mut self, batches: &mut Batches) -> Option<NodeFrame> {
+        let (mut allowed, mut acks) = (Vec::new(), Vec::new());
+        for (batch, encoded) in batches.iter().flatten() {
+            match self.admit_batch(&batch) {
+                Ok(()) => allowed.push(encoded),
+                Err(status) => acks.push(Ack { tag: batch.tag, status }),
+            }
+        }
+        if acks.is_empty() {
+            return None;
+        }
+        *batches = Batches(allowed.concat().into());
+        Some(NodeFrame::Acks(Acks { acks, is_overloaded: false }))
+    }
+
+    fn admit_batch(&mut self, batch: &Batch<'_>) -> Result<(), AckStatus> {
         self.may_produce(batch).map_err(|why| match why {
             // Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
             Refusal::Denied(reason) => AckStatus::Denied(reason),
             _ => AckStatus::Unavailable,
         })?;
-        let may_be_redirected = self.map.settled_since(batch.session.partition).is_none();
+        let may_be_redirected = self.map.settled_since(batch.partition).is_none();
         if may_be_redirected && !self.allowance.spend(self.now, || redirect_bytes(self.map, batch)) {
             return Err(AckStatus::Busy);
         }
@@ -75,11 +88,11 @@ impl<'a> Bearer<'a> {
     }
 
     /// The stream that a batch names is the client's word, so its partition is checked as well.
-    fn may_produce(&self, batch: &Batch) -> Result<(), Refusal> {
+    fn may_produce(&self, batch: &Batch<'_>) -> Result<(), Refusal> {
         if !self.map.has_deleted(batch.stream) {
             self.on_stream(Right::Produce, batch.stream)?;
         }
-        self.on_partition(Right::Produce, batch.session.partition)
+        self.on_partition(Right::Produce, batch.partition)
     }
 
     fn may_ask(&self, request: &Request) -> Result<(), Refusal> {

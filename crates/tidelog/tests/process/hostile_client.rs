@@ -8,7 +8,7 @@ use std::net::TcpStream;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tidelog_protocol::wire::{Batch, ClientFrame, Greeting, Role, Session};
+use tidelog_protocol::wire::{Batch, ClientFrame, Greeting, Role, Tag};
 use tidelog_protocol::{
     HashFunction, KeyHash, PartitionId, ProducerId, Random, Record, StreamId, codec, frame,
 };
@@ -73,15 +73,18 @@ fn any_batch(random: &mut Random) -> ClientFrame {
     records.truncate(records.len().saturating_sub(random.random_bool(0.05).into()));
     let (partition, producer) =
         (PartitionId(random.random_range(0..9)), ProducerId(random.random_range(0..30)));
-    ClientFrame::Produce(vec![Batch {
-        session: Session { tag: edge(random) as u32, partition, producer },
+    let batch = Batch {
+        tag: Tag(edge(random) as u32, 0),
+        partition,
+        producer,
         stream: StreamId(if random.random_bool(0.9) { 1 } else { edge(random) }),
         epoch: edge(random),
         first_seq: edge(random),
         unsettled: edge(random) as u32,
         fresh: random.random(),
-        records: records.into(),
-    }])
+        records: &records,
+    };
+    ClientFrame::Produce([batch].into_iter().collect())
 }
 
 #[test]

@@ -11,7 +11,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Serialize;
 use tidelog_protocol::wire::{
     AdminRequest, Batch, CallId, ClientFrame, Greeting, GroupChange, GroupKey, GroupRequest, NodeFrame,
-    Refusal, Request, Role, Session, Subscription, SubscriptionId,
+    Refusal, Request, Role, Subscription, SubscriptionId, Tag,
 };
 use tidelog_protocol::{
     HashFunction, HashRange, Hidden, PartitionId, ProducerId, RangeMap, Record, StreamId, frame,
@@ -103,20 +103,21 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
     let partition = PartitionId(cluster.open()[0]["id"].as_u64().unwrap());
     let mut records = Vec::new();
     Record::new(HashFunction::Xxh3.hash(b"van"), b"van", b"forged").encode_into(&mut records);
-    let session = Session { tag: 0, partition, producer: ProducerId(1) };
     let batch = Batch {
-        session,
+        tag: Tag::default(),
+        producer: ProducerId(1),
+        partition,
         stream: StreamId(2),
         epoch: 0,
         first_seq: 0,
         unsettled: 0,
         fresh: true,
-        records: records.into(),
+        records: &records,
     };
     let subscription =
         Subscription { id: SubscriptionId(1), partition, range: HashRange::ALL, from: 0, credit: 9999 };
     let mut connection = Connection::open(&cluster.nodes()[0].listen, &ours).unwrap();
-    connection.send(&ClientFrame::Produce(vec![batch])).unwrap();
+    connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();
     connection.send(&ClientFrame::Subscribe(subscription)).unwrap();
     let mut next_frame = || format!("{:?}", connection.receive().unwrap());
     assert!(next_frame().contains("lacks the right produce:s"));

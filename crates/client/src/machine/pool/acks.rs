@@ -1,22 +1,36 @@
 //! What a producer does about each status.
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Ack, AckStatus, Refusal, Routes};
+use tidelog_protocol::wire::{Ack, AckStatus, Acks, Refusal, Routes};
 use tidelog_protocol::{Instant, marks};
 
 use super::producer::Standing;
-use super::queue::{Placement, Slot};
+use super::queue::{Placement, Queue, Slot};
 use super::{Pool, ProducerHandle};
 use crate::Reason;
 
 impl<T> Pool<T> {
-    pub(super) fn on_ack(
+    pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
+        let Acks { acks, is_overloaded } = acks;
+        if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
+            self.endpoints.on_saved(now, conn, is_overloaded);
+        }
+        for Ack { tag, status } in acks {
+            if let Some(slot) = self.queues.find(tag) {
+                self.on_ack(now, (conn, is_overloaded), slot, status, net);
+            }
+        }
+    }
+
+    fn on_ack(
         &mut self,
         now: Instant,
-        conn: ConnId,
-        Ack { session, status }: Ack,
+        (conn, is_overloaded): (ConnId, bool),
+        slot: Slot,
+        status: AckStatus,
         net: &mut dyn Network,
     ) {
+        let Queue { owner, partition, superseded, .. } = self.queues[slot];
         // A gap shows only that there is a leader. One with no room gives that answer too.
         if !matches!(
             status,
@@ -26,14 +40,12 @@ impl<T> Pool<T> {
                 | AckStatus::Busy
                 | AckStatus::Unavailable
         ) {
-            self.queues.close_breaker(session.partition);
+            self.queues.close_breaker(partition);
         }
         let in_flight = self.queues.flowing_bytes();
-        let Some(queue) = self.queues.find(session) else { return };
-        let (slot, owner, superseded) = (session.tag, queue.owner, queue.superseded);
+        let queue = &mut self.queues[slot];
         match status {
-            AckStatus::Committed { first_seq, next_seq, first_offset, skipped, is_overloaded, .. } => {
-                self.endpoints.on_saved(now, conn, is_overloaded);
+            AckStatus::Committed { first_seq, next_seq, first_offset, skipped } => {
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 queue.decide(now, next_seq, &placement, &mut self.buffer);
@@ -50,14 +62,14 @@ impl<T> Pool<T> {
             }
             AckStatus::Pending => queue.on_pending(now),
             AckStatus::Referral(address) => {
-                if self.endpoints.on_referral(now, conn, session.partition, &address, net) {
+                if self.endpoints.on_referral(now, conn, partition, &address, net) {
                     queue.probe();
                     self.hurry(now);
                 }
             }
             AckStatus::Gap { expected_seq } => {
                 queue.rewind(expected_seq);
-                self.endpoints.on_leader_found(now, conn, session.partition);
+                self.endpoints.on_leader_found(now, conn, partition);
                 self.hurry(now);
             }
             AckStatus::Sealed { next_seq, routes } => {

@@ -258,7 +258,7 @@ impl<T> Endpoint for Pool<T> {
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         match self.endpoints.receive(now.instant, conn, body, net) {
-            Some(NodeFrame::Ack(ack)) => self.on_ack(now.instant, conn, ack, net),
+            Some(NodeFrame::Acks(acks)) => self.on_acks(now.instant, conn, acks, net),
             Some(NodeFrame::Denied(why)) => self.on_denied(&why),
             _ => {}
         }

@@ -13,7 +13,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
 use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
 use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, marks};
@@ -23,7 +22,7 @@ use super::pending::{Buffer, Pending};
 use crate::machine::timing::Backoff;
 use crate::{Outcome, Reason};
 
-/// A queue's place in its pool. It travels as `Session::tag`, so an ack finds its queue without a search.
+/// A queue's place in its pool. It travels in a batch's tag, so an ack finds its queue without a search.
 pub(super) type Slot = u32;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -68,12 +67,11 @@ enum State {
     OwesProbe,
 }
 
-/// A queue's part of a batch.
-pub(super) struct Cargo {
+/// How a queue has numbered a batch.
+pub(super) struct Numbering {
     pub first_seq: u64,
     pub unsettled: u32,
     pub fresh: bool,
-    pub records: Bytes,
 }
 
 /// What an ack says of the records that it stored: see `AckStatus::Committed`.
@@ -203,8 +201,8 @@ impl<T> Queue<T> {
         }
     }
 
-    /// The next batch, which is a probe if one is owed. `scratch` lends it its memory.
-    pub fn next_batch(&mut self, now: Instant, scratch: &mut BytesMut, random: &mut Random) -> Cargo {
+    /// The next batch, which is a probe if one is owed. Its records are appended to `records`.
+    pub fn next_batch(&mut self, now: Instant, records: &mut Vec<u8>, random: &mut Random) -> Numbering {
         let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
         let is_probe = self.owes_probe();
         let fresh = self.numbered == 0;
@@ -216,16 +214,16 @@ impl<T> Queue<T> {
             self.waiting_since = now;
         }
         if !is_probe {
-            self.load(scratch);
+            self.load(records);
         }
         if self.due == Instant::NEVER {
             self.due = now + ACK_TIMEOUT + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
-        Cargo { first_seq, unsettled, fresh, records: scratch.split().freeze() }
+        Numbering { first_seq, unsettled, fresh }
     }
 
-    fn load(&mut self, batch: &mut BytesMut) {
+    fn load(&mut self, batch: &mut Vec<u8>) {
         let is_resend = self.cursor < self.numbered;
         while let Some(record) = self.records.get(self.cursor)
             && batch.len() < MAX_BATCH_BYTES

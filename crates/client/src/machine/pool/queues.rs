@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
-use tidelog_protocol::wire::Session;
+use tidelog_protocol::wire::Tag;
 use tidelog_protocol::{Instant, PartitionId};
 
 use super::breakers::Breakers;
@@ -28,6 +28,8 @@ pub(super) struct Queues<T> {
 #[derive(Debug)]
 struct Entry<T> {
     queue: Option<Queue<T>>,
+    /// How many queues have had this slot, so that an ack for one is never taken for the next.
+    generation: u32,
     is_ready: bool,
     /// It is waiting behind a breaker.
     is_stopped: bool,
@@ -47,7 +49,13 @@ impl<T> Queues<T> {
 
     pub fn insert(&mut self, queue: Queue<T>) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| {
-            self.entries.push(Entry { queue: None, is_ready: false, is_stopped: false, flowing_bytes: 0 });
+            self.entries.push(Entry {
+                queue: None,
+                generation: 0,
+                is_ready: false,
+                is_stopped: false,
+                flowing_bytes: 0,
+            });
             (self.entries.len() - 1) as Slot
         });
         self.entries[slot as usize].queue = Some(queue);
@@ -58,7 +66,7 @@ impl<T> Queues<T> {
         self.free.push(slot);
         let entry = &mut self.entries[slot as usize];
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
-        entry.is_stopped = false;
+        (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
         let queue = entry.queue.take().expect("a slot is forgotten with its queue");
         if self.breakers.is_tried_by(queue.partition, slot) {
             self.close_breaker(queue.partition);
@@ -79,10 +87,15 @@ impl<T> Queues<T> {
         }
     }
 
+    /// What the acks for this queue's batches will carry.
+    pub fn tag(&self, slot: Slot) -> Tag {
+        Tag(slot, self.entries[slot as usize].generation)
+    }
+
     /// The queue that an ack is for, unless it has come too late.
-    pub fn find(&mut self, session: Session) -> Option<&mut Queue<T>> {
-        let queue = self.entries.get_mut(session.tag as usize)?.queue.as_mut()?;
-        (queue.id == session.producer && queue.partition == session.partition).then_some(queue)
+    pub fn find(&self, Tag(slot, generation): Tag) -> Option<Slot> {
+        let entry = self.entries.get(slot as usize)?;
+        (entry.generation == generation && entry.queue.is_some()).then_some(slot)
     }
 
     /// Call this after changing a queue, so that it gets its turn to send and its timeout.

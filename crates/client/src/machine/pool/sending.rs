@@ -1,32 +1,30 @@
 //! Putting what is waiting on the wire: one frame for all the producers of a pool.
 
-use bytes::BytesMut;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
-use tidelog_protocol::wire::{Batch, ClientFrame, Session};
-use tidelog_protocol::{FastMap, Instant};
+use tidelog_protocol::wire::{Batch, Batches, ClientFrame};
+use tidelog_protocol::{Instant, codec};
 
 use super::Pool;
-use super::queue::{Cargo, Slot};
+use super::queue::{Numbering, Slot};
 
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const FRAME_BYTES: usize = 256 << 10;
-/// About what a batch takes beside its records.
-const BATCH_HEADER_BYTES: usize = 32;
+const USUAL_FRAME_BYTES: usize = 4 << 10;
 /// Behind more than this, records wait in their queues, where they can still be rerouted or refused.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
 
-#[derive(Default)]
+/// The batches for one connection.
 struct Frame {
-    batches: Vec<Batch>,
-    bytes: usize,
+    conn: ConnId,
+    count: usize,
+    encoded: Vec<u8>,
 }
 
 impl Frame {
-    fn send(&mut self, conn: ConnId, net: &mut dyn Network) {
-        let Self { batches, .. } = std::mem::take(self);
-        if !batches.is_empty() {
-            net.send(conn, &ClientFrame::Produce(batches));
+    fn send(&mut self, net: &mut dyn Network) {
+        if std::mem::take(&mut self.count) > 0 {
+            net.send(self.conn, &ClientFrame::Produce(Batches(std::mem::take(&mut self.encoded).into())));
         }
     }
 }
@@ -60,50 +58,44 @@ impl<T> Pool<T> {
 
     /// Says whether the connections had room for all that could be sent.
     fn send_ready(&mut self, now: Instant, entry: ConnId, net: &mut dyn Network) -> bool {
-        let mut frames = FastMap::<ConnId, Frame>::default();
-        let mut scratch = BytesMut::new();
+        let (mut frames, mut records) = (Vec::<Frame>::new(), Vec::new());
         let mut has_room = net.backlog(entry) < MAX_BACKLOG_BYTES;
         while has_room && let Some(slot) = self.queues.next_ready(self.flow.window_bytes()) {
-            let batch = self.next_batch(now, slot, &mut scratch);
-            let partition = batch.session.partition;
-            let conn = self.endpoints.detour(partition).unwrap_or(entry);
-            let frame = frames.entry(conn).or_default();
-            frame.bytes += BATCH_HEADER_BYTES + batch.records.len();
-            frame.batches.push(batch);
-            if frame.bytes >= FRAME_BYTES {
-                frame.send(conn, net);
+            let batch = self.next_batch(now, slot, &mut records);
+            let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
+            let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {
+                frames.push(Frame { conn, count: 0, encoded: Vec::with_capacity(USUAL_FRAME_BYTES) });
+                frames.len() - 1
+            });
+            let frame = &mut frames[at];
+            codec::encode_into(&batch, &mut frame.encoded);
+            frame.count += 1;
+            if frame.encoded.len() >= FRAME_BYTES {
+                frame.send(net);
                 has_room = net.backlog(conn) < MAX_BACKLOG_BYTES;
             }
         }
-        for (conn, frame) in &mut frames {
+        for frame in &mut frames {
             // With so long a linger it has one frame in flight at a time, and can wait for all of its acks.
-            if let Ok(count @ 2..) = frame.batches.len().try_into()
+            if let Ok(count @ 2..) = frame.count.try_into()
                 && self.linger >= RETRY
             {
-                net.send(*conn, &ClientFrame::Gather(count));
+                net.send(frame.conn, &ClientFrame::Gather(count));
             }
-            frame.send(*conn, net);
+            frame.send(net);
         }
         has_room
     }
 
-    fn next_batch(&mut self, now: Instant, slot: Slot, scratch: &mut BytesMut) -> Batch {
-        let queue = &mut self.queues[slot];
+    fn next_batch<'a>(&mut self, now: Instant, slot: Slot, records: &'a mut Vec<u8>) -> Batch<'a> {
+        let (tag, queue) = (self.queues.tag(slot), &mut self.queues[slot]);
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
-        let session = Session { tag: slot, partition: queue.partition, producer: queue.id };
-        let Cargo { first_seq, unsettled, fresh, records } =
-            queue.next_batch(now, scratch, self.endpoints.random());
-        let batch = Batch {
-            session,
-            stream: target.stream,
-            epoch: target.epoch,
-            first_seq,
-            unsettled,
-            fresh,
-            records,
-        };
+        let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
+        records.clear();
+        let Numbering { first_seq, unsettled, fresh } =
+            queue.next_batch(now, records, self.endpoints.random());
         self.queues.schedule(slot);
-        batch
+        Batch { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, records }
     }
 
     /// Has every queue whose ack is overdue, or whose pause is over, send a probe.
