@@ -80,7 +80,7 @@ class MemberBase:
         self._native.start_from(checkpoint)
 
     def abandon(self) -> None:
-        """Stop without committing, as if dead. Others go on from its last commit after a few seconds."""
+        """Stop without committing, as if dead. Others go on from its last commit within a second."""
         self._native.abandon()
 
 

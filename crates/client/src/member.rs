@@ -11,7 +11,7 @@ use crate::{Client, Driver, Error};
 /// One member of a consumer group. It reads the hashes that the group deals to it.
 ///
 /// Members that join, and that [`leave`](Self::leave), repeat nothing. One that is just dropped counts as
-/// dead: its hashes wait a few seconds, and go on from its last commit.
+/// dead: its hashes wait for under a second, and go on from its last commit.
 ///
 /// ```no_run
 /// # async fn example() -> Result<(), tidelog_client::Error> {

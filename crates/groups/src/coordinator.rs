@@ -4,20 +4,19 @@
 //! renew nobody's lease, and a new one needs no more than to start every member's timer afresh: any
 //! lease that is running was asked for before that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
-    Call, GroupChange, GroupKey, GroupRequest, GroupResponse, LEASE, MAX_NAME_BYTES, Refusal, Shards, Tenure,
+    Call, Caller, GroupChange, GroupRequest, GroupResponse, MAX_NAME_BYTES, Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{FastMap, Instant, MemberId, StreamId, marks};
+use tidelog_protocol::{Instant, StreamId};
 
+use crate::liveness::Liveness;
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
 
-/// The lease, and some slack for clocks that run at different rates.
-const EXPIRE_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(1));
 /// However many members there are, the log gets at most one entry in this time.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(20);
 /// When there are no members, only deleted streams are looked for.
@@ -30,6 +29,8 @@ pub enum Order {
     Propose(Command),
     /// Answer a call.
     Reply(Call, Result<GroupResponse, Refusal>),
+    /// Send a member [`NodeFrame::Rebalance`](tidelog_protocol::wire::NodeFrame::Rebalance).
+    Rebalance(Caller),
 }
 
 /// Serves one shard, on its leader. It is made anew at each election, once all earlier entries are
@@ -43,24 +44,20 @@ pub struct Coordinator {
     propose_from: Instant,
     /// What `propose_from` was before the last proposal.
     earlier_propose_from: Instant,
-    last_heard: BTreeMap<GroupKey, FastMap<MemberId, Instant>>,
+    liveness: Liveness,
     check_at: Instant,
 }
 
 impl Coordinator {
     /// Takes charge of `shard`, which is one of `shards`.
     pub fn new(now: Instant, shard: &CoordinatorShard, shards: Shards) -> Self {
-        let mut last_heard = BTreeMap::<_, FastMap<_, _>>::new();
-        for (key, member) in shard.members() {
-            last_heard.entry(key.clone()).or_default().insert(member, now);
-        }
         Self {
             shards,
             waiting: Queue::default(),
             proposed: None,
             propose_from: now,
             earlier_propose_from: now,
-            last_heard,
+            liveness: Liveness::new(now, shard),
             check_at: now,
         }
     }
@@ -71,10 +68,10 @@ impl Coordinator {
             return orders.push(Order::Reply(call, Err(refusal)));
         }
         if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = &request {
-            if self.last_heard.is_empty() {
+            if self.liveness.is_empty() {
                 self.check_at = self.check_at.min(now + ACK_TIMEOUT);
             }
-            self.last_heard.entry(key.clone()).or_default().insert(heartbeat.member, now);
+            self.liveness.on_heard(now, key, heartbeat.member, Some(call.caller));
         }
         // A member that is turned away has still been heard, and must not be expelled for it.
         let step = Step::Request(request);
@@ -93,6 +90,7 @@ impl Coordinator {
     /// The command that it proposed has just been applied to `shard`.
     pub fn on_applied(
         &mut self,
+        now: Instant,
         shard: &CoordinatorShard,
         command: &Command,
         mut effect: Effect,
@@ -101,14 +99,25 @@ impl Coordinator {
         let calls = self.proposed.take().unwrap_or_default();
         for (number, (call, step)) in calls.into_iter().zip(&command.0).enumerate() {
             let (Some(call), Step::Request(request)) = (call, step) else { continue };
-            if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = request
-                && heartbeat.leaving
-            {
-                self.last_heard.get_mut(key).map(|members| members.remove(&heartbeat.member));
+            match request {
+                GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) if heartbeat.leaving => {
+                    self.liveness.on_left(key, heartbeat.member)
+                }
+                GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) => {
+                    self.liveness.on_answered(now, key, heartbeat.member)
+                }
+                GroupRequest::Change(key, GroupChange::ConnectionClosed(member)) => {
+                    self.liveness.on_connection_closed(key, *member, call.caller)
+                }
+                GroupRequest::Change(key, GroupChange::LifelineClosed { lifeline, since_probe }) => {
+                    self.liveness.on_lifeline_closed(now, key, *lifeline, *since_probe)
+                }
+                _ => {}
             }
             let answer = effect.0.remove(&number).map_or_else(|| shard.answer(request, self.shards), Err);
             orders.push(Order::Reply(call, answer));
         }
+        self.notify_heirs(shard, command, orders);
     }
 
     /// Does what is due, and says when something next is. `is_deleted` must say so only of a stream that
@@ -121,7 +130,8 @@ impl Coordinator {
         orders: &mut Vec<Order>,
     ) -> Instant {
         if self.check_at <= now {
-            self.expire_quiet_members(now);
+            let expired = self.liveness.expired(now, now - self.check_at, shard);
+            expired.into_iter().for_each(|step| self.waiting.push(None, step));
             if self.proposed.is_none() {
                 let streams: BTreeSet<_> = shard.groups().map(|(key, _)| key.stream).collect();
                 streams
@@ -129,10 +139,15 @@ impl Coordinator {
                     .filter(|id| is_deleted(*id))
                     .for_each(|id| self.waiting.push(None, Step::Forget(id)));
             }
-            self.check_at = now + if self.last_heard.is_empty() { BETWEEN_IDLE_CHECKS } else { ACK_TIMEOUT };
+            self.check_at = now + if self.liveness.is_empty() { BETWEEN_IDLE_CHECKS } else { ACK_TIMEOUT };
         }
-        if self.proposed.is_some() || self.waiting.is_empty() {
+        if self.proposed.is_some() {
             return self.check_at;
+        }
+        // Not sooner, since an entry that is under way may renew a lease.
+        self.liveness.disconnected(now, shard).into_iter().for_each(|step| self.waiting.push(None, step));
+        if self.waiting.is_empty() {
+            return self.check_at.min(self.liveness.next_disconnection());
         }
         if self.propose_from > now {
             return self.check_at.min(self.propose_from);
@@ -167,22 +182,11 @@ impl Coordinator {
         Ok(())
     }
 
-    fn expire_quiet_members(&mut self, now: Instant) {
-        // A check that is this late shows that it was the coordinator that was away, and not the members.
-        if now - self.check_at >= REQUEST_TIMEOUT {
-            marks::reached("coordinator forgave the silence of its own absence");
-            self.last_heard.values_mut().flat_map(FastMap::values_mut).for_each(|heard| *heard = now);
-        }
-        let mut expired = Vec::new();
-        self.last_heard.retain(|key, members| {
-            let quiet = members.extract_if(|_, heard| now - *heard >= EXPIRE_AFTER);
-            expired.extend(quiet.map(|(member, _)| (key.clone(), member)));
-            !members.is_empty()
-        });
-        for (key, member) in expired {
-            marks::reached("coordinator expired a member");
-            tracing::info!(group = key.name, %member, "a member has gone quiet, so its keys are handed on");
-            self.waiting.push(None, Step::Expire(key, member));
+    /// Hashes that have come free must not wait for their heir's next heartbeat.
+    fn notify_heirs(&mut self, shard: &CoordinatorShard, command: &Command, orders: &mut Vec<Order>) {
+        for key in command.0.iter().filter_map(|step| step.subject().0).collect::<BTreeSet<_>>() {
+            let callers = shard.heirs(key).filter_map(|heir| self.liveness.notify(key, heir));
+            orders.extend(callers.map(Order::Rebalance));
         }
     }
 }

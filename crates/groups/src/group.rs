@@ -8,17 +8,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Assignment, GroupState, Heartbeat, MemberState, Tenure};
+use tidelog_protocol::wire::{Assignment, GroupState, Heartbeat, Lifeline, MemberState, Tenure};
 use tidelog_protocol::{HashRange, MemberId, Offset, RangeMap, marks};
 
 use crate::shares::Shares;
 
-/// Small groups send heartbeats often, so that keys change hands quickly. Large ones cannot afford to.
+/// Small groups send heartbeats often, so that a death repeats little. Large ones cannot afford to.
 const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(200);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
-/// How much more often a member sends one while some of its share has yet to come to it.
-const HURRY: u32 = 4;
 /// A group or a member takes about as much memory as this many runs.
 const FIXED_SIZE: usize = 8;
 
@@ -36,6 +34,8 @@ struct Membership {
     /// The index of the entry that let it in.
     since: u64,
     last_seq: u64,
+    /// The one that its last heartbeat named.
+    lifeline: Option<u64>,
     owned: RangeMap<bool>,
 }
 
@@ -77,9 +77,30 @@ impl Group {
         })
     }
 
+    pub fn has_member(&self, member: MemberId) -> bool {
+        self.memberships.contains_key(&member)
+    }
+
+    pub fn relies_on(&self, lifeline: Lifeline) -> bool {
+        self.memberships.get(&lifeline.member).is_some_and(|it| it.lifeline == Some(lifeline.number))
+    }
+
+    /// The members whose next heartbeat will be granted something.
+    pub fn heirs(&self) -> impl Iterator<Item = MemberId> {
+        let shares = self.unowned.ranges().next().into_iter().flat_map(|_| self.shares.iter());
+        shares
+            .filter(|(_, share)| self.unowned.ranges_within(*share).next().is_some())
+            .map(|(member, _)| member)
+    }
+
     pub fn admit(&mut self, index: u64, member: MemberId, label: &str) {
-        let membership =
-            Membership { label: label.into(), since: index, last_seq: 0, owned: RangeMap::default() };
+        let membership = Membership {
+            label: label.into(),
+            since: index,
+            last_seq: 0,
+            lifeline: None,
+            owned: RangeMap::default(),
+        };
         let earlier = self.memberships.insert(member, membership);
         assert!(earlier.is_none(), "a member is admitted once, or what it owns would be lost");
         self.shares.add(member);
@@ -93,7 +114,7 @@ impl Group {
         };
         // A repeat must not let go of hashes that the answer to the original has granted since.
         if heartbeat.seq > membership.last_seq {
-            membership.last_seq = heartbeat.seq;
+            (membership.last_seq, membership.lifeline) = (heartbeat.seq, heartbeat.lifeline);
             let owned = |(range, next): &(HashRange, Offset)| {
                 membership.owned.ranges_within(*range).zip(std::iter::repeat(*next))
             };
@@ -125,13 +146,12 @@ impl Group {
         let runs = membership.owned.ranges_within(share).flat_map(|range| self.committed.within(range));
         let interval =
             (INTERVAL_PER_MEMBER * self.memberships.len() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
-        let has_it_all = membership.owned.lowest(share);
         Some(Assignment {
             since: membership.since,
             fence,
             share,
             ranges: runs.map(|(range, next)| (range, *next)).collect(),
-            next_heartbeat_in: if has_it_all { interval } else { interval / HURRY },
+            next_heartbeat_in: interval,
         })
     }
 

@@ -2,15 +2,18 @@
 //!
 //! The [`CoordinatorShard`] is one shard of that state, replicated by a Raft group of its own. The
 //! [`Coordinator`] lives on that group's leader. It gathers requests into log entries, answers them
-//! once they are applied, and notices members that have gone quiet.
+//! once they are applied, and notices members that have gone quiet or whose [`MemberConnections`] have closed.
 //!
 //! Nothing here knows of partitions, so a reshard moves no key between members.
 
+mod connections;
 mod coordinator;
 mod group;
+mod liveness;
 mod queue;
 mod shard;
 mod shares;
 
+pub use connections::MemberConnections;
 pub use coordinator::{Coordinator, Order};
 pub use shard::{Command, CoordinatorShard, Effect};

@@ -118,6 +118,6 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
     match change {
         GroupChange::Heartbeat(heartbeat) => heartbeat.progress.len() + heartbeat.holding.run_count(),
         GroupChange::Create(start) | GroupChange::Reset(_, start) => start.run_count(),
-        GroupChange::Delete(_) => 0,
+        GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) | GroupChange::LifelineClosed { .. } => 0,
     }
 }

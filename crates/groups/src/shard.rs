@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{
-    GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce, Refusal, Shards, Tenure,
+    GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards, Tenure,
 };
 use tidelog_protocol::{MemberId, StreamId};
 
@@ -27,6 +27,8 @@ pub(crate) enum Step {
     Request(GroupRequest),
     /// The member has been quiet for longer than its lease.
     Expire(GroupKey, MemberId),
+    /// The lifeline has closed, and its lease has run out. Its member may have withdrawn it meanwhile.
+    Disconnect(GroupKey, Lifeline),
     /// The stream has been deleted.
     Forget(StreamId),
 }
@@ -39,6 +41,7 @@ impl Step {
                 (Some(key), Some(it.member))
             }
             Self::Expire(key, member) => (Some(key), Some(*member)),
+            Self::Disconnect(key, lifeline) => (Some(key), Some(lifeline.member)),
             Self::Request(GroupRequest::Change(key, _) | GroupRequest::Describe(key)) => (Some(key), None),
             Self::Request(GroupRequest::List(_)) | Self::Forget(_) => (None, None),
         }
@@ -75,6 +78,18 @@ impl CoordinatorShard {
 
     pub(crate) fn members(&self) -> impl Iterator<Item = (&GroupKey, MemberId)> {
         self.groups.iter().flat_map(|(key, group)| group.members().map(move |member| (key, member)))
+    }
+
+    pub(crate) fn has_member(&self, key: &GroupKey, member: MemberId) -> bool {
+        self.groups.get(key).is_some_and(|group| group.has_member(member))
+    }
+
+    pub(crate) fn relies_on(&self, key: &GroupKey, lifeline: Lifeline) -> bool {
+        self.groups.get(key).is_some_and(|group| group.relies_on(lifeline))
+    }
+
+    pub(crate) fn heirs(&self, key: &GroupKey) -> impl Iterator<Item = MemberId> {
+        self.groups.get(key).into_iter().flat_map(Group::heirs)
     }
 
     /// The answer to a request that has just been applied, and was not refused.
@@ -123,10 +138,13 @@ impl CoordinatorShard {
             group.map_or(0, |group| group.size() + member.map_or(0, |member| group.size_owned_by(member)))
         };
         let (total, before) = (self.sizes.get(&key.stream).copied().unwrap_or(0), size(self));
-        let may_grow = match step {
-            Step::Request(GroupRequest::Change(_, change)) => !matches!(change, GroupChange::Delete(_)),
-            _ => false,
-        };
+        let may_grow = matches!(
+            step,
+            Step::Request(GroupRequest::Change(
+                _,
+                GroupChange::Heartbeat(_) | GroupChange::Create(_) | GroupChange::Reset(..)
+            ))
+        );
         if may_grow && total > MAX_STREAM_SIZE {
             let why = "this stream's groups have too many members and hash ranges: delete some of them";
             return Err(Refusal::Invalid(why.into()));
@@ -144,6 +162,10 @@ impl CoordinatorShard {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
             Step::Request(GroupRequest::List(_) | GroupRequest::Describe(_)) => {}
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
+            Step::Disconnect(key, lifeline) => {
+                let group = self.groups.get_mut(key).filter(|group| group.relies_on(*lifeline));
+                group.map(|group| group.dismiss(lifeline.member));
+            }
             Step::Forget(stream) => {
                 self.groups.retain(|key, _| key.stream != *stream);
                 self.sizes.remove(stream);
@@ -155,6 +177,7 @@ impl CoordinatorShard {
     fn change(&mut self, key: &GroupKey, change: &GroupChange) -> Result<(), Refusal> {
         match change {
             GroupChange::Heartbeat(heartbeat) => self.heartbeat(key, heartbeat)?,
+            GroupChange::ConnectionClosed(_) | GroupChange::LifelineClosed { .. } => {}
             GroupChange::Create(_) if self.groups.contains_key(key) => {}
             GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
             GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce) if self.done.contains(nonce) => {}

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tidelog_groups::{Coordinator, CoordinatorShard, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Nonce,
-    Refusal, Shards, Tenure,
+    Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
+    LIFELINE_LEASE, Lifeline, Nonce, Refusal, Shards, Tenure,
 };
 use tidelog_protocol::{
     BootId, HashRange, Instant, KeyHash, MemberId, NodeId, Offset, RangeMap, StreamId, codec,
@@ -38,7 +38,7 @@ impl Shard {
             self.shard = codec::decode(&codec::encode(&self.shard)).unwrap();
             self.index += 1;
             let effect = self.shard.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
-            self.coordinator.on_applied(&self.shard, &command, effect, &mut orders);
+            self.coordinator.on_applied(self.now, &self.shard, &command, effect, &mut orders);
         }
         orders
             .into_iter()
@@ -79,7 +79,7 @@ fn key(name: &str) -> GroupKey {
 
 fn joining(member: u64) -> Heartbeat {
     let (tenure, (progress, holding, leaving)) = (Tenure::Joining(String::new()), Default::default());
-    Heartbeat { member: MemberId(member), tenure, seq: 1, progress, holding, leaving }
+    Heartbeat { member: MemberId(member), tenure, seq: 1, progress, holding, lifeline: None, leaving }
 }
 
 /// The second heartbeat of a member that holds everything and has got to `next`.
@@ -219,7 +219,55 @@ fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
     shard.coordinator.turn(shard.now + Duration::from_secs(1), &shard.shard, |_| false, &mut orders);
     let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing was proposed") };
     let effect = shard.shard.apply(shard.index + 1, &command);
-    shard.coordinator.on_applied(&shard.shard, &command, effect, &mut orders);
+    shard.coordinator.on_applied(shard.now, &shard.shard, &command, effect, &mut orders);
     assert!(orders.len() < 20);
     assert_eq!(orders.pop(), Some(Order::Reply(CALL, Ok(GroupResponse::Done))));
+}
+
+/// A member that has joined with lifeline 1, and whose two connections have closed.
+fn disconnected() -> (Shard, Assignment) {
+    let mut shard = Shard::with_group();
+    let GroupResponse::Assigned(assignment) = shard.beat(Heartbeat { lifeline: Some(1), ..joining(1) })
+    else {
+        panic!("it was not let in")
+    };
+    let (lifeline, since_probe) = (Lifeline { member: MemberId(1), number: 1 }, Duration::from_secs(9));
+    shard.change(GroupChange::LifelineClosed { lifeline, since_probe }).unwrap();
+    shard.change(GroupChange::ConnectionClosed(MemberId(1))).unwrap();
+    (shard, assignment)
+}
+
+#[test]
+fn a_disconnected_member_is_dismissed_once_its_last_heartbeats_short_lease_is_over() {
+    let (mut shard, _) = disconnected();
+    let reported_at = shard.now;
+    while shard.shard.groups().all(|(_, members)| members == 1) {
+        shard.turn(Vec::new());
+    }
+    let since_heartbeat = shard.now - reported_at + Duration::from_millis(200);
+    assert!((LIFELINE_LEASE..Duration::from_secs(1)).contains(&since_heartbeat));
+}
+
+#[test]
+fn a_lifeline_that_is_withdrawn_in_the_entry_that_would_end_it_dismisses_nobody() {
+    let (mut shard, assignment) = disconnected();
+    let ask = |shard: &mut Shard, change| {
+        shard.coordinator.on_request(
+            shard.now,
+            CALL,
+            GroupRequest::Change(key("billing"), change),
+            &mut Vec::new(),
+        )
+    };
+    // The withdrawal has been overtaken by word that its connection has closed, and then waits for a slow entry.
+    let mut orders = Vec::new();
+    ask(&mut shard, GroupChange::ConnectionClosed(MemberId(1)));
+    shard.now = shard.now + Duration::from_millis(100);
+    shard.coordinator.turn(shard.now, &shard.shard, |_| false, &mut orders);
+    ask(&mut shard, GroupChange::Heartbeat(committing(1, &assignment, 50)));
+    let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing is proposed") };
+    shard.now = shard.now + LIFELINE_LEASE;
+    let effect = shard.shard.apply(shard.index, &command);
+    shard.coordinator.on_applied(shard.now, &shard.shard, &command, effect, &mut orders);
+    assert!(matches!(shard.turn(Vec::new()), Some(Ok(GroupResponse::Assigned(_)))));
 }

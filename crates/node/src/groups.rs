@@ -76,9 +76,10 @@ impl CoordinatorShards {
 
 impl Shard {
     fn advance(&mut self, cx: &mut Context) -> Instant {
+        let now = cx.now.instant;
         self.membership.advance(cx, |ShardState(shard), transition, coordinator| {
             if let (Some(coordinator), Transition::Applied(_, command, effect)) = (coordinator, transition) {
-                coordinator.on_applied(shard, command, effect, &mut self.orders);
+                coordinator.on_applied(now, shard, command, effect, &mut self.orders);
             }
         })
     }
@@ -101,6 +102,7 @@ impl Shard {
         for order in self.orders.drain(..) {
             match order {
                 Order::Reply(call, answer) => cx.reply(call, answer.map(Response::Group)),
+                Order::Rebalance(caller) => cx.answer(caller, NodeFrame::Rebalance),
                 Order::Propose(command) => {
                     self.membership.propose(command);
                     has_proposed = true;

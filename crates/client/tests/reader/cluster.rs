@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use tidelog_groups::{Command, Coordinator, CoordinatorShard, Order};
+use tidelog_groups::{Command, Coordinator, CoordinatorShard, MemberConnections, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    Call, Caller, ClientFrame, Contact, GroupRequest, Members, NodeFrame, Push, Refusal, Request, Response,
-    Shards, Subscription, SubscriptionId,
+    Call, CallId, Caller, ClientFrame, Contact, GroupRequest, GroupResponse, Members, NodeFrame, Push,
+    Refusal, Request, Response, Shards, Subscription, SubscriptionId,
 };
 use tidelog_protocol::{BootId, Instant, NodeId, PageWriter, Random, Record, Stream, Timestamp};
 
@@ -44,6 +44,7 @@ pub struct Cluster {
     pub value_bytes: usize,
     pub stream_deleted: bool,
     pub shard: CoordinatorShard,
+    connections: MemberConnections,
     pub coordinator: Option<Coordinator>,
     pub entries: u64,
     pub lookups: u64,
@@ -65,6 +66,7 @@ impl Cluster {
             relay_mishaps: 0.0,
             value_bytes: 8,
             stream_deleted: false,
+            connections: MemberConnections::default(),
             coordinator: Some(Coordinator::new(Instant(0), &shard, Shards(1))),
             shard,
             entries: 0,
@@ -92,7 +94,13 @@ impl Cluster {
         self.served.values().map(|served| served.node)
     }
 
-    pub fn on_closed(&mut self, conn: ConnId) {
+    pub fn on_closed(&mut self, now: Instant, node: NodeId, conn: ConnId) {
+        if let Some(report) = self.connections.on_closed(now, conn)
+            && self.ailing.get(&node) != Some(&Ailment::Dead)
+        {
+            let caller = Caller { node, boot: BootId(1), conn, relay: None };
+            self.relay(now, Call { caller, id: CallId(0) }, report);
+        }
         let subscriptions = (conn, SubscriptionId(0))..=(conn, SubscriptionId(u64::MAX));
         self.served.extract_if(subscriptions, |_, _| true).for_each(drop);
     }
@@ -101,11 +109,16 @@ impl Cluster {
         match frame {
             ClientFrame::Ping => self.outgoing.push((conn, NodeFrame::Pong)),
             ClientFrame::Call(id, Request::Group(request)) => {
+                self.connections.on_request(conn, &request);
                 self.relay(
                     now,
                     Call { caller: Caller { node, boot: BootId(1), conn, relay: None }, id },
                     request,
                 );
+            }
+            ClientFrame::Call(id, Request::Lifeline(key, lifeline)) => {
+                self.connections.on_probe(now, conn, &key, lifeline);
+                self.outgoing.push((conn, NodeFrame::Reply(id, Ok(Response::Group(GroupResponse::Done)))));
             }
             ClientFrame::Call(id, request) => {
                 let answer = self.answer(request);
@@ -219,17 +232,19 @@ impl Cluster {
     }
 
     fn coordinate(&mut self, now: Instant) {
+        self.connections.on_time(now);
         let (Some(coordinator), mut orders) = (&mut self.coordinator, Vec::new()) else { return };
         if let Some((_, command)) = self.committing.pop_front_if(|(at, _)| *at <= now) {
             self.entries += 1;
             let effect = self.shard.apply(self.entries, &command);
-            coordinator.on_applied(&self.shard, &command, effect, &mut orders);
+            coordinator.on_applied(now, &self.shard, &command, effect, &mut orders);
         }
         coordinator.turn(now, &self.shard, |_| self.stream_deleted, &mut orders);
         for order in orders {
             match order {
                 Order::Propose(command) => self.committing.push_back((now + COMMIT_TAKES, command)),
-                Order::Reply(_, _) if self.random.random_bool(self.relay_mishaps) => {}
+                _ if self.random.random_bool(self.relay_mishaps) => {}
+                Order::Rebalance(caller) => self.outgoing.push((caller.conn, NodeFrame::Rebalance)),
                 Order::Reply(call, answer) => {
                     self.outgoing
                         .push((call.caller.conn, NodeFrame::Reply(call.id, answer.map(Response::Group))));

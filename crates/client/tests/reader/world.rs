@@ -37,7 +37,7 @@ pub struct Connections {
     /// Each one's client, node and unread bytes.
     pub open: BTreeMap<ConnId, (usize, NodeId, Vec<u8>)>,
     written: BTreeSet<ConnId>,
-    closed: Vec<ConnId>,
+    closed: Vec<(NodeId, ConnId)>,
     dialled: u64,
     dialler: usize,
 }
@@ -74,7 +74,7 @@ impl<A: App> World<A> {
 
     pub fn kill(&mut self, client: usize) -> A {
         let conns = self.net.open.extract_if(.., |_, (owner, ..)| *owner == client);
-        conns.for_each(|(conn, _)| self.cluster.on_closed(conn));
+        conns.for_each(|(conn, (_, node, _))| self.cluster.on_closed(self.now, node, conn));
         self.clients.remove(&client).unwrap().app
     }
 
@@ -101,7 +101,7 @@ impl<A: App> World<A> {
     pub fn tick(&mut self) {
         self.now = self.now + Duration::from_millis(TICK_MS);
         self.run_clients();
-        self.net.closed.drain(..).for_each(|conn| self.cluster.on_closed(conn));
+        self.net.closed.drain(..).for_each(|(node, conn)| self.cluster.on_closed(self.now, node, conn));
         self.run_nodes();
     }
 
@@ -142,8 +142,8 @@ impl<A: App> World<A> {
                 }
             }
         }
-        for (conn, (client, ..)) in reset {
-            self.cluster.on_closed(conn);
+        for (conn, (client, node, _)) in reset {
+            self.cluster.on_closed(self.now, node, conn);
             self.clients.get_mut(&client).unwrap().inbox.push((conn, None));
         }
         self.cluster.turn(self.now);
@@ -173,8 +173,7 @@ impl Network for Connections {
     }
 
     fn close(&mut self, conn: ConnId) {
-        self.open.remove(&conn);
-        self.closed.push(conn);
+        self.closed.extend(self.open.remove(&conn).map(|(_, node, _)| (node, conn)));
     }
 }
 

@@ -3,7 +3,7 @@
 use tidelog_control::Map;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{Call, Identity, Refusal, Request, Response};
+use tidelog_protocol::wire::{Call, GroupResponse, Identity, Refusal, Request, Response};
 use tidelog_replica::{PartitionRequest, Question, Task};
 
 use super::Clients;
@@ -34,7 +34,14 @@ impl Clients {
                     None => cx.ask_controller(ControllerRequest::Call(call, request)),
                 }
             }
-            Request::Group(request) => cx.effects.push_back(Effect::AskCoordinator(call, Box::new(request))),
+            Request::Group(request) => {
+                self.members.on_request(call.caller.conn, &request);
+                cx.effects.push_back(Effect::AskCoordinator(call, Box::new(request)))
+            }
+            Request::Lifeline(key, lifeline) => {
+                self.members.on_probe(cx.now.instant, call.caller.conn, &key, lifeline);
+                cx.reply(call, Ok(Response::Group(GroupResponse::Done)))
+            }
             // A write to a partition that has since expired could only be answered "unknown".
             Request::Resolve(_) if is_catching_up(map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))

@@ -7,14 +7,15 @@ mod listings;
 use std::collections::VecDeque;
 
 use tidelog_control::Map;
+use tidelog_groups::MemberConnections;
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Caller, GREETING_TIME, NodeFrame};
+use tidelog_protocol::wire::{Call, CallId, Caller, GREETING_TIME, NodeFrame};
 use tidelog_protocol::{FastSet, Instant, Member};
 
 use self::bulletin::Bulletin;
 pub(crate) use self::calls::is_catching_up;
 use self::listings::{Listings, PAGES_A_TURN};
-use crate::context::Context;
+use crate::context::{Context, Effect};
 
 pub(crate) struct Clients {
     me: Member,
@@ -23,14 +24,15 @@ pub(crate) struct Clients {
     newcomers: VecDeque<(Instant, ConnId)>,
     bulletin: Bulletin,
     listings: Listings,
+    members: MemberConnections,
     /// They have been told since the last maintenance that this node is slow.
     are_warned: bool,
 }
 
 impl Clients {
     pub fn new(me: Member, zone: String) -> Self {
-        let (greeted, newcomers, listings, are_warned) = Default::default();
-        Self { me, greeted, newcomers, bulletin: Bulletin::new(zone), listings, are_warned }
+        let (greeted, newcomers, listings, members, are_warned) = Default::default();
+        Self { me, greeted, newcomers, bulletin: Bulletin::new(zone), listings, members, are_warned }
     }
 
     pub fn contains(&self, conn: ConnId) -> bool {
@@ -50,7 +52,16 @@ impl Clients {
         self.greeted.insert(conn);
     }
 
+    /// The other side has closed `conn`. If that is a group's member, it may have died.
+    pub fn on_hangup(&mut self, conn: ConnId, cx: &mut Context) {
+        if let Some(report) = self.members.on_closed(cx.now.instant, conn) {
+            let call = Call { caller: caller_on(conn, cx), id: CallId(0) };
+            cx.effects.push_back(Effect::AskCoordinator(call, Box::new(report)));
+        }
+    }
+
     pub fn on_closed(&mut self, conn: ConnId) {
+        self.members.forget(conn);
         self.greeted.remove(&conn);
         self.bulletin.on_closed(conn);
     }
@@ -68,6 +79,7 @@ impl Clients {
     pub fn turn(&mut self, map: &Map, cx: &mut Context) -> Instant {
         self.bulletin.announce_if_cut_off(map, cx);
         self.warn_if_slow(cx);
+        self.members.on_time(cx.now.instant);
         let waiting = std::iter::from_fn(|| self.listings.next());
         for (call, request) in
             waiting.filter(|(it, _)| self.greeted.contains(&it.caller.conn)).take(PAGES_A_TURN)

@@ -297,6 +297,7 @@ impl Endpoint for Node {
 
     fn on_closed(&mut self, now: Now, conn: ConnId, _: &mut dyn Network) {
         self.set_time(now);
+        self.clients.on_hangup(conn, &mut self.cx);
         self.forget_client(conn);
         self.identity.on_closed(conn);
         self.cx.peers.on_closed(conn);

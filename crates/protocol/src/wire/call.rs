@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AdminRequest, AdminResponse, End, GroupRequest, GroupResponse, HistoryPage, LineagePage, Routes,
+    AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, Lifeline,
+    LineagePage, Routes,
 };
 use crate::net::ConnId;
 use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
@@ -71,6 +72,9 @@ pub enum Request {
     Identify,
     /// Something for a consumer group's coordinator.
     Group(GroupRequest),
+    /// Makes this connection a member's lifeline, or probes it. The node answers by itself, with
+    /// [`GroupResponse::Done`].
+    Lifeline(GroupKey, Lifeline),
     /// One partition of the stream with this name, from the node's own map.
     Partition(String, PartitionId),
     /// A stream's sealed partitions in the order of their seals, from the node's own map.

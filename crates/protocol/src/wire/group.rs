@@ -9,6 +9,9 @@ use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
 pub const LEASE: Duration = Duration::from_secs(5);
+/// While the group relies on a member's [`Lifeline`], it delivers only for this long after sending a probe or a
+/// heartbeat that was answered.
+pub const LIFELINE_LEASE: Duration = crate::timing::DOWN_AFTER;
 /// The longest name of a group, and the longest label of a member.
 pub const MAX_NAME_BYTES: usize = 255;
 
@@ -55,6 +58,25 @@ pub enum GroupChange {
     Reset(Nonce, RangeMap<Offset>),
     /// Forgets a group without members.
     Delete(Nonce),
+    /// From a node: the member's end of the caller's connection, which has carried its heartbeats, has closed.
+    ConnectionClosed(MemberId),
+    /// From a node: a member's end of its lifeline has closed.
+    LifelineClosed {
+        /// Which.
+        lifeline: Lifeline,
+        /// It had been this long, or longer, since the member sent its last probe.
+        since_probe: Duration,
+    },
+}
+
+/// A connection that a member holds to some node, and keeps open for as long as its heartbeats name it. If it
+/// closes, and so does the one that carries its heartbeats, the member has probably died, and can be replaced without waiting for [`LEASE`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lifeline {
+    /// Whose it is.
+    pub member: MemberId,
+    /// Tells it from that member's others.
+    pub number: u64,
 }
 
 /// All that a member ever says: it joins, commits, lets go and leaves with this one message.
@@ -72,6 +94,8 @@ pub struct Heartbeat {
     pub progress: Vec<(HashRange, Offset)>,
     /// The hashes that it may still deliver. It lets go of all others.
     pub holding: RangeMap<bool>,
+    /// The number of the [`Lifeline`] that the group may rely on.
+    pub lifeline: Option<u64>,
     /// It is leaving the group.
     pub leaving: bool,
 }

@@ -67,4 +67,6 @@ pub enum NodeFrame {
     Referral(Address),
     /// A frame is taking long to arrive or to be read. Any ping is behind it, and cannot be answered yet.
     Reading,
+    /// Hashes are waiting for the group member on this connection. Its next heartbeat will get them.
+    Rebalance,
 }

@@ -114,6 +114,7 @@ impl<'a> Bearer<'a> {
             Request::End(partition) => self
                 .on_partition(Right::Produce, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),
+            Request::Lifeline(group, _) => self.on_stream(Right::Consume, group.stream),
             Request::Group(GroupRequest::List(_)) => self.on_name(Right::Consume, None),
             Request::Group(
                 GroupRequest::Describe(group)

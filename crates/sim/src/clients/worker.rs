@@ -45,6 +45,7 @@ pub(crate) struct Worker {
     write_at: Instant,
     writes: u32,
     latest_fence: u64,
+    pub expulsions: usize,
     stream_id: Option<StreamId>,
     /// The fence of each hash that it owns.
     fences: RangeMap<Option<u64>>,
@@ -78,6 +79,7 @@ impl Worker {
             write_at: Instant::NEVER,
             writes: 0,
             latest_fence: 0,
+            expulsions: 0,
             stream_id: None,
             fences: RangeMap::default(),
             next: RangeMap::default(),
@@ -185,6 +187,7 @@ impl Worker {
                 }
             }
             GroupEvent::Expelled => {
+                self.expulsions += 1;
                 self.fences.set(HashRange::ALL, None);
                 self.in_hand.clear();
             }

@@ -148,7 +148,17 @@ impl Net {
 
     /// Resets one of `host`'s connections, as a middlebox might. Both ends are told.
     pub fn reset_one(&mut self, host: Host) {
-        let Some(pipe) = self.any_conn(host) else { return };
+        self.any_conn(host).into_iter().for_each(|pipe| self.reset(pipe));
+    }
+
+    /// Resets all of `host`'s connections.
+    pub fn reset_all(&mut self, host: Host) {
+        let mut open = self.port(host).conns.clone();
+        open.retain(|pipe| self.pipes[pipe.0].conn.is_some());
+        open.into_iter().for_each(|pipe| self.reset(pipe));
+    }
+
+    fn reset(&mut self, pipe: PipeId) {
         for pipe in [pipe, pipe.reverse()] {
             self.lose_tail(pipe);
             self.hang_up(pipe);

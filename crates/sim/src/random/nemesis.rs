@@ -26,6 +26,8 @@ enum Fault {
     PauseClient,
     Cut(Cut),
     ResetConnection,
+    /// All of a client's, so that to the nodes it seems to have died.
+    ResetClient,
     StallConnection,
     /// Any node's.
     JumpClock,
@@ -54,7 +56,7 @@ enum Cut {
 }
 
 /// Each kind, with the share of runs that have it.
-const FAULTS: [(Fault, f64); 19] = [
+const FAULTS: [(Fault, f64); 20] = [
     (Fault::Kill, 0.5),
     (Fault::PowerLoss, 0.5),
     (Fault::PowerLossEverywhere, 0.15),
@@ -66,6 +68,7 @@ const FAULTS: [(Fault, f64); 19] = [
     (Fault::Cut(Cut::Link), 0.4),
     (Fault::Cut(Cut::Client), 0.3),
     (Fault::ResetConnection, 0.3),
+    (Fault::ResetClient, 0.3),
     (Fault::StallConnection, 0.3),
     (Fault::JumpClock, 0.15),
     (Fault::StallDisk, 0.3),
@@ -174,6 +177,7 @@ impl Nemesis {
             Fault::PauseClient => world.pause(client),
             Fault::Cut(cut) => undo = Some(self.cut(world, cut, host, client)),
             Fault::ResetConnection => world.reset_connection(host),
+            Fault::ResetClient => world.reset_connections(client),
             Fault::StallConnection => world.stall_connection(host, duration),
             Fault::JumpClock => world.skew_clock(host, self.skew_ms(1)),
             Fault::JumpBadClock => self.jump_bad_clock(world),

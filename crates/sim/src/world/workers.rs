@@ -43,6 +43,11 @@ impl World {
         self.workers[index].has_lease(moment)
     }
 
+    /// How often a worker has been told that it was replaced.
+    pub fn expulsions(&self, index: usize) -> usize {
+        self.workers[index].expulsions
+    }
+
     /// Whether a worker has been given records that it has not written.
     pub fn has_records_in_hand(&self, index: usize) -> bool {
         self.workers[index].has_records_in_hand()

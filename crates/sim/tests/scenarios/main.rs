@@ -21,6 +21,7 @@ mod groups;
 mod large;
 mod large_map;
 mod late_signals;
+mod lifelines;
 mod links;
 mod memberships;
 mod memory;

@@ -157,6 +157,16 @@ impl Directory {
         address
     }
 
+    /// A node in reach, and if possible not the entry node.
+    pub fn second(&self, now: Instant, random: &mut Random) -> Option<&Address> {
+        let is_entry = |address: &Address| self.lap.last().is_some_and(|entry| entry.address == *address);
+        let named = self.contacts.iter().take(self.last_named);
+        let rank = |it: &&Contact| {
+            (!it.is_in_reach, self.score(now, &it.address), is_entry(&it.address), random.random::<u32>())
+        };
+        named.min_by_key(rank).map(|contact| &contact.address)
+    }
+
     /// Seeds come last, or the clients of every node that failed would gather on those few.
     fn untried(&self, now: Instant, random: &mut Random) -> Option<Try> {
         let is_new = |address: &Address| self.lap.iter().all(|tried| tried.address != *address);

@@ -82,6 +82,11 @@ impl Endpoints {
         self.trouble.as_deref().unwrap_or("the node has not answered yet")
     }
 
+    /// Another node than the entry node if there is one, for a connection that should not fail with it.
+    pub fn second_node(&mut self, now: Instant) -> Option<Address> {
+        self.directory.second(now, &mut self.random).cloned()
+    }
+
     /// Randomness, for the machine that is built on this.
     pub fn random(&mut self) -> &mut Random {
         &mut self.random

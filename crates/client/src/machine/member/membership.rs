@@ -4,12 +4,14 @@
 //! the last answer granted. So whatever the member may be delivering, the coordinator shard has it as the owner,
 //! unless it has dismissed the member, which it does only after the lease has run out.
 
+use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{
     Assignment, CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, LEASE, Request,
     Response, Tenure,
 };
 use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap};
 
+use super::lifeline::Lifeline;
 use crate::Error;
 use crate::machine::Endpoints;
 
@@ -27,6 +29,7 @@ pub(super) enum News {
 #[derive(Debug)]
 pub(super) struct Membership {
     id: MemberId,
+    pub lifeline: Lifeline,
     tenure: Tenure,
     last_sent: u64,
     last_answered: u64,
@@ -52,6 +55,7 @@ impl Membership {
     pub fn new(label: &str, endpoints: &mut Endpoints) -> Self {
         Self {
             id: MemberId::random(endpoints.random()),
+            lifeline: Lifeline::default(),
             tenure: Tenure::Joining(label.into()),
             last_sent: 0,
             last_answered: 0,
@@ -73,7 +77,7 @@ impl Membership {
     }
 
     pub fn has_lease(&self, now: Instant) -> bool {
-        now < self.lease_until
+        now < self.lease_until && self.lifeline.allows_delivery(now)
     }
 
     /// Where to take up `range`. Hashes that came back before they were let go of may have been
@@ -107,6 +111,21 @@ impl Membership {
         if self.out.is_some() { Instant::NEVER } else { self.heartbeat_at }
     }
 
+    /// Gives the lifeline its turn, and has the group told at once if it has become sound or ceased to be.
+    pub fn tend_lifeline(
+        &mut self,
+        now: Instant,
+        key: &GroupKey,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Instant {
+        let due = self.lifeline.turn(now, (key, self.id), endpoints, net);
+        if self.lifeline.has_news() {
+            self.heartbeat_soon();
+        }
+        due
+    }
+
     /// Sends a heartbeat, which holds on to the assignment and to whatever else is `in_use`.
     pub fn send_heartbeat(
         &mut self,
@@ -127,6 +146,7 @@ impl Membership {
             seq: self.last_sent,
             progress: progress.clone(),
             holding: holding.clone(),
+            lifeline: self.lifeline.offer(),
             leaving,
         };
         let call = endpoints
@@ -151,6 +171,7 @@ impl Membership {
         };
         (self.tenure, self.last_answered) = (Tenure::Since(assignment.since), self.last_sent);
         self.lease_until = sent.at + LEASE;
+        self.lifeline.on_heartbeat_answered(sent.at);
         self.heartbeat_at = self.heartbeat_at.min(sent.at + assignment.next_heartbeat_in);
         self.read = sent.holding.ranges().flat_map(|range| self.read.ranges_within(range)).collect();
         self.assigned = assignment.ranges.iter().map(|(range, _)| *range).collect();

@@ -2,6 +2,7 @@
 
 mod creation;
 mod finish;
+mod lifeline;
 mod membership;
 mod options;
 mod progress;
@@ -10,8 +11,10 @@ mod session;
 use std::task::Poll;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Checkpoint, HashRange, Instant, Now, Offset, RangeMap, Stream};
 
+use lifeline::Lifeline;
 pub use options::{GroupEvent, GroupOptions};
 use session::Session;
 
@@ -141,6 +144,10 @@ impl Member {
         self.endpoints.trouble()
     }
 
+    fn lifeline_on(&mut self, conn: ConnId) -> Option<&mut Lifeline> {
+        Some(&mut self.session.as_mut()?.membership.lifeline).filter(|lifeline| lifeline.is_on(conn))
+    }
+
     fn check(&self) -> Result<(), Error> {
         self.failure.clone().map_or(Ok(()), Err)
     }
@@ -166,15 +173,23 @@ impl Endpoint for Member {
     }
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        if let (Some(frame), Some(session)) =
-            (self.endpoints.receive(now.instant, conn, body, net), &mut self.session)
-        {
-            session.walk.on_frame(now.instant, conn, frame, &mut self.endpoints, net);
+        if let Some(lifeline) = self.lifeline_on(conn) {
+            return lifeline.on_frame(now.instant, body);
+        }
+        match (self.endpoints.receive(now.instant, conn, body, net), &mut self.session) {
+            (Some(NodeFrame::Rebalance), Some(session)) => _ = session.membership.heartbeat_soon(),
+            (Some(frame), Some(session)) => {
+                session.walk.on_frame(now.instant, conn, frame, &mut self.endpoints, net)
+            }
+            _ => {}
         }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.endpoints.on_closed(now, conn, net);
+        match self.lifeline_on(conn) {
+            Some(lifeline) => lifeline.on_closed(),
+            None => self.endpoints.on_closed(now, conn, net),
+        }
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {

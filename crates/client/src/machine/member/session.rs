@@ -180,7 +180,10 @@ impl Session {
             Some(News::NoSuchGroup) => {
                 self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone()))
             }
-            Some(News::Dismissed { cleanly }) => self.on_dismissed(cleanly, endpoints),
+            Some(News::Dismissed { cleanly }) => {
+                self.membership.lifeline.close(net);
+                self.on_dismissed(cleanly, endpoints);
+            }
             None => {}
         }
         let mut wake = self.walk.turn(now, endpoints, net)?;
@@ -190,6 +193,9 @@ impl Session {
                 None => self.creation = None,
             }
             self.membership.heartbeat_soon();
+        }
+        if self.stay == Stay::Staying {
+            wake = wake.min(self.membership.tend_lifeline(now, &self.key, endpoints, net));
         }
         if self.heartbeat_due(now) <= now {
             let gaining = match &self.offered {

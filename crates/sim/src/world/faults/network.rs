@@ -44,6 +44,12 @@ impl World {
         self.net.reset_one(host);
     }
 
+    /// Resets all of a host's connections. Across a cut, an end is not told.
+    pub fn reset_connections(&mut self, host: Host) {
+        tracing::info!("every connection of {host} is reset");
+        self.net.reset_all(host);
+    }
+
     /// Holds up one direction of one of a host's connections.
     pub fn stall_connection(&mut self, host: Host, duration: Duration) {
         tracing::info!("a connection of {host} stalls for {duration:?}");

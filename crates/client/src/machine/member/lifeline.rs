@@ -1,0 +1,154 @@
+//! A connection that the member never closes while it is relied on, so that its closing tells of the member's death.
+//!
+//! When a process dies its kernel closes its connections. But a connection can also break, and the member may not hear
+//! of that. So while the group relies on a lifeline, the member delivers only for [`LIFELINE_LEASE`] after a probe or a
+//! heartbeat that was answered, and the group waits for that long. If the lifeline closes or is slow, the member
+//! withdraws it in a heartbeat, and is back on its long lease. So the loss of a node or a link replaces nobody.
+
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{
+    self, CallId, ClientFrame, Greeting, GroupKey, LIFELINE_LEASE, NodeFrame, Request, Role,
+};
+use tidelog_protocol::{Instant, MemberId, codec, marks, timing};
+
+use crate::machine::Endpoints;
+
+/// A probe is sent this long before the lease ends. It has half of that to be answered, which leaves the other half to
+/// withdraw the lifeline without a break in delivery.
+const MARGIN: Duration = LIFELINE_LEASE.checked_div(4).unwrap();
+
+#[derive(Debug, Default)]
+pub(super) struct Lifeline {
+    line: Option<Line>,
+    /// That of the latest line. There is no new one while an old one is relied on.
+    number: u64,
+    /// When the last probe or heartbeat that was answered was sent.
+    renewed_at: Instant,
+    /// The last heartbeat that was sent names it, and the last that was answered does.
+    is_offered: bool,
+    is_accepted: bool,
+    dial_at: Instant,
+}
+
+#[derive(Debug)]
+struct Line {
+    conn: ConnId,
+    member: MemberId,
+    probed_at: Instant,
+    is_answered: bool,
+    /// Its last probe to be answered, or to run out of time, was answered in time.
+    is_quick: bool,
+}
+
+impl Lifeline {
+    /// Whether the group cannot have replaced the member on account of it.
+    pub fn allows_delivery(&self, now: Instant) -> bool {
+        !self.is_relied_on() || now < self.renewed_at + LIFELINE_LEASE
+    }
+
+    pub fn is_on(&self, conn: ConnId) -> bool {
+        self.line.as_ref().is_some_and(|line| line.conn == conn)
+    }
+
+    /// Whether the next heartbeat would say something new of it.
+    pub fn has_news(&self) -> bool {
+        self.is_sound() != self.is_offered
+    }
+
+    /// What to name in a heartbeat that is being sent.
+    pub fn offer(&mut self) -> Option<u64> {
+        if self.is_offered && !self.is_sound() {
+            marks::reached("member withdrew its lifeline");
+        }
+        self.is_offered = self.is_sound();
+        self.is_offered.then_some(self.number)
+    }
+
+    pub fn on_heartbeat_answered(&mut self, sent_at: Instant) {
+        self.is_accepted = self.is_offered;
+        self.renewed_at = self.renewed_at.max(sent_at);
+    }
+
+    pub fn on_frame(&mut self, now: Instant, body: &[u8]) {
+        if let (Some(line), Ok(NodeFrame::Reply(_, Ok(_)))) = (&mut self.line, codec::decode(body)) {
+            (line.is_answered, line.is_quick) = (true, now - line.probed_at < MARGIN / 2);
+            self.renewed_at = self.renewed_at.max(line.probed_at);
+        }
+    }
+
+    pub fn on_closed(&mut self) {
+        self.line = None;
+    }
+
+    /// Dials and probes as is due, and says when something next is.
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        (key, member): (&GroupKey, MemberId),
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Instant {
+        let (is_relied_on, number) = (self.is_relied_on(), self.number);
+        let Some(line) = &mut self.line else { return self.dial(now, (key, member), endpoints, net) };
+        let due = match (line.is_answered, line.is_quick) {
+            (true, true) => self.renewed_at + (LIFELINE_LEASE - MARGIN),
+            (true, false) => line.probed_at + MARGIN,
+            (false, true) => line.probed_at + MARGIN / 2,
+            (false, false) if is_relied_on => Instant::NEVER,
+            (false, false) => line.probed_at + timing::RECENT,
+        };
+        if now < due {
+            return due;
+        }
+        match (line.is_answered, line.is_quick) {
+            (true, _) => line.probe(now, key, number, net),
+            (false, true) => line.is_quick = false,
+            (false, false) => self.close(net),
+        }
+        self.turn(now, (key, member), endpoints, net)
+    }
+
+    fn dial(
+        &mut self,
+        now: Instant,
+        (key, member): (&GroupKey, MemberId),
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Instant {
+        if self.is_relied_on() {
+            return Instant::NEVER;
+        }
+        if now < self.dial_at {
+            return self.dial_at;
+        }
+        let Some(address) = endpoints.second_node(now) else { return Instant::NEVER };
+        let conn = net.dial(&address);
+        net.send(conn, &Greeting::from(Role::Client));
+        (self.number, self.dial_at) = (self.number + 1, now + timing::BACKOFF);
+        let line = Line { conn, member, probed_at: now, is_answered: false, is_quick: false };
+        self.line.insert(line).probe(now, key, self.number, net);
+        now + timing::RECENT
+    }
+
+    fn is_relied_on(&self) -> bool {
+        self.is_offered || self.is_accepted
+    }
+
+    fn is_sound(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| line.is_quick)
+    }
+
+    pub fn close(&mut self, net: &mut dyn Network) {
+        self.line.take().into_iter().for_each(|line| net.close(line.conn));
+    }
+}
+
+impl Line {
+    fn probe(&mut self, now: Instant, key: &GroupKey, number: u64, net: &mut dyn Network) {
+        let lifeline = wire::Lifeline { member: self.member, number };
+        net.send(self.conn, &ClientFrame::Call(CallId(0), Request::Lifeline(key.clone(), lifeline)));
+        (self.probed_at, self.is_answered) = (now, false);
+    }
+}

@@ -1,0 +1,73 @@
+//! The connections that members hold to one node. Any node may have some, whether or not it coordinates.
+
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, Lifeline, MAX_NAME_BYTES};
+use tidelog_protocol::{FastMap, Instant, MemberId};
+
+/// Remembers whose each connection is, so that a coordinator can be told when it closes.
+#[derive(Debug, Default)]
+pub struct MemberConnections {
+    by_conn: FastMap<ConnId, (GroupKey, Purpose)>,
+    /// The lifelines that were probed at the latest time that is known. A node reads its clock before its sockets, and
+    /// may be paused in between, so only a later time is sure not to be before the probe was sent.
+    undated: Vec<ConnId>,
+    latest: Instant,
+}
+
+#[derive(Debug)]
+enum Purpose {
+    Heartbeats(MemberId),
+    Lifeline { lifeline: Lifeline, probed_at: Instant },
+}
+
+impl MemberConnections {
+    /// A client has sent `request` on `conn`.
+    pub fn on_request(&mut self, conn: ConnId, request: &GroupRequest) {
+        if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = request {
+            self.note(conn, key, Purpose::Heartbeats(heartbeat.member));
+        }
+    }
+
+    /// A member has probed `conn`, which makes that its lifeline.
+    pub fn on_probe(&mut self, now: Instant, conn: ConnId, key: &GroupKey, lifeline: Lifeline) {
+        self.on_time(now);
+        self.note(conn, key, Purpose::Lifeline { lifeline, probed_at: now });
+        self.undated.push(conn);
+    }
+
+    /// Call this in every turn.
+    pub fn on_time(&mut self, now: Instant) {
+        if std::mem::replace(&mut self.latest, now) < now {
+            for conn in self.undated.drain(..) {
+                if let Some((_, Purpose::Lifeline { probed_at, .. })) = self.by_conn.get_mut(&conn) {
+                    *probed_at = now;
+                }
+            }
+        }
+    }
+
+    /// The node itself has closed `conn`, which says nothing of the member.
+    pub fn forget(&mut self, conn: ConnId) {
+        self.by_conn.remove(&conn);
+    }
+
+    /// The other side has closed `conn`. If it was a member's, this is what to tell the coordinator.
+    pub fn on_closed(&mut self, now: Instant, conn: ConnId) -> Option<GroupRequest> {
+        self.on_time(now);
+        let (key, purpose) = self.by_conn.remove(&conn)?;
+        let change = match purpose {
+            Purpose::Heartbeats(member) => GroupChange::ConnectionClosed(member),
+            Purpose::Lifeline { lifeline, probed_at } => {
+                GroupChange::LifelineClosed { lifeline, since_probe: now - probed_at }
+            }
+        };
+        Some(GroupRequest::Change(key, change))
+    }
+
+    fn note(&mut self, conn: ConnId, key: &GroupKey, purpose: Purpose) {
+        // No group has a longer name, and it would take memory for as long as the connection lasts.
+        if key.name.len() <= MAX_NAME_BYTES {
+            self.by_conn.insert(conn, (key.clone(), purpose));
+        }
+    }
+}
