@@ -1,8 +1,11 @@
 //! The connections that members hold to one node. Any node may have some, whether or not it coordinates.
 
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, Lifeline, MAX_NAME_BYTES};
+use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, MAX_NAME_BYTES, Probe};
 use tidelog_protocol::{FastMap, Instant, MemberId};
+
+/// How much of a probe's progress is kept. The rest is only repeated if the member dies.
+const MAX_KEPT_RUNS: usize = 64;
 
 /// Remembers whose each connection is, so that a coordinator can be told when it closes.
 #[derive(Debug, Default)]
@@ -17,7 +20,7 @@ pub struct MemberConnections {
 #[derive(Debug)]
 enum Purpose {
     Heartbeats(MemberId),
-    Lifeline { lifeline: Lifeline, probed_at: Instant },
+    Lifeline { probe: Probe, probed_at: Instant },
 }
 
 impl MemberConnections {
@@ -29,9 +32,11 @@ impl MemberConnections {
     }
 
     /// A member has probed `conn`, which makes that its lifeline.
-    pub fn on_probe(&mut self, now: Instant, conn: ConnId, key: &GroupKey, lifeline: Lifeline) {
+    pub fn on_probe(&mut self, now: Instant, conn: ConnId, key: &GroupKey, mut probe: Probe) {
+        probe.progress.truncate(MAX_KEPT_RUNS);
+        probe.progress.shrink_to(MAX_KEPT_RUNS);
         self.on_time(now);
-        self.note(conn, key, Purpose::Lifeline { lifeline, probed_at: now });
+        self.note(conn, key, Purpose::Lifeline { probe, probed_at: now });
         self.undated.push(conn);
     }
 
@@ -57,8 +62,8 @@ impl MemberConnections {
         let (key, purpose) = self.by_conn.remove(&conn)?;
         let change = match purpose {
             Purpose::Heartbeats(member) => GroupChange::ConnectionClosed(member),
-            Purpose::Lifeline { lifeline, probed_at } => {
-                GroupChange::LifelineClosed { lifeline, since_probe: now - probed_at }
+            Purpose::Lifeline { probe, probed_at } => {
+                GroupChange::LifelineClosed { probe, since_probe: now - probed_at }
             }
         };
         Some(GroupRequest::Change(key, change))

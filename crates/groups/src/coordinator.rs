@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
-    Call, Caller, GroupChange, GroupRequest, GroupResponse, MAX_NAME_BYTES, Refusal, Shards, Tenure,
+    Call, Caller, GroupChange, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe, Refusal,
+    Shards, Tenure,
 };
 use tidelog_protocol::{Instant, StreamId};
 
@@ -109,8 +110,8 @@ impl Coordinator {
                 GroupRequest::Change(key, GroupChange::ConnectionClosed(member)) => {
                     self.liveness.on_connection_closed(key, *member, call.caller)
                 }
-                GroupRequest::Change(key, GroupChange::LifelineClosed { lifeline, since_probe }) => {
-                    self.liveness.on_lifeline_closed(now, key, *lifeline, *since_probe)
+                GroupRequest::Change(key, GroupChange::LifelineClosed { probe, since_probe }) => {
+                    self.liveness.on_lifeline_closed(now, key, probe.lifeline, *since_probe)
                 }
                 _ => {}
             }
@@ -171,8 +172,12 @@ impl Coordinator {
         {
             return invalid(format!("a member's label is at most {MAX_NAME_BYTES} bytes"));
         }
-        if let GroupRequest::Change(_, GroupChange::Heartbeat(heartbeat)) = request
-            && !heartbeat.progress.is_sorted_by(|(one, _), (next, _)| one.last() < next.first())
+        if let GroupRequest::Change(
+            _,
+            GroupChange::Heartbeat(Heartbeat { progress, .. })
+            | GroupChange::LifelineClosed { probe: Probe { progress, .. }, .. },
+        ) = request
+            && !progress.is_sorted_by(|(one, _), (next, _)| one.last() < next.first())
         {
             return invalid("a heartbeat's hash ranges must ascend, and not overlap".into());
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Assignment, GroupState, Heartbeat, Lifeline, MemberState, Tenure};
+use tidelog_protocol::wire::{Assignment, GroupState, Heartbeat, Lifeline, MemberState, Probe, Tenure};
 use tidelog_protocol::{HashRange, MemberId, Offset, RangeMap, marks};
 
 use crate::shares::Shares;
@@ -115,17 +115,20 @@ impl Group {
         // A repeat must not let go of hashes that the answer to the original has granted since.
         if heartbeat.seq > membership.last_seq {
             (membership.last_seq, membership.lifeline) = (heartbeat.seq, heartbeat.lifeline);
-            let owned = |(range, next): &(HashRange, Offset)| {
-                membership.owned.ranges_within(*range).zip(std::iter::repeat(*next))
-            };
-            let progress = heartbeat.progress.iter().flat_map(owned);
-            self.committed.update_all(progress, |committed, next| *committed = (*next).max(*committed));
+            membership.commit(&heartbeat.progress, &mut self.committed);
             let released = membership.owned.without(&heartbeat.holding).collect();
             transfer(released, &mut membership.owned, &mut self.unowned);
         }
         let Some(share) = self.shares.of(heartbeat.member) else { return };
         let granted = self.unowned.ranges_within(share).collect();
         transfer(granted, &mut self.unowned, &mut membership.owned);
+    }
+
+    /// Commits what a member had processed when it last probed a lifeline that has closed.
+    pub fn on_last_probe(&mut self, probe: &Probe) {
+        if self.relies_on(probe.lifeline) {
+            self.memberships[&probe.lifeline.member].commit(&probe.progress, &mut self.committed);
+        }
     }
 
     /// Removes a member. Its hashes go on from their last commit. It gives false if there was none.
@@ -166,6 +169,17 @@ impl Group {
             })
         });
         GroupState { committed: self.committed.clone(), members: members.collect() }
+    }
+}
+
+impl Membership {
+    fn commit(&self, progress: &[(HashRange, Offset)], committed: &mut RangeMap<Offset>) {
+        let owned = |(range, next): &(HashRange, Offset)| {
+            self.owned.ranges_within(*range).zip(std::iter::repeat(*next))
+        };
+        committed.update_all(progress.iter().flat_map(owned), |committed, next| {
+            *committed = (*next).max(*committed)
+        });
     }
 }
 

@@ -118,6 +118,7 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
     match change {
         GroupChange::Heartbeat(heartbeat) => heartbeat.progress.len() + heartbeat.holding.run_count(),
         GroupChange::Create(start) | GroupChange::Reset(_, start) => start.run_count(),
-        GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) | GroupChange::LifelineClosed { .. } => 0,
+        GroupChange::LifelineClosed { probe, .. } => probe.progress.len(),
+        GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) => 0,
     }
 }

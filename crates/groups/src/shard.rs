@@ -138,13 +138,10 @@ impl CoordinatorShard {
             group.map_or(0, |group| group.size() + member.map_or(0, |member| group.size_owned_by(member)))
         };
         let (total, before) = (self.sizes.get(&key.stream).copied().unwrap_or(0), size(self));
-        let may_grow = matches!(
-            step,
-            Step::Request(GroupRequest::Change(
-                _,
-                GroupChange::Heartbeat(_) | GroupChange::Create(_) | GroupChange::Reset(..)
-            ))
-        );
+        let may_grow = match step {
+            Step::Request(GroupRequest::Change(_, change)) => !matches!(change, GroupChange::Delete(_)),
+            _ => false,
+        };
         if may_grow && total > MAX_STREAM_SIZE {
             let why = "this stream's groups have too many members and hash ranges: delete some of them";
             return Err(Refusal::Invalid(why.into()));
@@ -177,7 +174,10 @@ impl CoordinatorShard {
     fn change(&mut self, key: &GroupKey, change: &GroupChange) -> Result<(), Refusal> {
         match change {
             GroupChange::Heartbeat(heartbeat) => self.heartbeat(key, heartbeat)?,
-            GroupChange::ConnectionClosed(_) | GroupChange::LifelineClosed { .. } => {}
+            GroupChange::LifelineClosed { probe, .. } => {
+                self.groups.get_mut(key).into_iter().for_each(|group| group.on_last_probe(probe))
+            }
+            GroupChange::ConnectionClosed(_) => {}
             GroupChange::Create(_) if self.groups.contains_key(key) => {}
             GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
             GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce) if self.done.contains(nonce) => {}

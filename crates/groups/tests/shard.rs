@@ -6,7 +6,7 @@ use tidelog_groups::{Coordinator, CoordinatorShard, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
-    LIFELINE_LEASE, Lifeline, Nonce, Refusal, Shards, Tenure,
+    LIFELINE_LEASE, Lifeline, Nonce, Probe, Refusal, Shards, Tenure,
 };
 use tidelog_protocol::{
     BootId, HashRange, Instant, KeyHash, MemberId, NodeId, Offset, RangeMap, StreamId, codec,
@@ -232,7 +232,8 @@ fn disconnected() -> (Shard, Assignment) {
         panic!("it was not let in")
     };
     let (lifeline, since_probe) = (Lifeline { member: MemberId(1), number: 1 }, Duration::from_secs(9));
-    shard.change(GroupChange::LifelineClosed { lifeline, since_probe }).unwrap();
+    let probe = Probe { lifeline, progress: vec![(HashRange::ALL, 30)] };
+    shard.change(GroupChange::LifelineClosed { probe, since_probe }).unwrap();
     shard.change(GroupChange::ConnectionClosed(MemberId(1))).unwrap();
     (shard, assignment)
 }
@@ -246,6 +247,7 @@ fn a_disconnected_member_is_dismissed_once_its_last_heartbeats_short_lease_is_ov
     }
     let since_heartbeat = shard.now - reported_at + Duration::from_millis(200);
     assert!((LIFELINE_LEASE..Duration::from_secs(1)).contains(&since_heartbeat));
+    assert_eq!(shard.committed(), RangeMap::filled(30));
 }
 
 #[test]

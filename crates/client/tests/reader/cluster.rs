@@ -116,8 +116,8 @@ impl Cluster {
                     request,
                 );
             }
-            ClientFrame::Call(id, Request::Lifeline(key, lifeline)) => {
-                self.connections.on_probe(now, conn, &key, lifeline);
+            ClientFrame::Call(id, Request::Lifeline(key, probe)) => {
+                self.connections.on_probe(now, conn, &key, probe);
                 self.outgoing.push((conn, NodeFrame::Reply(id, Ok(Response::Group(GroupResponse::Done)))));
             }
             ClientFrame::Call(id, request) => {

@@ -38,8 +38,8 @@ impl Clients {
                 self.members.on_request(call.caller.conn, &request);
                 cx.effects.push_back(Effect::AskCoordinator(call, Box::new(request)))
             }
-            Request::Lifeline(key, lifeline) => {
-                self.members.on_probe(cx.now.instant, call.caller.conn, &key, lifeline);
+            Request::Lifeline(key, probe) => {
+                self.members.on_probe(cx.now.instant, call.caller.conn, &key, probe);
                 cx.reply(call, Ok(Response::Group(GroupResponse::Done)))
             }
             // A write to a partition that has since expired could only be answered "unknown".

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, Lifeline,
-    LineagePage, Routes,
+    AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, LineagePage, Probe,
+    Routes,
 };
 use crate::net::ConnId;
 use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
@@ -74,7 +74,7 @@ pub enum Request {
     Group(GroupRequest),
     /// Makes this connection a member's lifeline, or probes it. The node answers by itself, with
     /// [`GroupResponse::Done`].
-    Lifeline(GroupKey, Lifeline),
+    Lifeline(GroupKey, Probe),
     /// One partition of the stream with this name, from the node's own map.
     Partition(String, PartitionId),
     /// A stream's sealed partitions in the order of their seals, from the node's own map.

@@ -11,7 +11,7 @@ use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
 pub const LEASE: Duration = Duration::from_secs(5);
 /// While the group relies on a member's [`Lifeline`], it delivers only for this long after sending a probe or a
 /// heartbeat that was answered.
-pub const LIFELINE_LEASE: Duration = crate::timing::DOWN_AFTER;
+pub const LIFELINE_LEASE: Duration = Duration::from_millis(550);
 /// The longest name of a group, and the longest label of a member.
 pub const MAX_NAME_BYTES: usize = 255;
 
@@ -62,9 +62,9 @@ pub enum GroupChange {
     ConnectionClosed(MemberId),
     /// From a node: a member's end of its lifeline has closed.
     LifelineClosed {
-        /// Which.
-        lifeline: Lifeline,
-        /// It had been this long, or longer, since the member sent its last probe.
+        /// The last that came on it.
+        probe: Probe,
+        /// It had been this long, or longer, since the member sent that.
         since_probe: Duration,
     },
 }
@@ -79,7 +79,16 @@ pub struct Lifeline {
     pub number: u64,
 }
 
-/// All that a member ever says: it joins, commits, lets go and leaves with this one message.
+/// What a member sends on its lifeline, to show that it is open. The node keeps the latest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// Which lifeline it is.
+    pub lifeline: Lifeline,
+    /// As [`Heartbeat::progress`]. It is committed only if the lifeline closes, so that a death repeats less.
+    pub progress: Vec<(HashRange, Offset)>,
+}
+
+/// All that a member ever says to its coordinator: it joins, commits, lets go and leaves with this one message.
 ///
 /// It states how things are rather than what has changed, so any but the latest may be lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{
-    self, CallId, ClientFrame, Greeting, GroupKey, LIFELINE_LEASE, NodeFrame, Request, Role,
+    CallId, ClientFrame, Greeting, GroupKey, LIFELINE_LEASE, NodeFrame, Probe, Request, Role,
 };
-use tidelog_protocol::{Instant, MemberId, codec, marks, timing};
+use tidelog_protocol::{Instant, codec, marks, timing};
 
 use crate::machine::Endpoints;
 
 /// A probe is sent this long before the lease ends. It has half of that to be answered, which leaves the other half to
 /// withdraw the lifeline without a break in delivery.
-const MARGIN: Duration = LIFELINE_LEASE.checked_div(4).unwrap();
+const MARGIN: Duration = timing::HEARTBEAT;
 
 #[derive(Debug, Default)]
 pub(super) struct Lifeline {
@@ -35,8 +35,8 @@ pub(super) struct Lifeline {
 #[derive(Debug)]
 struct Line {
     conn: ConnId,
-    member: MemberId,
-    probed_at: Instant,
+    probed_at: Option<Instant>,
+    /// No probe is waiting for its answer.
     is_answered: bool,
     /// Its last probe to be answered, or to run out of time, was answered in time.
     is_quick: bool,
@@ -72,9 +72,11 @@ impl Lifeline {
     }
 
     pub fn on_frame(&mut self, now: Instant, body: &[u8]) {
-        if let (Some(line), Ok(NodeFrame::Reply(_, Ok(_)))) = (&mut self.line, codec::decode(body)) {
-            (line.is_answered, line.is_quick) = (true, now - line.probed_at < MARGIN / 2);
-            self.renewed_at = self.renewed_at.max(line.probed_at);
+        if let (Some(line), Ok(NodeFrame::Reply(_, Ok(_)))) = (&mut self.line, codec::decode(body))
+            && let Some(probed_at) = line.probed_at
+        {
+            (line.is_answered, line.is_quick) = (true, now - probed_at < MARGIN / 2);
+            self.renewed_at = self.renewed_at.max(probed_at);
         }
     }
 
@@ -82,54 +84,53 @@ impl Lifeline {
         self.line = None;
     }
 
-    /// Dials and probes as is due, and says when something next is.
+    /// Dials and probes as is due, and says when something next is. `probe` makes one for the line with that number.
     pub fn turn(
         &mut self,
         now: Instant,
-        (key, member): (&GroupKey, MemberId),
+        key: &GroupKey,
+        probe: impl Fn(u64) -> Probe,
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Instant {
-        let (is_relied_on, number) = (self.is_relied_on(), self.number);
-        let Some(line) = &mut self.line else { return self.dial(now, (key, member), endpoints, net) };
-        let due = match (line.is_answered, line.is_quick) {
-            (true, true) => self.renewed_at + (LIFELINE_LEASE - MARGIN),
-            (true, false) => line.probed_at + MARGIN,
-            (false, true) => line.probed_at + MARGIN / 2,
-            (false, false) if is_relied_on => Instant::NEVER,
-            (false, false) => line.probed_at + timing::RECENT,
-        };
-        if now < due {
-            return due;
+        while self.due() <= now {
+            match &mut self.line {
+                None => self.dial(now, endpoints, net),
+                Some(line) if line.is_answered => {
+                    net.send(
+                        line.conn,
+                        &ClientFrame::Call(CallId(0), Request::Lifeline(key.clone(), probe(self.number))),
+                    );
+                    (line.probed_at, line.is_answered) = (Some(now), false);
+                }
+                Some(line) if line.is_quick => line.is_quick = false,
+                Some(_) => self.close(net),
+            }
         }
-        match (line.is_answered, line.is_quick) {
-            (true, _) => line.probe(now, key, number, net),
-            (false, true) => line.is_quick = false,
-            (false, false) => self.close(net),
-        }
-        self.turn(now, (key, member), endpoints, net)
+        self.due()
     }
 
-    fn dial(
-        &mut self,
-        now: Instant,
-        (key, member): (&GroupKey, MemberId),
-        endpoints: &mut Endpoints,
-        net: &mut dyn Network,
-    ) -> Instant {
-        if self.is_relied_on() {
-            return Instant::NEVER;
+    fn due(&self) -> Instant {
+        let Some(line) = &self.line else {
+            return if self.is_relied_on() { Instant::NEVER } else { self.dial_at };
+        };
+        let Some(probed_at) = line.probed_at else { return Instant(0) };
+        match (line.is_answered, line.is_quick) {
+            (true, true) => self.renewed_at + (LIFELINE_LEASE - MARGIN),
+            (true, false) => probed_at + MARGIN,
+            (false, true) => probed_at + MARGIN / 2,
+            (false, false) if self.is_relied_on() => Instant::NEVER,
+            (false, false) => probed_at + timing::RECENT,
         }
-        if now < self.dial_at {
-            return self.dial_at;
-        }
-        let Some(address) = endpoints.second_node(now) else { return Instant::NEVER };
-        let conn = net.dial(&address);
-        net.send(conn, &Greeting::from(Role::Client));
+    }
+
+    fn dial(&mut self, now: Instant, endpoints: &mut Endpoints, net: &mut dyn Network) {
         (self.number, self.dial_at) = (self.number + 1, now + timing::BACKOFF);
-        let line = Line { conn, member, probed_at: now, is_answered: false, is_quick: false };
-        self.line.insert(line).probe(now, key, self.number, net);
-        now + timing::RECENT
+        self.line = endpoints.second_node(now).map(|address| {
+            let conn = net.dial(&address);
+            net.send(conn, &Greeting::from(Role::Client));
+            Line { conn, probed_at: None, is_answered: true, is_quick: false }
+        });
     }
 
     fn is_relied_on(&self) -> bool {
@@ -142,13 +143,5 @@ impl Lifeline {
 
     pub fn close(&mut self, net: &mut dyn Network) {
         self.line.take().into_iter().for_each(|line| net.close(line.conn));
-    }
-}
-
-impl Line {
-    fn probe(&mut self, now: Instant, key: &GroupKey, number: u64, net: &mut dyn Network) {
-        let lifeline = wire::Lifeline { member: self.member, number };
-        net.send(self.conn, &ClientFrame::Call(CallId(0), Request::Lifeline(key.clone(), lifeline)));
-        (self.probed_at, self.is_answered) = (now, false);
     }
 }

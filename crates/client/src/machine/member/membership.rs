@@ -6,8 +6,8 @@
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{
-    Assignment, CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, LEASE, Request,
-    Response, Tenure,
+    self, Assignment, CallId, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, LEASE, Probe,
+    Request, Response, Tenure,
 };
 use tidelog_protocol::{HashRange, Instant, MemberId, Offset, RangeMap};
 
@@ -116,10 +116,15 @@ impl Membership {
         &mut self,
         now: Instant,
         key: &GroupKey,
+        processed: &RangeMap<Offset>,
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Instant {
-        let due = self.lifeline.turn(now, (key, self.id), endpoints, net);
+        let probe = |number| Probe {
+            lifeline: wire::Lifeline { member: self.id, number },
+            progress: progress(&self.read, processed),
+        };
+        let due = self.lifeline.turn(now, key, probe, endpoints, net);
         if self.lifeline.has_news() {
             self.heartbeat_soon();
         }
@@ -137,8 +142,7 @@ impl Membership {
         endpoints: &mut Endpoints,
     ) {
         let holding: RangeMap<bool> = self.assigned.ranges().chain(in_use).collect();
-        let runs = self.read.ranges().flat_map(|range| processed.within(range));
-        let progress: Vec<_> = runs.map(|(range, next)| (range, *next)).collect();
+        let progress = progress(&self.read, processed);
         self.last_sent += 1;
         let heartbeat = Heartbeat {
             member: self.id,
@@ -178,4 +182,8 @@ impl Membership {
         self.assignment = Some(assignment);
         Ok(Some(News::Accepted(sent.progress)))
     }
+}
+
+fn progress(read: &RangeMap<bool>, processed: &RangeMap<Offset>) -> Vec<(HashRange, Offset)> {
+    read.ranges().flat_map(|range| processed.within(range)).map(|(range, next)| (range, *next)).collect()
 }

@@ -195,7 +195,13 @@ impl Session {
             self.membership.heartbeat_soon();
         }
         if self.stay == Stay::Staying {
-            wake = wake.min(self.membership.tend_lifeline(now, &self.key, endpoints, net));
+            wake = wake.min(self.membership.tend_lifeline(
+                now,
+                &self.key,
+                self.progress.processed(),
+                endpoints,
+                net,
+            ));
         }
         if self.heartbeat_due(now) <= now {
             let gaining = match &self.offered {
