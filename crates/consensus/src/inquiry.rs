@@ -42,7 +42,7 @@ pub(crate) struct InquiryId(u64);
 
 /// A member's answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct LogReport {
     pub term: u64,
     pub last: LogPosition,
     /// The last entry that it knows to be committed.
@@ -65,7 +65,7 @@ pub(crate) struct Inquiry {
     pub next_ask: Instant,
     /// The newest membership heard of. An old disk may not even know whom to ask.
     members: (LogPosition, Membership),
-    answers: BTreeMap<NodeId, Standing>,
+    answers: BTreeMap<NodeId, LogReport>,
     /// Enough members have answered for the replica to follow a leader.
     pub concluded: bool,
 }
@@ -114,12 +114,12 @@ impl Inquiry {
         self.members.1.contains(node) || self.answers.contains_key(&node)
     }
 
-    pub fn on_answer(&mut self, from: NodeId, standing: Standing) {
-        if standing.members.0 > self.members.0 {
-            self.members = standing.members.clone();
+    pub fn on_answer(&mut self, from: NodeId, report: LogReport) {
+        if report.members.0 > self.members.0 {
+            self.members = report.members.clone();
             self.next_ask = Instant::default();
         }
-        self.answers.insert(from, standing);
+        self.answers.insert(from, report);
     }
 
     /// The highest term in use, as soon as enough members have answered.
@@ -149,8 +149,8 @@ impl Inquiry {
     /// make that a wait.
     pub fn floor(&self, is_able: impl Fn(NodeId) -> bool) -> LogPosition {
         let could_lead =
-            |node, answer: &Standing| is_able(node) && self.members.1.contains(node) && !answer.is_stranded;
-        let demand = |(node, answer): (&NodeId, &Standing)| {
+            |node, answer: &LogReport| is_able(node) && self.members.1.contains(node) && !answer.is_stranded;
+        let demand = |(node, answer): (&NodeId, &LogReport)| {
             if self.doubted || could_lead(*node, answer) { answer.last } else { answer.committed }
         };
         self.answers.iter().map(demand).max().unwrap_or_default()

@@ -8,7 +8,7 @@ use raft::eraftpb::{self, MessageType as Kind};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, NodeId};
 
-use crate::inquiry::{InquiryId, NOTHING_WILL_DO, Standing};
+use crate::inquiry::{InquiryId, LogReport, NOTHING_WILL_DO};
 use crate::log::Image;
 
 /// A message between two replicas of one group.
@@ -85,7 +85,7 @@ pub(crate) enum Body {
         demand: LogPosition,
         id: InquiryId,
     },
-    Standing(InquiryId, Box<Standing>),
+    LogReport(InquiryId, Box<LogReport>),
     /// The group has committed up to `index`, and the receiver is not part of it there.
     Dismissed {
         index: u64,

@@ -55,12 +55,12 @@ impl Shard {
         self.ask(GroupRequest::Change(key("billing"), change))
     }
 
-    fn beat(&mut self, beat: Heartbeat) -> GroupResponse {
-        self.change(GroupChange::Heartbeat(beat)).unwrap()
+    fn heartbeat(&mut self, heartbeat: Heartbeat) -> GroupResponse {
+        self.change(GroupChange::Heartbeat(heartbeat)).unwrap()
     }
 
     fn join(&mut self, member: u64) -> Assignment {
-        let GroupResponse::Assigned(assignment) = self.beat(joining(member)) else {
+        let GroupResponse::Assigned(assignment) = self.heartbeat(joining(member)) else {
             panic!("it was not let in")
         };
         assignment
@@ -100,7 +100,7 @@ fn a_replaced_members_commits_are_refused() {
     (0..70).for_each(|_| _ = shard.turn(Vec::new()));
     // A late copy of its first heartbeat lets the same id in again, which must not revive it.
     assert!(shard.join(1).fence > first.fence);
-    assert_eq!(shard.beat(committing(1, &first, 50)), GroupResponse::Dismissed { cleanly: false });
+    assert_eq!(shard.heartbeat(committing(1, &first, 50)), GroupResponse::Dismissed { cleanly: false });
     assert_eq!(shard.committed(), RangeMap::filled(10));
 }
 
@@ -118,7 +118,7 @@ fn only_the_owner_commits() {
     let mut shard = Shard::with_group();
     let (_, second) = (shard.join(1), shard.join(2));
     assert_eq!(second.ranges, []);
-    shard.beat(committing(2, &second, 50));
+    shard.heartbeat(committing(2, &second, 50));
     assert_eq!(shard.committed(), RangeMap::filled(10));
 }
 
@@ -126,8 +126,8 @@ fn only_the_owner_commits() {
 fn a_leave_that_is_asked_twice_is_clean_twice() {
     let mut shard = Shard::with_group();
     let leave = Heartbeat { leaving: true, ..committing(1, &shard.join(1), 50) };
-    for beat in [leave.clone(), leave, joining(1)] {
-        assert_eq!(shard.beat(beat), GroupResponse::Dismissed { cleanly: true });
+    for heartbeat in [leave.clone(), leave, joining(1)] {
+        assert_eq!(shard.heartbeat(heartbeat), GroupResponse::Dismissed { cleanly: true });
     }
     assert_eq!(shard.join(2).ranges, [(HashRange::ALL, 50)]);
 }
@@ -143,12 +143,12 @@ fn only_a_group_without_members_is_reset_or_deleted_and_a_late_retry_changes_not
         assert!(matches!(shard.change(change), Err(Refusal::Invalid(_))));
     }
 
-    shard.beat(Heartbeat { leaving: true, ..committing(1, &assignment, 50) });
+    shard.heartbeat(Heartbeat { leaving: true, ..committing(1, &assignment, 50) });
     assert_eq!(shard.change(reset), Ok(GroupResponse::Done));
     assert_eq!(shard.committed(), RangeMap::filled(50));
     (0..2).for_each(|_| assert_eq!(shard.change(GroupChange::Delete(Nonce(4))), Ok(GroupResponse::Done)));
     assert!(matches!(shard.change(GroupChange::Delete(Nonce(5))), Err(Refusal::NotFound(_))));
-    assert_eq!(shard.beat(joining(2)), GroupResponse::Missing);
+    assert_eq!(shard.heartbeat(joining(2)), GroupResponse::Missing);
 }
 
 #[test]
@@ -162,21 +162,21 @@ fn a_bad_name_is_refused() {
 #[test]
 fn a_member_that_a_busy_coordinator_turns_away_is_not_expelled() {
     let mut shard = Shard::with_group();
-    let beat = committing(1, &shard.join(1), 50);
+    let heartbeat = committing(1, &shard.join(1), 50);
     let flood = Heartbeat { progress: cuts(0, 30_000), ..joining(2) };
-    let offer = |shard: &mut Shard, beat: &Heartbeat| {
-        let request = GroupRequest::Change(key("billing"), GroupChange::Heartbeat(beat.clone()));
+    let offer = |shard: &mut Shard, heartbeat: &Heartbeat| {
+        let request = GroupRequest::Change(key("billing"), GroupChange::Heartbeat(heartbeat.clone()));
         let mut orders = Vec::new();
         shard.coordinator.on_request(shard.now, CALL, request, &mut orders);
         orders.is_empty()
     };
     for _ in 0..70 {
         while offer(&mut shard, &flood) {}
-        assert!(!offer(&mut shard, &beat));
+        assert!(!offer(&mut shard, &heartbeat));
         shard.turn(Vec::new());
     }
     while shard.turn(Vec::new()).is_some() {}
-    assert!(matches!(shard.beat(beat), GroupResponse::Assigned(_)));
+    assert!(matches!(shard.heartbeat(heartbeat), GroupResponse::Assigned(_)));
 }
 
 #[test]
@@ -189,8 +189,8 @@ fn a_heartbeat_cannot_name_a_hash_twice() {
 #[test]
 fn one_streams_groups_cannot_grow_without_end_nor_stop_anothers() {
     let mut shard = Shard::with_group();
-    let beat = committing(1, &shard.join(1), 50);
-    let cutting = |n: u64| Heartbeat { seq: 2 + n, progress: cuts(n * 30_000, 30_000), ..beat.clone() };
+    let heartbeat = committing(1, &shard.join(1), 50);
+    let cutting = |n: u64| Heartbeat { seq: 2 + n, progress: cuts(n * 30_000, 30_000), ..heartbeat.clone() };
     assert!((0..10).any(|n| shard.change(GroupChange::Heartbeat(cutting(n))).is_err()));
     let create = |key| GroupRequest::Change(key, GroupChange::Create(RangeMap::default()));
     assert!(shard.ask(create(key("more"))).is_err());
@@ -204,9 +204,9 @@ fn one_streams_groups_cannot_grow_without_end_nor_stop_anothers() {
 #[test]
 fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
     let mut shard = Shard::with_group();
-    let beat = Heartbeat { progress: cuts(0, 1000), ..committing(1, &shard.join(1), 50) };
-    shard.beat(beat.clone());
-    let repeat = GroupChange::Heartbeat(Heartbeat { progress: Vec::new(), ..beat });
+    let heartbeat = Heartbeat { progress: cuts(0, 1000), ..committing(1, &shard.join(1), 50) };
+    shard.heartbeat(heartbeat.clone());
+    let repeat = GroupChange::Heartbeat(Heartbeat { progress: Vec::new(), ..heartbeat });
     let flood = [GroupRequest::Describe(key("billing")), GroupRequest::Change(key("billing"), repeat)];
     let mut orders = Vec::new();
     for request in flood.iter().cycle().take(100_000) {
@@ -227,7 +227,7 @@ fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
 /// A member that has joined with lifeline 1, and whose two connections have closed.
 fn disconnected() -> (Shard, Assignment) {
     let mut shard = Shard::with_group();
-    let GroupResponse::Assigned(assignment) = shard.beat(Heartbeat { lifeline: Some(1), ..joining(1) })
+    let GroupResponse::Assigned(assignment) = shard.heartbeat(Heartbeat { lifeline: Some(1), ..joining(1) })
     else {
         panic!("it was not let in")
     };

@@ -16,7 +16,7 @@ pub(crate) struct GroupMembership<M: StateMachine, Office> {
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
     /// The group has let it go during this boot. Its log stays on disk: a lagging member may still count this
-    /// node as a voter, and if the membership came back without the log, the two would make a majority.
+    /// node as a voter, and if the replica came back without the log, the two would make a majority.
     is_given_up: bool,
     snapshot_after_bytes: u64,
     ask_at: Instant,

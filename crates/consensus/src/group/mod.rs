@@ -145,7 +145,7 @@ impl Group {
             Body::Inquire { demand, id } => {
                 self.on_inquire(around.now.instant, from, demand, id, around.peers)
             }
-            Body::Standing(id, standing) => self.on_standing(from, id, *standing),
+            Body::LogReport(id, report) => self.on_log_report(from, id, *report),
             Body::Dismissed { index } => {
                 self.dismissed_at = Some(index).filter(|at| *at >= self.log.last_index())
             }

@@ -3,7 +3,7 @@
 use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
 
 use super::Group;
-use crate::inquiry::{DEMAND_LASTS, Inquiry, InquiryId, NOTHING_WILL_DO, Standing};
+use crate::inquiry::{DEMAND_LASTS, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO};
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
 use crate::{Membership, Peers, Surroundings, Trust};
@@ -69,7 +69,7 @@ impl Group {
             || self.has_stalled_disk(now)
             || now < self.stands_aside_until;
         let log = &self.raw.raft.raft_log;
-        let standing = Standing {
+        let report = LogReport {
             term: self.raw.raft.term,
             last: self.last(),
             committed: LogPosition { term: log.term(log.committed).unwrap_or(0), index: log.committed },
@@ -77,7 +77,7 @@ impl Group {
             is_stranded,
             members: self.newest_members(),
         };
-        self.send(from, Body::Standing(id, Box::new(standing)), peers);
+        self.send(from, Body::LogReport(id, Box::new(report)), peers);
     }
 
     fn falls_short_for(&self, member: NodeId) -> bool {
@@ -99,9 +99,9 @@ impl Group {
     }
 
     /// An answer to an earlier inquiry is void. Its sender may have dealt with another copy of this node since.
-    pub(super) fn on_standing(&mut self, from: NodeId, id: InquiryId, standing: Standing) {
+    pub(super) fn on_log_report(&mut self, from: NodeId, id: InquiryId, report: LogReport) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.id == id) {
-            inquiry.on_answer(from, standing);
+            inquiry.on_answer(from, report);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Who votes in the metadata group and in each coordinator shard.
 //!
-//! One membership changes at a time, and the next waits until Raft's membership has caught up. Where there are three
+//! One voter changes at a time, and the next waits until Raft's membership has caught up. Where there are three
 //! zones or machines, a majority should need no one of them: `journal/bugs/one-zone-had-the-votes.md`.
 
 use std::cmp::Reverse;
@@ -17,7 +17,7 @@ use crate::Change;
 const FEWEST_VOTERS: usize = 3;
 /// A group that was bootstrapped with more shrinks to this many. One that has lost voters since grows back.
 const MOST_VOTERS: usize = 5;
-/// How long a silent zone keeps memberships that could only go to a zone that would then be needed. A group has little
+/// How long a silent zone keeps votes that could only go to a zone that would then be needed. A group has little
 /// or nothing to spare meanwhile.
 const ZONE_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -70,7 +70,7 @@ impl VoterPlan<'_, '_> {
         if wanted.len() < FEWEST_VOTERS { self.grow() } else { self.grow_back().or_else(|| self.spread()) }
     }
 
-    /// The voters once `leaver` has gone, unless it had better keep its membership.
+    /// The voters once `leaver` has gone, unless it had better keep its vote.
     fn replace(&self, leaver: NodeId, actual: &[NodeId]) -> Option<Vec<NodeId>> {
         let stayers = self.without(leaver);
         let voters = self.with_newcomer(&stayers).or((stayers.len() >= FEWEST_VOTERS).then_some(stayers))?;
@@ -110,7 +110,7 @@ impl VoterPlan<'_, '_> {
         Some((next.to_vec(), "it has fewer than it was bootstrapped with"))
     }
 
-    /// Moves the most crowded membership somewhere better, or does without it.
+    /// Moves the most crowded vote somewhere better, or does without it.
     fn spread(&self) -> Option<VoterChange> {
         let Self { survey, exposure, wanted, .. } = *self;
         let others = wanted.iter().copied().filter(|node| *node != survey.liveness.me);
@@ -139,7 +139,7 @@ impl VoterPlan<'_, '_> {
         self.wanted.iter().copied().filter(|node| *node != leaver).collect()
     }
 
-    /// `stayers`, and then the fit node that is furthest from them and has the fewest memberships.
+    /// `stayers`, and then the fit node that is furthest from them and has the fewest votes.
     fn with_newcomer(&self, stayers: &[NodeId]) -> Option<Vec<NodeId>> {
         let Self { survey, exposure, wanted, decided } = *self;
         let memberships = |id: &NodeId| {
@@ -147,7 +147,7 @@ impl VoterPlan<'_, '_> {
                 decided.iter().filter(|it| matches!(it, Change::SetVoters(_, voters) if voters.contains(id)));
             survey.map.groups().filter(|(_, voters)| voters.contains(id)).count() + promised.count()
         };
-        // A wiped voter's successor takes that voter's membership, and no other. Or the next wipe would cost two votes.
+        // A wiped voter's successor takes that voter's place, and no other. Or the next wipe would cost two votes.
         let address = |id: &NodeId| survey.map.member(*id).map(|member| &member.address);
         let succeeds_a_stayer = |id: &NodeId| stayers.iter().any(|stayer| address(stayer) == address(id));
         let nodes = survey.map.nodes().map(|node| node.member.id);

@@ -106,7 +106,7 @@ fn a_laggard_follows_a_leader_that_has_given_up_its_membership() {
     });
 }
 
-/// Has the map give the membership of `leaver` to `heir`.
+/// Has the map give the place of `leaver` to `heir`.
 fn swap(s: &mut Stage, leaver: usize, heir: usize) {
     s.administer(AdminChange::Undrain(Host::Node(heir).address()));
     drain(s, leaver);
@@ -205,7 +205,7 @@ fn a_former_voter_comes_back_with_its_logs_lost() {
     Scenario::of(4, 1).play(|s| {
         let [_, leaver, _] = s.members(METADATA);
         s.kill(leaver);
-        s.until("another takes its membership", |world| voters_on(world, 3) == 3);
+        s.until("another takes its place", |world| voters_on(world, 3) == 3);
         s.wait(secs(2));
         s.damage(leaver, Some(FileName::Wal(0)), Damage::Garble);
         s.start(leaver);
@@ -279,7 +279,7 @@ fn a_voter_is_wiped_while_another_waits_for_a_newcomer_that_then_dies() {
     Scenario::of(4, 1).play(wipe_a_voter_and_kill_anothers_heir);
 }
 
-/// Until then it keeps its membership for another reason: one machine would have the majority.
+/// Until then it keeps its vote for another reason: one machine would have the majority.
 #[test]
 fn the_same_until_the_dead_newcomer_is_no_longer_waited_for() {
     Scenario::of(4, 1)

@@ -50,7 +50,7 @@ fn a_zone_is_lost_as_soon_as_the_cluster_is_bootstrapped() {
 #[test]
 fn five_votes_are_spread_when_other_zones_join() {
     three_zones(5, 5).in_runs_of(5).play(|s| {
-        // One membership for each new zone would leave the first with three.
+        // One vote for each new zone would leave the first with three.
         (5..12).for_each(|_| s.join());
         expect_spread(s, 5);
         (0..5).for_each(|node| s.cut_power(node));
@@ -119,7 +119,7 @@ fn a_lost_zone_gives_up_its_memberships_when_it_is_drained_or_has_been_silent_fo
             }
             let limit = secs(if is_drained { 10 } else { 40 });
             let have_moved = s.comes_true(limit, |world| !has_members(world, &lost));
-            s.expect(Promise::Recovery, have_moved, "a zone that is lost for good keeps a membership");
+            s.expect(Promise::Recovery, have_moved, "a zone that is lost for good keeps a vote");
         });
     }
 }

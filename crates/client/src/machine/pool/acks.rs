@@ -4,7 +4,7 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Ack, AckStatus, Acks, Refusal, Routes};
 use tidelog_protocol::{Instant, marks};
 
-use super::producer::Standing;
+use super::producer::StreamLookup;
 use super::queue::{Placement, Queue, Slot};
 use super::{Pool, ProducerHandle};
 use crate::Reason;
@@ -147,6 +147,6 @@ impl<T> Pool<T> {
     pub(super) fn abandon(&mut self, owner: ProducerHandle, reason: &Reason, refusal: Refusal) {
         let producer = &mut self.producers[owner];
         producer.abandon(reason, &mut self.queues, &mut self.buffer, self.endpoints.random());
-        producer.standing = Standing::Unresolved(refusal);
+        producer.lookup = StreamLookup::Unresolved(refusal);
     }
 }

@@ -30,7 +30,7 @@ use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
 use flow::Flow;
 use pending::Buffer;
-use producer::Standing;
+use producer::StreamLookup;
 pub use producers::ProducerHandle;
 use producers::Producers;
 use queues::Queues;
@@ -114,10 +114,10 @@ impl<T> Pool<T> {
 
     /// Whether the producer has found its stream, or `None` while it is still asking.
     pub fn resolution(&self, producer: ProducerHandle) -> Option<Result<(), Refusal>> {
-        match &self.producers[producer].standing {
-            Standing::Resolving => None,
-            Standing::Resolved(_) => Some(Ok(())),
-            Standing::Unresolved(refusal) => Some(Err(refusal.clone())),
+        match &self.producers[producer].lookup {
+            StreamLookup::Resolving => None,
+            StreamLookup::Resolved(_) => Some(Ok(())),
+            StreamLookup::Unresolved(refusal) => Some(Err(refusal.clone())),
         }
     }
 
@@ -141,7 +141,7 @@ impl<T> Pool<T> {
             self.buffer.turn_away(token, reason);
             return Ok(());
         }
-        if let Standing::Unresolved(_) = self.producers[producer].standing {
+        if let StreamLookup::Unresolved(_) = self.producers[producer].lookup {
             self.producers.look_up(producer, &mut self.endpoints);
         }
         let producer = &mut self.producers[producer];

@@ -20,7 +20,7 @@ use crate::Reason;
 pub(super) struct Producer<T> {
     handle: ProducerHandle,
     pub name: Arc<str>,
-    pub standing: Standing,
+    pub lookup: StreamLookup,
     /// The last stream that had the name and is known to be deleted. Its replicas may not all know yet.
     pub deleted: Option<StreamId>,
     sessions: Sessions,
@@ -36,7 +36,7 @@ pub(super) struct Producer<T> {
 
 /// Whether a producer knows its stream.
 #[derive(Debug)]
-pub(super) enum Standing {
+pub(super) enum StreamLookup {
     Resolving,
     Resolved(Target),
     /// The next record makes it look the name up again.
@@ -48,7 +48,7 @@ impl<T> Producer<T> {
         Self {
             handle,
             name,
-            standing: Standing::Resolving,
+            lookup: StreamLookup::Resolving,
             deleted: None,
             sessions: Sessions::new(random),
             held: Vec::new(),
@@ -59,8 +59,8 @@ impl<T> Producer<T> {
     }
 
     pub fn target(&self) -> Option<&Target> {
-        match &self.standing {
-            Standing::Resolved(target) => Some(target),
+        match &self.lookup {
+            StreamLookup::Resolved(target) => Some(target),
             _ => None,
         }
     }
@@ -87,12 +87,12 @@ impl<T> Producer<T> {
 
     pub fn resolve(&mut self, target: Target) {
         self.held.iter_mut().for_each(|record| record.rehash(target.hash));
-        self.standing = Standing::Resolved(target);
+        self.lookup = StreamLookup::Resolved(target);
     }
 
     /// Takes in the routes of a redirect. The caller must see that it is rerouted.
     pub fn learn(&mut self, routes: &Routes, latest: &mut RouteMap, queues: &mut Queues<T>) {
-        let Standing::Resolved(target) = &mut self.standing else { return };
+        let StreamLookup::Resolved(target) = &mut self.lookup else { return };
         for partition in target.learn(routes, latest) {
             if let Some(slot) = self.sessions.get(partition) {
                 queues[slot].superseded = true;

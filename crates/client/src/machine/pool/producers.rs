@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use tidelog_protocol::wire::{CallId, Request};
 
-use super::producer::{Producer, Standing};
+use super::producer::{Producer, StreamLookup};
 use crate::machine::Endpoints;
 
 /// Names one producer of one pool, until it is closed.
@@ -53,7 +53,7 @@ impl<T> Producers<T> {
     }
 
     fn ask(&mut self, handle: ProducerHandle, request: Request, endpoints: &mut Endpoints) {
-        self[handle].standing = Standing::Resolving;
+        self[handle].lookup = StreamLookup::Resolving;
         match self.lookups.iter_mut().find(|lookup| lookup.request == request) {
             Some(lookup) => lookup.waiting.push(handle),
             None => {
@@ -87,7 +87,10 @@ impl<T> Producers<T> {
     /// Frees a closed producer's slot, once nothing names it any more.
     pub fn remove_if_finished(&mut self, handle: ProducerHandle) {
         let is_finished = |it: &mut Producer<T>| {
-            it.closed && !it.has_records() && !it.needs_reroute && !matches!(it.standing, Standing::Resolving)
+            it.closed
+                && !it.has_records()
+                && !it.needs_reroute
+                && !matches!(it.lookup, StreamLookup::Resolving)
         };
         if self.slots[handle.0 as usize].take_if(is_finished).is_some() {
             self.free.push(handle);
