@@ -133,13 +133,22 @@ impl Feeds {
             self.look_at(partition, again_at);
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
+        let mut clogged = BTreeSet::new();
         self.reads.start(|key| {
             let partition = *self.partition_of.get(&key)?;
-            let (range, from, max_bytes) = self.feeds.get_mut(&partition)?.find(key)?.wanted();
+            let subscriber = self.feeds.get_mut(&partition)?.find(key)?;
+            // While it was queued, its connection's other subscriptions may have been served.
+            if subscriber.is_clogged(net) {
+                subscriber.reading = false;
+                clogged.insert(partition);
+                return None;
+            }
+            let (range, from, max_bytes) = subscriber.wanted();
             *next_ticket += 1;
             store.read(*next_ticket, partition, range, from, max_bytes);
             Some(*next_ticket)
         });
+        clogged.into_iter().for_each(|partition| self.look_at(partition, now));
         self.due.first().map_or(Instant::NEVER, |(at, _)| *at)
     }
 
