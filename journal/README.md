@@ -96,6 +96,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
 - [Security](security.md)
+- [No request may cost much more than its size](hostile-requests.md)
 - [Watching a cluster: one figure for health](watching-a-cluster.md)
 - Bugs:
   - [A node that was only partly cut off stopped writes](bugs/partly-cut-off-node.md)

@@ -9,7 +9,7 @@ mod failing_calls;
 mod faults;
 mod force_seal;
 mod groups;
-mod hostile_client;
+mod hostile;
 mod library;
 mod lost_parent;
 mod nodes;
