@@ -71,3 +71,22 @@ tests:
           - { labels: '{alertname="TidelogDiskIsFull", severity="page"}', value: 1 }
           - { labels: '{alertname="TidelogIsSlowingProducers", severity="ticket"}', value: 1 }
           - { labels: '{alertname="TidelogLoopIsNearlyFull", severity="ticket"}', value: 1 }
+
+  - name: an object store that stays down pages, and so does a damaged object
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x25 }
+      - { series: 'tidelog_object_store_failing{instance="a"}', values: 0 1x24 }
+      - { series: 'tidelog_oldest_unarchived_seconds{instance="a"}', values: 0+60x25 }
+      - { series: 'tidelog_bad_objects{instance="b"}', values: 0x20 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidelogObjectStoreIsFailing", severity="ticket"}', value: 1 }
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="TidelogObjectStoreIsFailing", severity="ticket"}', value: 1 }
+          - { labels: '{alertname="TidelogArchivingIsLate", severity="page"}', value: 1 }
+          - { labels: '{alertname="TidelogObjectIsMissingOrDamaged", severity="page"}', value: 1 }

@@ -59,3 +59,24 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has little slack left for a neighbour's failure. Add nodes."
+
+      - alert: TidelogObjectStoreIsFailing
+        expr: tidelog_object_store_failing == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the object store. `tidelog status` says why."
+
+      - alert: TidelogArchivingIsLate
+        expr: max(tidelog_oldest_unarchived_seconds) > 900
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: History is not reaching the object store. Disks are filling, and a restore would lose it.
+
+      - alert: TidelogObjectIsMissingOrDamaged
+        expr: tidelog_bad_objects > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Some history cannot be read. `tidelog status` names the object. Put an earlier version of it back.

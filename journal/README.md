@@ -90,6 +90,13 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Checking files held up a restart](bugs/checking-files-held-up-a-restart.md)
   - [Copying a file took two disk jobs for each step](bugs/copying-took-two-jobs-a-step.md)
 
+## History in an object store
+
+- [Archiving: attempts, a chain of catalogues, and one sweeper](object-store/archiving.md)
+- [Pages: a map that does not grow with history](object-store/pages.md)
+- [Reading objects](object-store/reading.md)
+- [A restore is a forced seal of all that the store lacks](object-store/restore.md)
+
 ## Running a cluster
 
 - [Autoscaling: steer the count by the total, choose partitions by their share](autoscaling.md)

@@ -1,9 +1,10 @@
 //! Bootstrapping, inspecting and changing a cluster.
 
 use rand::Rng;
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AdminResponse, Bootstrap, CallId, ClusterStatus, Description, End,
-    HistoryPage, Identity, Nonce, Request, Reshard, ReshardOutcome, Response, Risk,
+    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, End, HistoryPage, Identity,
+    Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
@@ -12,7 +13,7 @@ use tidelog_protocol::{
 use tidelog_security::{Proof, Secret};
 
 use crate::client::fresh_random;
-use crate::machine::{Endpoints, bootstrap_for};
+use crate::machine::Endpoints;
 use crate::{Client, Driver, Error};
 
 /// Asks things of the cluster. Each call is retried, through any node, until the client's
@@ -47,24 +48,6 @@ impl Client {
 }
 
 impl Admin {
-    /// Makes a cluster of the nodes that the client names, all of which must be running. Doing it again
-    /// changes nothing, but finishes the job if it was cut short.
-    pub async fn init(&self) -> Result<Bootstrap, Error> {
-        let nodes: Vec<_> = self.client.seeds().iter().map(|address| self.only(address)).collect();
-        let mut identities = Vec::new();
-        for node in &nodes {
-            identities.push(node.identify().await?);
-        }
-        let bootstrap = bootstrap_for(&identities)?;
-        // A node that is not among the voters, such as a wiped bootstrap node, takes this as a call to join.
-        for (node, identity) in nodes.iter().zip(identities) {
-            if identity.bootstrap.is_none() {
-                node.call(Request::Bootstrap(bootstrap.clone())).await?;
-            }
-        }
-        Ok(bootstrap)
-    }
-
     /// An administrator that talks to this one node, even if it fails.
     pub fn only(&self, address: &Address) -> Self {
         Self {
@@ -99,9 +82,41 @@ impl Admin {
 
     /// A stream and its open partitions, and with `lineage` its sealed ones too.
     pub async fn describe(&self, stream: &str, lineage: bool) -> Result<Description, Error> {
-        let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
-        let AdminResponse::Description(description) = response else { return Err(Error::Protocol) };
-        Ok(description)
+        loop {
+            let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
+            let AdminResponse::Description(mut description) = response else { return Err(Error::Protocol) };
+            if let Some(oldest) = self.left_out_of(&description).await? {
+                description.partitions.extend(oldest);
+                description.partitions.sort_unstable_by_key(|status| status.partition.id);
+                description.left_out = None;
+                return Ok(description);
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// The oldest sealed partitions, unless the node that lists them has a map that does not fit `description`.
+    async fn left_out_of(&self, description: &Description) -> Result<Option<Vec<PartitionStatus>>, Error> {
+        let mut found: Vec<PartitionStatus> = Vec::new();
+        let Some(last) = description.left_out else { return Ok(Some(found)) };
+        loop {
+            let after = found.last().map(|status| status.partition.id);
+            let page = self.history(&description.stream.name, after).await?;
+            // Retention has overtaken the listing.
+            if page.sealed.first().map(|(partition, _)| partition.id) == page.oldest {
+                found.clear();
+            }
+            for (partition, life) in page.sealed {
+                let is_last = partition.id == last;
+                found.push(PartitionStatus::archived(partition, life.start));
+                if is_last {
+                    return Ok(Some(found));
+                }
+            }
+            if !page.more {
+                return Ok(None);
+            }
+        }
     }
 
     /// One partition and its holders. Unlike [`describe`](Self::describe), it spares the metadata group, and

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{HashRange, Offset};
+use tidelog_protocol::{Address, HashRange, Offset, PartitionId};
 
 use crate::Reason;
 
@@ -50,6 +50,27 @@ pub enum Error {
         range: HashRange,
         /// From the checkpoint's offset up to the first that is kept.
         missing: Range<Offset>,
+    },
+    /// Nodes have let a partition go, and the object store no longer has it as it was.
+    #[error(
+        "partition {partition} cannot be read: its object {object} is missing or damaged. \
+         Put an earlier version of that back in the object store"
+    )]
+    BadObject {
+        /// The partition. Everything before it has been delivered.
+        partition: PartitionId,
+        /// The object's name within the store.
+        object: String,
+    },
+    /// The object store will not do for this cluster.
+    #[error("{node} cannot use the object store {url}: {why}")]
+    BadStore {
+        /// The node that tried it.
+        node: Address,
+        /// The store.
+        url: String,
+        /// What is wrong with it.
+        why: String,
     },
     /// The checkpoint is not a place in the stream of this name.
     #[error("the checkpoint is not of stream `{0}`, but of another, or of a deleted one that had its name")]

@@ -15,6 +15,7 @@ mod deputy;
 mod driver;
 mod error;
 mod groups;
+mod init;
 mod member;
 mod pool;
 mod producer;

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
-    BootId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, LogId, Member, NodeId,
-    PartitionId, StreamId, StreamSettings, Timestamp,
+    BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, LogId, Member,
+    NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
 };
 
-use crate::Remains;
+use crate::{Attempt, Map, Object, Remains};
 
 /// One step in the life of the map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +59,37 @@ pub enum Change {
     Slow(BTreeSet<NodeId>),
     /// These nodes, and no others, have stopped reporting.
     Silent(BTreeSet<NodeId>),
+    /// Moves history towards the object store.
+    Archive(Archival),
+    /// Begins the cluster with a [restored](Map::restored) map, unless it has begun.
+    Restore(Box<Map>),
+}
+
+/// A step of archiving.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Archival {
+    /// Ends some attempts, and begins others.
+    Uploads {
+        /// Each with the object that has been read back, or with none if it is given up.
+        end: Vec<(PartitionId, Attempt, Option<Object>)>,
+        /// Each with the holder that is to upload it.
+        begin: Vec<(PartitionId, NodeId)>,
+    },
+    /// The newest catalogue names these partitions' objects, and their ancestors'.
+    Catalogued(Vec<PartitionId>),
+    /// Takes archived partitions from their holders. Only now may a node delete its file.
+    Release(Vec<PartitionId>),
+    /// Begins an attempt to write a page of so many of a stream's oldest partitions.
+    BeginPage(StreamId, usize),
+    /// Ends it. If the page has been written and read back, those partitions leave the map.
+    EndPage {
+        /// The attempt.
+        attempt: Attempt,
+        /// Whether it worked.
+        is_written: bool,
+    },
+    /// The newest catalogue is this other cluster's.
+    Replaced(ClusterId),
 }
 
 /// One run of one node, as it described itself.
@@ -93,6 +124,8 @@ pub enum Edit {
     Issue(Credential),
     /// Revokes one.
     Revoke(CredentialId),
+    /// Names the object store.
+    UseStore(String),
 }
 
 /// A stream that is about to be made.

@@ -14,8 +14,11 @@ mod map;
 mod policy;
 mod report;
 
-pub use change::{Applied, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
+pub use change::{Applied, Archival, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
+pub use map::{
+    Attempt, Commits, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
+};
 pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;
 pub use report::{

@@ -33,10 +33,14 @@ pub struct Policy {
     pub max_intents: usize,
     /// A partition rolls once its producer table holds this many sessions.
     pub max_producers: usize,
-    /// The most sealed files on their way to one node.
+    /// The most sealed files on their way to one node, or from one node to the object store.
     pub max_copies: usize,
     /// No further file is sent to a node that has this much on its way.
     pub max_copy_bytes: u64,
+    /// How often the map is written to the object store, and a store that has failed is tried again.
+    pub catalogue_every: Duration,
+    /// How many released partitions leave the map together, as a page.
+    pub page_partitions: usize,
 }
 
 impl Default for Policy {
@@ -56,6 +60,8 @@ impl Default for Policy {
             max_producers: 250_000,
             max_copies: 512,
             max_copy_bytes: 256 << 20,
+            catalogue_every: Duration::from_secs(5),
+            page_partitions: 4096,
         }
     }
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp};
 
+use crate::{Attempt, Object};
+
 /// The most partitions that [`Report::lacking`] lists.
 pub const MAX_LACKING: usize = 2048;
 /// A node that is usually later than this for its own timers is short of processor time.
@@ -30,6 +32,8 @@ pub struct Report {
     pub map_index: u64,
     /// Whether its disk has no room.
     pub disk_full: bool,
+    /// Whether it soon will have none.
+    pub disk_filling: bool,
     /// Whether it is shutting down.
     pub stopping: bool,
     /// Whether it is short of processor time, and is having producers hold back.
@@ -60,6 +64,12 @@ pub struct Report {
     pub groups_led: Vec<(LogId, Vec<NodeId>)>,
     /// What it holds of each condemned partition that is not sealed yet.
     pub remains: Vec<Remains>,
+    /// Its uploads that are over, each with its object if it worked, until the map has ended them.
+    pub uploads: Vec<(Attempt, Option<Object>)>,
+    /// Why it cannot use the object store.
+    pub store_error: Option<String>,
+    /// Some objects that the map names, and that it has found missing or damaged.
+    pub bad_objects: Vec<String>,
 }
 
 /// All that one replica's log holds, committed or not. The replica has stopped for good, and both the log

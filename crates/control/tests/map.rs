@@ -1,8 +1,11 @@
 //! Whatever is applied to the map, stale or senseless, its invariants hold and its indexes agree.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidelog_control::{Change, Edit, ForcedSeal, Map, NewStream, Plan, Registration, Remains, Standing};
+use tidelog_control::*;
 use tidelog_protocol::wire::{Bootstrap, Nonce, Reshard};
 use tidelog_protocol::*;
 
@@ -21,7 +24,11 @@ fn bootstrapped() -> Map {
     let mut map = Map::default();
     map.apply(
         1,
-        &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters: (1..=3).map(member).collect() }),
+        &Change::Bootstrap(Bootstrap {
+            cluster: ClusterId(1),
+            voters: (1..=3).map(member).collect(),
+            restore_from: None,
+        }),
     );
     map
 }
@@ -83,8 +90,35 @@ fn change(map: &Map, kind: u8, [a, b, c]: [Index; 3]) -> Change {
             let replicas = [group.clone(), group.clone()];
             Change::ForcedSeal(ForcedSeal { partition: open[left], remains, replicas, at: Timestamp(0) })
         }
+        72..76 => asked(Edit::UseStore("file:///store".into())),
+        76..100 => Change::Archive(archival(map, stream, kind, b)),
         _ => publish(Decision::Sealed(intent.into_iter().flat_map(Intent::parents).map(ending).collect())),
     }
+}
+
+type Pages = BTreeMap<Attempt, Arc<MapPage>>;
+
+/// A step of archiving, for all the partitions that it fits.
+fn archival(map: &Map, stream: StreamId, kind: u8, choice: Index) -> Archival {
+    let object = |attempt| (choice.index(4) > 0).then_some(Object { attempt, bytes: 1, footer_bytes: 1 });
+    match kind % 5 {
+        0 => Archival::Uploads {
+            end: map.uploads().map(|(id, it)| (id, it.attempt, object(it.attempt))).collect(),
+            begin: ids(map).map(|id| (id, NodeId(1))).collect(),
+        },
+        1 => Archival::Catalogued(map.restorable()),
+        2 => Archival::Release(ids(map).collect()),
+        3 => Archival::BeginPage(stream, 1 + choice.index(3)),
+        _ => Archival::EndPage {
+            attempt: map.pending_page().unwrap_or_default(),
+            is_written: choice.index(4) > 0,
+        },
+    }
+}
+
+/// Every open and sealed partition, wherever it is written down.
+fn all(map: &Map, pages: &mut Pages) -> Vec<Partition> {
+    ids(map).filter_map(|id| Some(map.recall(id, pages).unwrap()?.0)).collect()
 }
 
 fn ids(map: &Map) -> impl Iterator<Item = PartitionId> {
@@ -97,29 +131,38 @@ fn stage(standing: Standing) -> u8 {
         Standing::Reserved(..) => 1,
         Standing::Open(_) => 2,
         Standing::Sealed(_) => 3,
-        Standing::Gone => 4,
+        Standing::Paged => 4,
+        Standing::Gone => 5,
     }
 }
 
-fn check_partition(before: &Map, map: &Map, touched: &[PartitionId], id: PartitionId) {
+fn check_partition(before: &Map, map: &Map, touched: &[PartitionId], id: PartitionId, pages: &mut Pages) {
     assert!(stage(before.standing(id)) <= stage(map.standing(id)));
-    assert!(before.standing(id) == map.standing(id) || touched.contains(&id));
+    assert!(before.standing(id) == map.standing(id) || touched.contains(&id) || before.is_archived(id));
     let replicas = match map.standing(id) {
         Standing::Reserved(_, child) => &child.replicas[..],
         Standing::Open(it) | Standing::Sealed(it) => &it.replicas[..],
-        Standing::Unborn | Standing::Gone => &[],
+        Standing::Unborn | Standing::Paged | Standing::Gone => &[],
     };
     assert!(replicas.len() != 1, "a file was dropped before it was copied");
     assert!((1..=NODES).map(NodeId).all(|node| map.should_hold(node, id) == replicas.contains(&node)));
-    if let (Standing::Sealed(old), Standing::Gone) = (before.standing(id), map.standing(id)) {
+    if let Some((partition, _)) = map.recall(id, pages).unwrap().filter(|_| replicas.is_empty()) {
+        let is_safe = |id| map.is_archived(id) || map.standing(id) == Standing::Gone;
+        assert!(
+            map.is_archived(id) && partition.parents.into_iter().all(is_safe),
+            "it was released too soon"
+        );
+    }
+    if let (Some((old, _)), Standing::Gone) = (before.recall(id, pages).unwrap(), map.standing(id)) {
+        let Some(Ending { offset: end, .. }) = old.ending else { return };
         assert!(old.parents.iter().all(|parent| map.standing(*parent) == Standing::Gone));
-        let page = map.lineage(&Checkpoint::origin(old.stream, HashRange::ALL), PartitionId(0), 0);
-        let end = old.ending.unwrap().offset;
+        let page =
+            map.lineage(&Checkpoint::origin(old.stream, HashRange::ALL), (PartitionId(0), 0), pages).unwrap();
         assert!(end == old.start || page.is_none_or(|page| page.floor.lowest(old.range) >= end));
     }
 }
 
-fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset) {
+fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset, pages: &mut Pages) {
     let tiled =
         map.open_partitions(stream).map(|it| it.range).reduce(|left, right| left.join(right).unwrap());
     assert_eq!(tiled, Some(HashRange::ALL));
@@ -131,48 +174,52 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset) {
     assert!(routes.iter().eq(map.open_partitions(stream).map(|it| (it.range, &it.id))));
 
     // So is a dashboard that knew the history, a page at a time.
-    let history = |map: &Map, after, limit| {
-        let sealed = map.history(stream, after, limit).into_iter().flat_map(|page| page.sealed);
+    let all = all(map, pages);
+    let mut history = |map: &Map, after, limit| {
+        let sealed =
+            map.history(stream, (after, limit), pages).unwrap().into_iter().flat_map(|page| page.sealed);
         sealed.map(|(partition, _)| partition.id).collect::<Vec<_>>()
     };
     let mut seen = history(before, None, usize::MAX);
     while let [next] = history(map, seen.last().copied(), 1)[..] {
         seen.push(next);
     }
-    let is_kept = |id: &PartitionId| matches!(map.standing(*id), Standing::Sealed(it) if it.stream == stream);
+    let is_kept = |id: &PartitionId| all.iter().any(|it| it.id == *id && it.ending.is_some());
     seen.retain(is_kept);
-    assert_eq!(map.history(stream, None, 0).unwrap().oldest, seen.first().copied());
+    assert_eq!(map.history(stream, (None, 0), pages).unwrap().unwrap().oldest, seen.first().copied());
     seen.sort();
     assert!(seen.into_iter().eq(ids(map).filter(is_kept)));
 
     let range = HashRange::ALL.slices(5).nth(1).unwrap();
     let from = Checkpoint { stream, range, next: RangeMap::filled(offset) };
-    let unread = ids(map).filter(|id| match map.standing(*id) {
-        Standing::Open(it) | Standing::Sealed(it) => {
-            it.range.overlaps(range) && it.ending.is_none_or(|ending| ending.offset > offset)
-        }
-        _ => false,
-    });
+    let unread =
+        all.iter().filter(|it| it.range.overlaps(range) && it.ending.is_none_or(|end| end.offset > offset));
     let mut paged = vec![PartitionId(0)];
     loop {
-        let page = map.lineage(&from, paged[paged.len() - 1], 2).unwrap();
+        let page = map.lineage(&from, (paged[paged.len() - 1], 2), pages).unwrap().unwrap();
         paged.extend(page.partitions.iter().map(|it| it.partition.id));
         if !page.more {
             break;
         }
     }
-    assert_eq!(paged[1..], unread.collect::<Vec<_>>());
+    // A page with no records for the reader is not fetched, so its empty partitions are not listed.
+    let may_be_left_out = |it: &Partition| {
+        map.standing(it.id) == Standing::Paged && it.ending.is_some_and(|ending| ending.offset == it.start)
+    };
+    let unread = unread.filter(|it| paged.contains(&it.id) || !may_be_left_out(it));
+    assert_eq!(paged[1..], unread.map(|it| it.id).collect::<Vec<_>>());
 }
 
 proptest! {
     #[test]
-    fn invariants_hold(steps in prop::collection::vec((0..72_u8, any::<[Index; 3]>()), 0..200)) {
-        let mut map = bootstrapped();
+    fn invariants_hold(steps in prop::collection::vec((0..100_u8, any::<[Index; 3]>()), 0..260)) {
+        let (mut map, pages) = (bootstrapped(), &mut Pages::new());
         for (kind, choices) in steps {
             let before = map.clone();
             let applied = map.apply(map.index() + 1, &change(&before, kind, choices));
-            ids(&map).for_each(|id| check_partition(&before, &map, &applied.touched, id));
-            map.streams().for_each(|stream| check_stream(&before, &map, stream.id, choices[0].index(6) as u64));
+            pages.extend(map.pending_page().zip(map.draft_page().map(Arc::new)));
+            ids(&map).for_each(|id| check_partition(&before, &map, &applied.touched, id, pages));
+            map.streams().for_each(|stream| check_stream(&before, &map, stream.id, choices[0].index(6) as u64, pages));
         }
         prop_assert_eq!(codec::decode(&codec::encode(&map)), Ok(map));
     }

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
-    Call, Caller, GroupChange, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe, Refusal,
-    Shards, Tenure,
+    Call, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe,
+    Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{Instant, StreamId};
+use tidelog_protocol::{Instant, Offset, RangeMap, StreamId};
 
 use crate::liveness::Liveness;
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
@@ -61,6 +61,13 @@ impl Coordinator {
             liveness: Liveness::new(now, shard),
             check_at: now,
         }
+    }
+
+    /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
+    /// before any request.
+    pub fn inherit(&mut self, first_fence: u64, groups: Vec<(GroupKey, RangeMap<Offset>)>) -> Order {
+        self.proposed = Some(vec![None]);
+        Order::Propose(Command(vec![Step::Inherit(first_fence, groups)]))
     }
 
     /// Takes a request. It is answered once it has been through the log.

@@ -49,6 +49,10 @@ impl Group {
         }
     }
 
+    pub fn committed(&self) -> &RangeMap<Offset> {
+        &self.committed
+    }
+
     pub fn members(&self) -> impl ExactSizeIterator<Item = MemberId> {
         self.memberships.keys().copied()
     }

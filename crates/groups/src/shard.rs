@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{
     GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{MemberId, StreamId};
+use tidelog_protocol::{MemberId, Offset, RangeMap, StreamId};
 
 use crate::group::Group;
 
@@ -31,6 +31,8 @@ pub(crate) enum Step {
     Disconnect(GroupKey, Lifeline),
     /// The stream has been deleted.
     Forget(StreamId),
+    /// The cluster was restored with these groups, and its fences begin here. Only the first one counts.
+    Inherit(u64, Vec<(GroupKey, RangeMap<Offset>)>),
 }
 
 impl Step {
@@ -43,7 +45,7 @@ impl Step {
             Self::Expire(key, member) => (Some(key), Some(*member)),
             Self::Disconnect(key, lifeline) => (Some(key), Some(lifeline.member)),
             Self::Request(GroupRequest::Change(key, _) | GroupRequest::Describe(key)) => (Some(key), None),
-            Self::Request(GroupRequest::List(_)) | Self::Forget(_) => (None, None),
+            Self::Request(GroupRequest::List(_)) | Self::Forget(_) | Self::Inherit(..) => (None, None),
         }
     }
 }
@@ -55,7 +57,9 @@ pub struct Effect(pub(crate) BTreeMap<usize, Refusal>);
 /// Consumer groups, their members and their commits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoordinatorShard {
+    /// The last entry's, counted from `first_fence`.
     index: u64,
+    first_fence: u64,
     groups: BTreeMap<GroupKey, Group>,
     /// The memory of each stream's groups.
     sizes: BTreeMap<StreamId, usize>,
@@ -66,7 +70,7 @@ pub struct CoordinatorShard {
 impl CoordinatorShard {
     /// Applies the command of the entry at `index`. It is total and deterministic.
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
-        self.index = index;
+        self.index = self.first_fence + index;
         let steps = command.0.iter().enumerate();
         Effect(steps.filter_map(|(number, step)| Some((number, self.measured_step(step).err()?))).collect())
     }
@@ -74,6 +78,19 @@ impl CoordinatorShard {
     /// Each group and how many members it has.
     pub fn groups(&self) -> impl Iterator<Item = (&GroupKey, usize)> {
         self.groups.iter().map(|(key, group)| (key, group.members().len()))
+    }
+
+    /// Where its fences begin. It is zero until it has [inherited](crate::Coordinator::inherit) anything.
+    pub fn first_fence(&self) -> u64 {
+        self.first_fence
+    }
+
+    /// A number that rises with every change, and each group's commits.
+    pub fn commits(&self) -> (u64, Vec<(GroupKey, RangeMap<Offset>)>) {
+        (
+            self.index,
+            self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone())).collect(),
+        )
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = (&GroupKey, MemberId)> {
@@ -162,6 +179,15 @@ impl CoordinatorShard {
             Step::Disconnect(key, lifeline) => {
                 let group = self.groups.get_mut(key).filter(|group| group.relies_on(*lifeline));
                 group.map(|group| group.dismiss(lifeline.member));
+            }
+            Step::Inherit(..) if self.first_fence > 0 => {}
+            Step::Inherit(first_fence, groups) => {
+                (self.first_fence, self.index) = (*first_fence, first_fence + self.index);
+                for (key, next) in groups {
+                    let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
+                    // They fitted in the old cluster, with their members.
+                    _ = self.measured_step(&Step::Request(create));
+                }
             }
             Step::Forget(stream) => {
                 self.groups.retain(|key, _| key.stream != *stream);

@@ -108,7 +108,7 @@ impl Fetch {
                 self.pages.push(page);
             }
             Push::Leader(_) => {}
-            Push::Finished(_) | Push::Elsewhere => self.is_over = true,
+            Push::Finished(_) | Push::Elsewhere | Push::BadObject(_) => self.is_over = true,
         }
     }
 }

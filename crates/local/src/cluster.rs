@@ -156,17 +156,24 @@ impl Cluster {
     /// Starts the nodes that are not running, bootstraps the cluster if that was never done, and returns
     /// once every node is up.
     pub fn up(&mut self) -> Result<()> {
+        self.up_with(&[]).map(drop)
+    }
+
+    /// The same, with more flags for `tidelog init`. It gives what that printed.
+    pub fn up_with(&mut self, init_flags: &[String]) -> Result<String> {
         self.check_ports()?;
         self.save()?;
         (0..self.nodes().len()).try_for_each(|n| self.start(n))?;
         self.wait_until_listening()?;
-        if !self.manifest.bootstrapped {
-            let init = self.command().args(["init", "--cluster", &self.seeds()]).output()?;
+        let mut said = String::new();
+        if !self.manifest.bootstrapped || !init_flags.is_empty() {
+            let init = self.command().args(["init", "--cluster", &self.seeds()]).args(init_flags).output()?;
             ensure!(init.status.success(), "{}", complaint(&init));
+            said = String::from_utf8_lossy(&init.stdout).into();
             self.manifest.bootstrapped = true;
             self.save()?;
         }
-        self.wait_until_ready()
+        self.wait_until_ready().map(|()| said)
     }
 
     /// Starts node `n` unless it is running, and does not wait for it.

@@ -36,6 +36,8 @@ pub struct Config {
     pub storage: tidelog_storage::Options,
     /// How fast it copies and checks files.
     pub archive: tidelog_archive::Options,
+    /// How it writes and reads objects.
+    pub tiering: tidelog_tiering::Options,
     /// How it controls the cluster, when it leads the metadata group.
     pub control: Policy,
 }
@@ -57,6 +59,7 @@ impl Config {
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),
             archive: tidelog_archive::Options::default(),
+            tiering: tidelog_tiering::Options::default(),
             control: Policy::default(),
         }
     }

@@ -10,6 +10,7 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, PartitionId, Random, TimeOfDay, codec};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Store;
+use tidelog_tiering::Tiering;
 
 use crate::Counters;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
@@ -45,6 +46,7 @@ pub(crate) struct Context {
     pub is_overloaded: bool,
     pub is_stopping: bool,
     pub store: Store,
+    pub tiering: Tiering,
     pub suspicion: Suspicion,
     pub peers: Peers,
     pub router: Router,

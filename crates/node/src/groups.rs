@@ -1,8 +1,10 @@
 //! The shards of the consumer groups' state, and the coordinator that runs wherever one is led.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
-use tidelog_control::{COORDINATOR_SHARDS, Map};
+use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
 use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order};
 use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
 use tidelog_protocol::{Instant, LogId, NodeId, marks};
@@ -10,7 +12,7 @@ use tidelog_protocol::{Instant, LogId, NodeId, marks};
 use crate::context::{self, Context};
 
 use crate::membership::GroupMembership;
-use crate::message::{MAX_HOPS, PeerMessage};
+use crate::message::{ControllerRequest, MAX_HOPS, PeerMessage};
 
 /// A shard, as the state of a Raft group.
 #[derive(Default, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ impl StateMachine for ShardState {
 /// This node's part in each shard. Most nodes have none, and only pass requests on.
 pub(crate) struct CoordinatorShards {
     shards: Vec<Shard>,
+    /// How often the groups' commits are sent to be catalogued, and when they next are.
+    catalogue_every: Duration,
+    catalogue_at: Instant,
 }
 
 struct Shard {
@@ -36,11 +41,11 @@ struct Shard {
 }
 
 impl CoordinatorShards {
-    pub fn new(snapshot_after_bytes: u64) -> Self {
+    pub fn new(snapshot_after_bytes: u64, catalogue_every: Duration) -> Self {
         let memberships = (0..COORDINATOR_SHARDS)
             .map(|shard| GroupMembership::new(LogId::CoordinatorShard(shard), snapshot_after_bytes));
         let shards = memberships.map(|membership| Shard { membership, orders: Vec::new() });
-        Self { shards: shards.collect() }
+        Self { shards: shards.collect(), catalogue_every, catalogue_at: Instant(0) }
     }
 
     /// Lays down every shard's first state on one of the cluster's first `voters`.
@@ -84,11 +89,29 @@ impl Shard {
         })
     }
 
-    fn take_office(&mut self, now: Instant) -> bool {
-        self.membership.take_office(|term, replica| {
-            tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
-            Coordinator::new(now, &replica.state().0, Shards(COORDINATOR_SHARDS))
-        })
+    /// Until a restored cluster has its map, nobody knows which groups there are.
+    fn take_office(&mut self, number: u32, map: &Map, cx: &Context) -> bool {
+        let is_new_cluster =
+            cx.peers.transport().bootstrap.as_ref().is_some_and(|it| it.restore_from.is_none());
+        (is_new_cluster || map.bootstrap().is_some())
+            && self.membership.take_office(|term, replica| {
+                tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
+                let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
+                let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
+                if shard.first_fence() < *first_fence {
+                    let ours = commits.iter().filter(|(key, _)| key.shard(COORDINATOR_SHARDS) == number);
+                    self.orders.push(coordinator.inherit(*first_fence, ours.cloned().collect()));
+                }
+                coordinator
+            })
+    }
+
+    fn send_commits(&self, number: u32, map: &Map, cx: &mut Context) {
+        let shard = self.membership.office().map(|(_, replica)| &replica.state().0);
+        if let Some(shard) = shard.filter(|shard| shard.first_fence() == map.inheritance().first_fence) {
+            let (index, commits) = shard.commits();
+            cx.ask_controller(ControllerRequest::Commits(number, index, commits));
+        }
     }
 
     fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
@@ -153,10 +176,15 @@ impl CoordinatorShards {
     /// Gives each shard and its coordinator their turn, and says when one next has work.
     pub fn turn(&mut self, map: &Map, cx: &mut Context) -> Instant {
         let (now, mut wake_at) = (cx.now.instant, Instant::NEVER);
-        for shard in &mut self.shards {
+        // The node's maintenance sees to it that there is a turn soon enough.
+        if map.is_archiving() && now >= self.catalogue_at {
+            self.catalogue_at = now + self.catalogue_every;
+            (0..).zip(&self.shards).for_each(|(number, shard)| shard.send_commits(number, map, cx));
+        }
+        for (number, shard) in (0..).zip(&mut self.shards) {
             shard.membership.steer(map, cx);
             wake_at = wake_at.min(shard.advance(cx));
-            if shard.take_office(now) {
+            if shard.take_office(number, map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
             wake_at = wake_at.min(shard.coordinate(now, map));

@@ -37,6 +37,7 @@ mod partitions;
 mod peers;
 mod reporting;
 mod routing;
+mod salvage;
 mod suspicion;
 #[cfg(test)]
 mod testing;
@@ -51,6 +52,7 @@ pub use health::{LONG_TURN, ReadBudget};
 pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
+pub use salvage::{Salvage, SalvageError};
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};

@@ -1,6 +1,6 @@
 //! The questions that a copy of the map can answer, be it a node's own or the controller's.
 
-use tidelog_control::{Map, Standing};
+use tidelog_control::{Map, Pages, Standing, Unloaded};
 use tidelog_protocol::wire::{Refusal, Request, Response};
 use tidelog_protocol::{HashRange, PartitionId};
 
@@ -15,9 +15,9 @@ pub(crate) enum Lookup {
     Missing(Refusal),
 }
 
-pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
+pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Result<Lookup, Unloaded> {
     let or_missing = |found: Option<Response>, refusal| found.map_or(Lookup::Missing(refusal), Lookup::Found);
-    match request {
+    Ok(match request {
         Request::Resolve(name) | Request::ResolveAfresh(name) => {
             let stream = map.stream_named(name);
             let resolved =
@@ -29,30 +29,40 @@ pub(crate) fn look_up(map: &Map, request: &Request) -> Lookup {
             None => Refusal::UnknownStream(stream.clone()),
         }),
         Request::Lineage { from, after } => {
-            let page = map.lineage(from, *after, page_length(from.range)).map(Response::Lineage);
+            let page = map.lineage(from, (*after, page_length(from.range)), pages)?.map(Response::Lineage);
             or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
         }
-        Request::Partition(stream, id) => look_up_partition(map, stream, *id),
+        Request::Partition(stream, id) => look_up_partition(map, stream, *id, pages)?,
         Request::History { stream, after } => {
-            let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LONGEST_PAGE));
-            or_missing(page.map(Response::History), Refusal::UnknownStream(stream.clone()))
+            let page = map.stream_named(stream).map(|it| map.history(it.id, (*after, LONGEST_PAGE), pages));
+            or_missing(
+                page.transpose()?.flatten().map(Response::History),
+                Refusal::UnknownStream(stream.clone()),
+            )
         }
         _ => Lookup::Missing(Refusal::Invalid("the map has no answer to that".into())),
-    }
+    })
 }
 
-fn look_up_partition(map: &Map, name: &str, id: PartitionId) -> Lookup {
+fn look_up_partition(
+    map: &Map,
+    name: &str,
+    id: PartitionId,
+    pages: &mut dyn Pages,
+) -> Result<Lookup, Unloaded> {
     let Some(stream) = map.stream_named(name) else {
-        return Lookup::Missing(Refusal::UnknownStream(name.into()));
+        return Ok(Lookup::Missing(Refusal::UnknownStream(name.into())));
     };
-    match map.standing(id) {
-        Standing::Open(partition) | Standing::Sealed(partition) if partition.stream == stream.id => {
-            Lookup::Found(Response::Partition(map.locate(partition)))
+    Ok(match (map.recall(id, pages)?, map.standing(id)) {
+        (Some((partition, _)), _) if partition.stream == stream.id => {
+            Lookup::Found(Response::Partition(map.locate(&partition)))
         }
         // Its parent may have named it to a reader already.
-        Standing::Reserved(..) => Lookup::Missing(Refusal::Unavailable(format!("partition {id} is opening"))),
+        (_, Standing::Reserved(..)) => {
+            Lookup::Missing(Refusal::Unavailable(format!("partition {id} is opening")))
+        }
         _ => Lookup::Missing(Refusal::NotFound(format!("stream `{name}` has no partition {id}"))),
-    }
+    })
 }
 
 /// How many partitions to list for a reader of `range`. A narrow reader's are far apart, and slow to find.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_control::Report;
+use tidelog_control::{Commits, Report};
 use tidelog_protocol::wire::{Bootstrap, Call, Caller, GroupRequest, Request};
 use tidelog_protocol::{Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
@@ -154,6 +154,8 @@ pub(crate) struct Shortage {
 pub(crate) enum ControllerRequest {
     Report(Report),
     Outcome(IntentId, Decision),
+    /// For the next catalogue: a coordinator shard, how far it has got, and its groups' commits.
+    Commits(u32, u64, Commits),
     /// A call that only the latest map can answer.
     Call(Call, Request),
 }

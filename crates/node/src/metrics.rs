@@ -76,6 +76,14 @@ pub struct Metrics {
     pub lacking_files: usize,
     /// The files that it has yet to check since its start.
     pub unchecked_files: usize,
+    /// Whether it cannot use the object store.
+    pub is_store_failing: bool,
+    /// The objects that it has found missing or damaged.
+    pub bad_objects: usize,
+    /// The sealed partitions in its map that a restore would not include.
+    pub unarchived: usize,
+    /// How long ago the oldest of them was sealed.
+    pub oldest_unarchived: Duration,
     /// Its clients' connections.
     pub clients: usize,
     /// The nodes that it is connected to.

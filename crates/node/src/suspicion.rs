@@ -192,7 +192,7 @@ impl Suspicion {
     }
 }
 
-fn is_suspect(store: &Store) -> bool {
+pub(crate) fn is_suspect(store: &Store) -> bool {
     store.note(SUSPECT_NOTE).is_some_and(|note| codec::decode(&note).unwrap_or(true))
 }
 

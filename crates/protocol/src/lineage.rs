@@ -18,7 +18,7 @@ pub struct Partition {
     /// Who follows it, left first. Empty while it is open.
     pub children: Vec<PartitionId>,
     /// While it is open, its Raft group, with the preferred leader first. Afterwards, whoever is to
-    /// hold its file.
+    /// hold its file: nobody, once it has been released to the object store.
     pub replicas: Vec<NodeId>,
     /// The highest end offset of its parents.
     pub start: Offset,
@@ -31,7 +31,7 @@ pub struct Partition {
 pub struct Located {
     /// The partition.
     pub partition: Partition,
-    /// Its replicas.
+    /// Its replicas, or if it has been released, nodes that will read it from the object store.
     pub holders: Vec<Member>,
 }
 
@@ -72,6 +72,12 @@ pub struct Ending {
 }
 
 impl Ending {
+    /// The ending of a partition that starts at `start`, and has no log.
+    pub fn empty_at(start: Offset) -> Self {
+        let (position, digest, bytes, last_saved_at) = Default::default();
+        Self { offset: start, position, digest, bytes, last_saved_at }
+    }
+
     /// Where the children of parents with these endings start, so that every key's offsets go on rising.
     pub fn start_after(endings: &[Self]) -> Offset {
         endings.iter().map(|ending| ending.offset).max().unwrap_or(0)

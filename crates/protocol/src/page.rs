@@ -37,6 +37,21 @@ impl Page {
     pub fn iter(&self) -> impl Iterator<Item = Result<SavedRecord<'_>, Malformed>> {
         Cursor { rest: &self.bytes, offset: self.from, time: 0, end: self.next }
     }
+
+    /// The records of a sound page from the offset `from` on, up to the one that reaches `max_bytes`.
+    pub fn part(&self, from: Offset, max_bytes: usize) -> Self {
+        let mut cursor = Cursor { rest: &self.bytes, offset: self.from, time: 0, end: self.next };
+        let mut part = PageWriter::new(from, max_bytes.min(self.bytes.len()));
+        while let (mut before, Some(Ok(saved))) = (cursor.rest, cursor.next()) {
+            if saved.offset >= from && codec::take::<(u64, i64)>(&mut before).is_ok() {
+                part.push(saved.offset, saved.saved_at, &before[..before.len() - cursor.rest.len()]);
+                if part.bytes() >= max_bytes {
+                    return part.finish(saved.offset + 1);
+                }
+            }
+        }
+        part.finish(self.next)
+    }
 }
 
 struct Cursor<'a> {

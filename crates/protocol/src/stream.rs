@@ -44,6 +44,10 @@ pub struct StreamSettings {
     pub retention: Retention,
     /// A partition rolls once it holds this much.
     pub roll_bytes: u64,
+    /// A partition that has records rolls once it is this old. Only what is sealed can be archived.
+    pub roll_age: Option<Duration>,
+    /// How long after its seal nodes keep a partition that is in the object store.
+    pub local_retention: Duration,
     /// A key's `key_seq` may be forgotten once it has had no record for this long. A resend that comes
     /// later than that is stored again. By default, keys are never forgotten.
     pub key_expiry: Option<Duration>,
@@ -58,6 +62,8 @@ impl Default for StreamSettings {
             autoscale: None,
             retention: Retention::default(),
             roll_bytes: 1 << 30,
+            roll_age: None,
+            local_retention: Duration::from_hours(4),
             key_expiry: None,
             tags: BTreeMap::new(),
         }

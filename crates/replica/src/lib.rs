@@ -20,7 +20,7 @@ mod spec;
 mod state;
 mod wreck;
 
-pub use feeds::{Feeds, Supply};
+pub use feeds::{Feeds, Source, Supply};
 pub use load::Load;
 pub use replica::Replica;
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};

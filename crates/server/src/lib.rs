@@ -5,6 +5,7 @@
 //! | the caller's | the node's loop: every socket of the protocol's port, and the node itself |
 //! | `wal`, `chunks`, `write`, `read` | the store's jobs |
 //! | `writer_thread` | a crowd of clients' socket writes, which the loop has prepared |
+//! | `objects` | requests to the object store, and the encoding and decoding of objects |
 //! | `http` | the HTTP port, and the services on it |
 //! | `side` | signals and name look-ups |
 //!
@@ -20,7 +21,9 @@ mod lanes;
 mod mailbox;
 mod net;
 mod node_loop;
+mod object_store;
 mod process;
+mod salvage;
 mod startup;
 
 use std::path::PathBuf;
@@ -31,6 +34,7 @@ use tidelog_security::NodeIdentity;
 use handle::NodeHandle;
 
 pub use http::Routes;
+pub use salvage::salvage;
 pub use startup::run;
 pub use tidelog_node::Config as NodeConfig;
 

@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::lanes::Lanes;
 use crate::net::Sockets;
+use crate::object_store::ObjectStore;
 
 const WAITING: &str = "cannot wait for sockets";
 const SENDING: &str = "cannot start a thread to send with";
@@ -35,6 +36,7 @@ pub(crate) struct NodeLoop {
     pub clock: Clock,
     pub sockets: Sockets,
     pub lanes: Lanes,
+    pub object_store: ObjectStore,
     pub commands: Receiver<Command>,
     pub gate: Gate,
     /// `NEVER` until it is told to stop.
@@ -77,6 +79,7 @@ impl NodeLoop {
         for done in self.lanes.finished() {
             self.gate.node.on_job_done(now, done)?;
         }
+        self.object_store.finished().for_each(|done| self.gate.node.on_store_job_done(now, done));
         self.sockets.receive(now, self.node().read_budget(), &mut self.gate);
         self.obey(now);
         let due = self.gate.turn(now, self.sockets.network());
@@ -85,6 +88,11 @@ impl NodeLoop {
         self.gate.node.take_jobs(jobs)?;
         jobs.drain(..).for_each(|job| self.lanes.submit(job));
         self.sockets.flush().context(SENDING)?;
+
+        let mut store_jobs = Vec::new();
+        self.gate.node.take_store_jobs(&mut store_jobs);
+        let started = store_jobs.into_iter().try_for_each(|job| self.object_store.submit(job));
+        started.context("cannot start the object store's threads")?;
         Ok(due)
     }
 

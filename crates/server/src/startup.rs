@@ -19,6 +19,7 @@ use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
 use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
 use crate::node_loop::{Command, NodeLoop};
+use crate::object_store::ObjectStore;
 use crate::{NodeHandle, Options, Routes, Security, http, process};
 
 /// What connections must leave for the store's files.
@@ -68,6 +69,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
             keys,
         )?,
         lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
+        object_store: ObjectStore::new(&mailbox),
         commands,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
 

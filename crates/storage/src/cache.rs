@@ -14,10 +14,12 @@ pub struct Cache<K, V> {
 }
 
 impl<K: Hash + Eq, V: Clone> Cache<K, V> {
+    /// A cache for about this much weight.
     pub fn new(budget: usize) -> Self {
         Self { young: FastMap::default(), old: FastMap::default(), young_weight: 0, budget }
     }
 
+    /// A value, which now counts as used.
     pub fn get(&mut self, key: K) -> Option<V> {
         if let Some((value, _)) = self.young.get(&key) {
             return Some(value.clone());
@@ -27,6 +29,7 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
         Some(value)
     }
 
+    /// Adds or replaces a value.
     pub fn insert(&mut self, key: K, value: V, weight: usize) {
         self.remove(&key);
         if self.young_weight + weight > self.budget / 2 {
@@ -37,6 +40,7 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
         self.young.insert(key, (value, weight));
     }
 
+    /// Forgets a value.
     pub fn remove(&mut self, key: &K) {
         self.old.remove(key);
         if let Some((_, weight)) = self.young.remove(key) {

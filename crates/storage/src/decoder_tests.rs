@@ -10,7 +10,7 @@ use tidelog_protocol::{
     BlockWriter, Ending, HashRange, KeyHash, LogId, PartitionId, Random, Record, StreamId, Timestamp, codec,
 };
 
-use crate::segment::{self, Chunk, Footer, Query, Region, Repair, SegmentFile};
+use crate::segment::{self, Chunk, Footer, Pieces, Query, Region, Repair, SegmentFile};
 use crate::wal::{Batch, Manifest, Op, sectors};
 use crate::{Disk, Entry, MemoryDisk, Options, Store, piece};
 

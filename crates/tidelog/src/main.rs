@@ -20,7 +20,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
     bench, certs, cluster, completions, consume, credential, demo, group, init, node, partition, produce,
-    status, stream,
+    salvage, status, stream,
 };
 use usage::Usage;
 
@@ -51,6 +51,8 @@ enum Command {
     Node(Box<node::Args>),
     /// Bootstrap a cluster of running nodes, once
     Init(init::Args),
+    /// Put what a stopped node holds into the object store, before a restore
+    Salvage(salvage::Args),
     /// Make the certificates and keys of a secured cluster
     Certs(certs::Args),
     /// Create, list and revoke clients' credentials
@@ -75,6 +77,7 @@ impl Command {
             Self::Node(args) => node::run(*args),
             Self::Init(args) => session::block_on(init::run(args)),
             Self::Certs(args) => certs::run(args),
+            Self::Salvage(args) => salvage::run(args),
             Self::Credential(args) => session::block_on(credential::run(args)),
             Self::Bench(args) => bench::run(*args),
             Self::Completions(args) => completions::run(args, Self::command()),

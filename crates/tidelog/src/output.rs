@@ -39,3 +39,8 @@ pub fn count(number: u64, noun: &str) -> String {
 pub fn is_closed(error: &anyhow::Error) -> bool {
     error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
 }
+
+/// A time of day, to the second, in UTC.
+pub fn time(time: tidelog_protocol::Timestamp) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_millis(time.0))
+}

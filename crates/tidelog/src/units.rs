@@ -22,6 +22,11 @@ pub fn age(text: &str) -> Result<Duration, &'static str> {
     age.filter(|age| !age.is_zero()).ok_or("give a time with its unit, such as 90m, 12h or 30d")
 }
 
+/// The same, or `0s` for as short as may be.
+pub fn age_or_zero(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text).or_else(|_| age(text))
+}
+
 /// A wait that is added to every record's, so it must have a unit, and may be zero.
 pub fn short_wait(text: &str) -> Result<Duration, &'static str> {
     let wait = humantime::parse_duration(text).ok();
@@ -45,4 +50,12 @@ pub fn rate(text: &str) -> Result<f64, &'static str> {
 
 pub fn address(text: &str) -> Result<Address, &'static str> {
     Address::parse(text).ok_or("give HOST:PORT")
+}
+
+/// A slash at the end makes no difference. Every node must find the same place, so a folder is given in full.
+pub fn store_url(text: &str) -> Result<String, &'static str> {
+    let url = text.trim_end_matches('/');
+    let place = url.strip_prefix("s3://").or(url.strip_prefix("file:///"));
+    let is_sound = place.is_some_and(|place| !place.starts_with('/')) && url.len() <= 512;
+    is_sound.then(|| url.into()).ok_or("give s3://BUCKET/PREFIX, or file:///DIR with the folder's full path")
 }

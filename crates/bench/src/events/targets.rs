@@ -75,8 +75,10 @@ impl Director {
                     .and_then(|parents| parents.choose(random))
                     .context("nothing has merged")?;
                 let parent = partitions.iter().find(|status| status.partition.id == *parent);
+                // Any node may be asked for one that has been released to the object store.
+                let any = stream.members.choose(random).map(|member| &member.id);
                 parent
-                    .and_then(|status| number(status.partition.replicas.first()?))
+                    .and_then(|it| number(it.partition.replicas.first().or(any)?))
                     .map(|holder| vec![holder])
             }
         };

@@ -9,9 +9,11 @@ mod sockets;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use tidelog_local::{Cluster, NodeSpec, Signal};
+use tidelog_protocol::Timestamp;
 
 pub use accounts::{Footprint, Statement, Usage};
 pub use proxy::{Impairment, proxy};
@@ -71,9 +73,15 @@ impl Nodes {
             return Ok(nodes);
         }
         let scratch = Scratch::new(&hosting.dir, hosting.keep)?;
+        let store = workload
+            .cluster
+            .object_store
+            .as_deref()
+            .map(|store| store_url(store, scratch.path()))
+            .transpose()?;
         nodes.ours = Some((Mutex::new(Cluster::new(program, scratch.path())?), scratch));
         nodes.add(workload.cluster.nodes)?;
-        nodes.cluster().up()?;
+        nodes.cluster().up_with(&Vec::from_iter(store.map(|url| format!("--object-store={url}"))))?;
         nodes.seeds = nodes.addresses().into_iter().take(MAX_SEEDS).collect::<Vec<_>>().join(",");
         Ok(nodes)
     }
@@ -187,4 +195,11 @@ impl Nodes {
             |&n: &usize| format!("node {n} has exited. Its log ends:\n{}", cluster.nodes()[n].log_tail(8));
         crashed.iter().map(obituary).collect()
     }
+}
+
+fn store_url(store: &str, dir: &Path) -> Result<String> {
+    Ok(match store {
+        "file" => format!("file://{}/store", dir.canonicalize()?.display()),
+        url => format!("{}/run-{}", url.trim_end_matches('/'), Timestamp::from(SystemTime::now()).0),
+    })
 }

@@ -1,7 +1,10 @@
 //! Builds deep lineage before the first phase: cycles of splitting up to a peak and merging back.
 
+use std::time::Instant;
+
 use anyhow::Result;
 use tidelog_protocol::Partition;
+use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT};
 use tidelog_protocol::wire::{Reshard, ReshardOutcome};
 use tokio::task::JoinSet;
 
@@ -33,7 +36,28 @@ pub async fn build(stage: &Stage, history: History) -> Result<()> {
             reshard_to(stage, count as usize).await?;
         }
     }
+    if stage.workload.stream.local_retention_s == Some(0) {
+        wait_for_release(stage).await?;
+    }
     Ok(())
+}
+
+/// A replay that is meant to come from the object store must not find some of it still on the nodes.
+async fn wait_for_release(stage: &Stage) -> Result<()> {
+    stage.say(format_args!("waiting until only the object store has the history"));
+    let began = Instant::now();
+    loop {
+        let status = stage.admin.status().await?;
+        if status.store.is_none() || status.nodes.iter().all(|node| node.sealed_replicas == 0) {
+            return Ok(());
+        }
+        anyhow::ensure!(
+            began.elapsed() < IDLE_TIMEOUT * 10,
+            "nodes still hold history: {:?}",
+            status.problems
+        );
+        tokio::time::sleep(BACKOFF).await;
+    }
 }
 
 async fn reshard_to(stage: &Stage, count: usize) -> Result<()> {

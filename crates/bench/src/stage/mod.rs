@@ -116,6 +116,8 @@ impl Stage {
             autoscale,
             ..usual
         };
+        settings.local_retention =
+            stream.local_retention_s.map_or(usual.local_retention, std::time::Duration::from_secs);
         settings.retention.bytes = stream.retention_mb.map(|mb| mb * 1_000_000);
         settings
     }

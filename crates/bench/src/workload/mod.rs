@@ -37,11 +37,13 @@ pub struct Workload {
 pub struct Cluster {
     pub nodes: usize,
     pub zones: Option<usize>,
+    /// `"file"` for a folder beside the nodes', or a URL, under which each run takes a prefix of its own.
+    pub object_store: Option<String>,
 }
 
 impl Default for Cluster {
     fn default() -> Self {
-        Self { nodes: 3, zones: None }
+        Self { nodes: 3, zones: None, object_store: None }
     }
 }
 
@@ -53,6 +55,7 @@ pub struct Stream {
     pub autoscale: Option<Autoscale>,
     pub retention_mb: Option<u64>,
     pub roll_mb: Option<u64>,
+    pub local_retention_s: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

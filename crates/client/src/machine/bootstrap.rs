@@ -27,7 +27,7 @@ pub fn bootstrap_for(nodes: &[Identity]) -> Result<Bootstrap, Refusal> {
     }
     let voters: Vec<_> = bootstrap_nodes(nodes).into_iter().map(|node| node.member.clone()).collect();
     let cluster = ClusterId(Digest::default().then(&codec::encode(&voters)).0.max(1));
-    Ok(Bootstrap { cluster, voters })
+    Ok(Bootstrap { cluster, voters, restore_from: None })
 }
 
 /// As many of `nodes` as can vote without one zone or machine being needed for a majority.

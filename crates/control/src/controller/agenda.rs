@@ -1,6 +1,7 @@
 //! What the controller has set going and not yet seen end: proposals, intents and rests.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
 use std::time::Duration;
 
 use tidelog_protocol::{Instant, IntentId, NodeId, PartitionId, marks};
@@ -155,6 +156,7 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
         (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. }) => one == other,
         (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,
         (Change::ForcedSeal(one), Change::ForcedSeal(other)) => one.partition == other.partition,
+        (Change::Archive(one), Change::Archive(other)) => discriminant(one) == discriminant(other),
         _ => one == other,
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! A move is two changes: a holder is added, and the old one is dropped only once the full count of
 //! others have reported the file. So a copy that fails costs nothing, and a dead node that comes back in
-//! the middle still has its file.
+//! the middle still has its file. A file that is in the object store is [released](super::archiving) instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{NodeId, PartitionId};
 
+use super::archiving;
 use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::map::Entry;
@@ -118,6 +119,9 @@ fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) 
     if !is_short || needs_source && !holders.iter().any(|node| survey.is_up(*node)) {
         return None;
     }
+    if archiving::spares_a_copy(survey, entry) {
+        return None;
+    }
     let taken: Vec<_> = stayers.iter().map(|node| survey.zone(*node)).collect();
     let rank = |node: &&&NodeInfo| {
         let (id, crowding) = (node.member.id, taken.iter().filter(|zone| **zone == node.zone).count());
@@ -156,7 +160,7 @@ fn no_room_for<'a>(survey: &'a Survey, node: NodeId) -> &'a [PartitionId] {
     survey.liveness.latest(survey.now, survey.map, node).map_or(&[], |heard| &heard.report.no_room_for)
 }
 
-fn is_leaving(survey: &Survey, node: &NodeInfo) -> bool {
+pub(super) fn is_leaving(survey: &Survey, node: &NodeInfo) -> bool {
     let downtime = || survey.liveness.downtime(survey.now, survey.map, node.member.id);
     node.superseded || node.draining || downtime() >= survey.policy.recopy_after
 }

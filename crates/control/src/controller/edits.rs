@@ -49,6 +49,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         AdminChange::Undrain(address) => set_draining(map, &address, false),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
+        AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
     }
 }
 

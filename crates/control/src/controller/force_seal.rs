@@ -75,6 +75,6 @@ fn group_of(map: &Map, id: PartitionId) -> Option<(HashRange, &[NodeId])> {
     match map.standing(id) {
         Standing::Open(open) => Some((open.range, &open.replicas)),
         Standing::Reserved(_, child) => Some((child.range, &child.replicas)),
-        Standing::Unborn | Standing::Sealed(_) | Standing::Gone => None,
+        Standing::Unborn | Standing::Sealed(_) | Standing::Paged | Standing::Gone => None,
     }
 }

@@ -100,7 +100,9 @@ impl Loads {
                     }
                 }
                 Standing::Reserved(..) => {}
-                Standing::Unborn | Standing::Sealed(_) | Standing::Gone => _ = self.by_partition.remove(&id),
+                Standing::Unborn | Standing::Sealed(_) | Standing::Paged | Standing::Gone => {
+                    _ = self.by_partition.remove(&id)
+                }
             }
         }
     }

@@ -14,10 +14,12 @@
 //! | [`balance`] | replicas and leaders spread evenly |
 //! | [`copies`] | every sealed file at its full count |
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
+//! | [`archiving`] | sealed files in the object store, and in time only there |
 //! | [`retention`] | old history deleted |
 //! | [`force_seal`] | forced seals finished |
 
 mod agenda;
+mod archiving;
 mod autoscale;
 mod balance;
 mod clock;
@@ -249,6 +251,7 @@ impl Controller {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
             changes.extend(force_seal::changes(&survey, placer));
             changes.extend(retention::changes(&survey));
+            changes.extend(archiving::changes(&survey));
         }
         changes.extend(self.liveness.forgettable(now.instant, map).map(Change::Forget));
         for change in changes {

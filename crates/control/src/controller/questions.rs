@@ -56,7 +56,8 @@ pub(super) fn describe(
     let named: BTreeSet<_> = partitions.iter().flat_map(|status| &status.partition.replicas).collect();
     let members = named.into_iter().filter_map(|id| map.member(*id)).cloned().collect();
     let (stream, epoch) = (lineage.stream.clone(), lineage.epoch);
-    Ok(AdminResponse::Description(Description { stream, epoch, partitions, members }))
+    let left_out = lineage.pages.back().map(|page| page.last).filter(|_| sealed_too);
+    Ok(AdminResponse::Description(Description { stream, epoch, partitions, members, left_out }))
 }
 
 /// Whether a partition had just opened at `asked_at`, and has not said yet who leads it.
@@ -76,6 +77,7 @@ fn partition(map: &Map, survey: Option<&Survey>, entry: &Entry) -> PartitionStat
         opened_at: entry.opened_at,
         leader: survey.and_then(|survey| survey.fresh_load(partition.id)?.leader),
         resharding: map.intent_of(partition.id).is_some(),
+        archived: entry.is_archived,
         next_offset: partition.ending.map_or(reported_end, |ending| ending.offset),
         records_per_s: load.map_or(0.0, |load| load.records_per_s),
         bytes_per_s: load.map_or(0.0, |load| load.bytes_per_s),

@@ -28,14 +28,19 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
     let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
     let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
     let mut newest = None;
-    for entry in lineage.sealed().take(EXPIRIES_PER_TICK).filter_map(|id| survey.map.entry(id)) {
-        let age = survey.time.earliest - entry.sealed_at;
-        let is_surplus = max_age.is_some_and(|max| age >= max) || max_bytes.is_some_and(|max| bytes > max);
-        bytes = bytes.saturating_sub(entry.partition.ending.map_or(0, |ending| ending.bytes));
+    // A page goes whole, and so only if the stream would still be at its limit without it.
+    let pages = lineage.pages.iter().map(|page| (page.last, page.last_sealed_at, page.bytes, page.bytes));
+    let entries = lineage.sealed().filter_map(|id| survey.map.entry(id));
+    let partitions = entries.map(|entry| (entry.partition.id, entry.sealed_at, entry.bytes(), 1));
+    for (id, sealed_at, size, least_excess) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
+        let age = survey.time.earliest - sealed_at;
+        let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(least_excess));
+        let is_surplus = max_age.is_some_and(|max| age >= max) || is_too_big;
+        bytes = bytes.saturating_sub(size);
         // One that a fast clock has dated goes with the next, which was sealed after it.
-        let is_misdated = entry.sealed_at > survey.time.latest;
+        let is_misdated = sealed_at > survey.time.latest;
         if is_surplus && age >= survey.policy.linger {
-            newest = Some(entry.partition.id);
+            newest = Some(id);
         } else if !is_misdated {
             break;
         }

@@ -11,7 +11,7 @@ use super::survey::{Survey, Wish};
 use crate::map::Entry;
 
 /// Retention deletes whole partitions, so it overshoots its limits by one part in this many.
-const RETENTION_STEPS: u32 = 4;
+pub(super) const RETENTION_STEPS: u32 = 4;
 /// Retention by size does not cut files smaller than this.
 const SMALLEST_CUT_BYTES: u64 = 16 << 10;
 /// A roll sheds only the producers that have gone. If all are alive it gains nothing, so it must not come often.
@@ -110,6 +110,8 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
         Some(format!("its producer table holds {} sessions", load.producers))
     } else if load.crowds_a_node && age >= survey.policy.rest * RESTS_BETWEEN_SHEDDINGS {
         Some(format!("its producer table holds {} sessions, and a node is short of memory", load.producers))
+    } else if settings.roll_age.is_some_and(|limit| load.total_bytes > 0 && age >= limit) {
+        Some(format!("it is {} s old", age.as_secs()))
     } else if settings.retention.age.is_some_and(is_too_old) {
         Some(format!("it is {} s old, and retention deletes only what is sealed", age.as_secs()))
     } else if settings.retention.bytes.is_some_and(is_too_big) {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
+use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
 use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 
+use super::archiving;
 use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::{Map, NodeInfo};
@@ -76,6 +77,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
         leader: None,
         voters: map.voters().iter().filter_map(|id| address(map, *id)).collect(),
         nodes,
+        store: map.store_url().map(|url| StoreStatus { url: url.into(), unarchived: map.unarchived().len() }),
     }
 }
 
@@ -84,6 +86,7 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
     let Survey { now, map, liveness, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     let mut problems: Vec<_> = needed.filter_map(|node| node_problem(survey, node)).collect();
+    problems.extend(archiving::problems(survey));
     for (group, wanted) in map.groups() {
         let name = match group {
             LogId::CoordinatorShard(shard) => format!("coordinator shard {shard} of the consumer groups"),

@@ -38,6 +38,8 @@ impl Map {
             Change::ForcedSeal(seal) => self.seal_by_force(seal, &mut applied),
             Change::Slow(nodes) => self.slow.clone_from(nodes),
             Change::Silent(nodes) => self.silent.clone_from(nodes),
+            Change::Archive(archival) => self.archive(archival, &mut applied),
+            Change::Restore(restored) => self.restore(restored, &mut applied),
         }
         applied
     }
@@ -47,7 +49,7 @@ impl Map {
         self.roster.is_news(claim)
     }
 
-    fn apply_bootstrap(&mut self, bootstrap: &Bootstrap) {
+    pub(super) fn apply_bootstrap(&mut self, bootstrap: &Bootstrap) {
         if self.bootstrap.is_some() {
             return;
         }
@@ -96,6 +98,7 @@ impl Map {
             }
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
+            Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
             Err(refusal) => Err(refusal.clone()),
         };
@@ -139,6 +142,7 @@ impl Map {
         for intent in intents {
             self.end(intent, Err(Refusal::UnknownStream(lineage.stream.name.clone())), applied);
         }
+        lineage.pages.iter().for_each(|page| self.forcing.forget_page(page));
         for id in lineage.all() {
             self.remove(id, applied);
         }
@@ -157,14 +161,26 @@ impl Map {
         let Some(lineage) = self.streams.get_mut(&partition.stream) else { return };
         lineage.add(&partition);
         let (epoch, copies, sealed_at) = (lineage.epoch, partition.replicas.len() as u8, Timestamp(0));
-        let entry =
-            Entry { partition, planned_at, holders_since: planned_at, epoch, opened_at, sealed_at, copies };
+        let (holders_since, object, is_archived) = (planned_at, None, false);
+        let entry = Entry {
+            partition,
+            planned_at,
+            holders_since,
+            epoch,
+            opened_at,
+            sealed_at,
+            copies,
+            object,
+            is_archived,
+        };
         let earlier = self.partitions.insert(entry.partition.id, Box::new(entry));
         assert!(earlier.is_none(), "a partition opens once");
     }
 
     pub(super) fn remove(&mut self, id: PartitionId, applied: &mut Applied) -> Option<Partition> {
-        let partition = self.partitions.remove(&id)?.partition;
+        let entry = self.partitions.remove(&id)?;
+        self.archive.forget(&entry);
+        let partition = entry.partition;
         self.roster.unplace(id, &partition.replicas);
         self.moving.remove(&id);
         self.forget_forcing(id, applied);

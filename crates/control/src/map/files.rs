@@ -7,8 +7,12 @@ use crate::Applied;
 
 impl Map {
     pub(super) fn expire(&mut self, stream: StreamId, through: PartitionId, applied: &mut Applied) {
-        let Some(lineage) = self.streams.get(&stream) else { return };
-        let Some(last) = lineage.sealed().position(|id| id == through) else { return };
+        let Some(lineage) = self.streams.get_mut(&stream) else { return };
+        let last = lineage.sealed().position(|id| id == through);
+        let last_page = lineage.pages.iter().position(|page| page.last == through);
+        let pages = if last.is_some() { lineage.pages.len() } else { last_page.map_or(0, |page| page + 1) };
+        (0..pages).filter_map(|_| lineage.expire_page()).for_each(|page| self.forcing.forget_page(&page));
+        let Some(last) = last else { return };
         for id in lineage.sealed().take(last + 1).collect::<Vec<_>>() {
             if let (Some(partition), Some(lineage)) =
                 (self.remove(id, applied), self.streams.get_mut(&stream))
@@ -21,7 +25,8 @@ impl Map {
     pub(super) fn add_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
         let Some(entry) = self.partitions.get_mut(&id) else { return };
         let Partition { replicas, ending, .. } = &mut entry.partition;
-        if ending.is_some() && !replicas.contains(&node) && self.roster.get(node).is_some() {
+        let is_held = ending.is_some() && !replicas.is_empty();
+        if is_held && !replicas.contains(&node) && self.roster.get(node).is_some() {
             replicas.push(node);
             entry.holders_since = self.index;
             if replicas.len() > entry.copies.into() {

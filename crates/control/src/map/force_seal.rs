@@ -15,6 +15,7 @@ use tidelog_protocol::wire::{AdminResponse, Nonce, Refusal, ReshardOutcome};
 use tidelog_protocol::{Decision, Ending, Intent, NodeId, Offset, Partition, PartitionId, Timestamp, marks};
 
 use super::apply::just_deleted;
+use super::pages::PageSummary;
 use super::reshard::{already_resharding, participants};
 use super::{Map, Standing};
 use crate::{Applied, ForcedSeal, Remains};
@@ -36,6 +37,20 @@ impl Forcing {
     pub fn forget(&mut self, id: PartitionId) {
         self.condemned.remove(&id);
         self.successors.remove(&id);
+    }
+
+    pub fn forget_page(&mut self, page: &PageSummary) {
+        self.condemned.retain(|id| !page.has(*id));
+        self.successors.retain(|id| !page.has(*id));
+    }
+
+    pub fn condemn(&mut self, id: PartitionId) {
+        self.condemned.insert(id);
+    }
+
+    /// Ends the forced seals under way without an answer.
+    pub fn give_up(&mut self) {
+        self.pending.clear();
     }
 }
 
@@ -98,7 +113,7 @@ impl Map {
     }
 
     /// Ends an intent the way that the surviving logs say it went. Returns the partitions left open.
-    fn settle(
+    pub(super) fn settle(
         &mut self,
         intent: &Intent,
         remains: &[Remains],
@@ -128,13 +143,12 @@ impl Map {
     /// Where an open partition ends. With no surviving log that opened, it is empty.
     fn best_ending(&self, id: PartitionId, remains: &[Remains]) -> Ending {
         let offset = self.entry(id).map_or(0, |entry| entry.partition.start);
-        let (position, digest, bytes, last_saved_at) = Default::default();
         let best = remains.iter().find(|it| it.partition == id && it.start.is_some());
-        best.map_or(Ending { offset, position, digest, bytes, last_saved_at }, |best| best.ending)
+        best.map_or(Ending::empty_at(offset), |best| best.ending)
     }
 
     /// Seals a partition, and opens one over the same hashes.
-    fn succeed(
+    pub(super) fn succeed(
         &mut self,
         parent: PartitionId,
         ending: &Ending,

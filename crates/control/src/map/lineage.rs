@@ -6,7 +6,9 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{Checkpoint, Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
-use tidelog_protocol::{RangeMap, Stream};
+use tidelog_protocol::{RangeMap, Stream, marks};
+
+use super::pages::PageSummary;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -25,6 +27,8 @@ pub(crate) struct Lineage {
     sealed: VecDeque<PartitionId>,
     /// Retention has deleted records below these offsets, and none at or above them.
     floor: RangeMap<Offset>,
+    /// The partitions that were sealed before all of those, oldest first.
+    pub pages: VecDeque<PageSummary>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,8 +43,8 @@ const ENDLESS: Offset = Offset::MAX;
 
 impl Lineage {
     pub(super) fn new(stream: Stream) -> Self {
-        let (open, routes, spans, sealed, floor) = Default::default();
-        Self { stream, epoch: 1, sealed_bytes: 0, open, routes, spans, sealed, floor }
+        let (open, routes, spans, sealed, floor, pages) = Default::default();
+        Self { stream, epoch: 1, sealed_bytes: 0, open, routes, spans, sealed, floor, pages }
     }
 
     /// The open partitions, in hash order.
@@ -75,15 +79,11 @@ impl Lineage {
 
     /// The partitions above `after` that a reader at `from` has yet to finish.
     pub(super) fn unread(&self, from: &Checkpoint, after: PartitionId) -> impl Iterator<Item = PartitionId> {
-        let is_unread = move |span: &&Span| {
-            let shared = span.range.intersection(from.range);
-            shared.is_some_and(|shared| span.end == ENDLESS || span.end > from.next.lowest(shared))
-        };
         let start = self.spans.partition_point(|span| span.id <= after);
         // A reader near the end has tens of thousands behind it, and this rules them out cheaply.
         let lowest = from.next.lowest(from.range);
         let recent = self.spans.range(start..).filter(move |span| span.end == ENDLESS || span.end > lowest);
-        recent.filter(is_unread).map(|span| span.id)
+        recent.filter(|span| is_unread(span.range, span.end, from)).map(|span| span.id)
     }
 
     /// The floor inside `range`, and zero outside it, which keeps a narrow reader's pages small.
@@ -124,7 +124,35 @@ impl Lineage {
         }
     }
 
+    /// Gives a sealed partition an earlier ending.
+    pub(super) fn shorten(&mut self, id: PartitionId, was: Ending, ending: Ending) {
+        let place = self.place_of(id);
+        self.spans[place].end = ending.offset;
+        self.sealed_bytes = self.sealed_bytes.saturating_sub(was.bytes) + ending.bytes;
+    }
+
+    /// Puts a page in place of the `count` oldest sealed partitions.
+    pub(super) fn add_page(&mut self, page: PageSummary, count: usize) {
+        self.sealed.drain(..count);
+        self.spans.retain(|span| !page.has(span.id));
+        self.pages.push_back(page);
+    }
+
+    /// Drops the oldest page.
+    pub(super) fn expire_page(&mut self) -> Option<PageSummary> {
+        let page = self.pages.pop_front()?;
+        marks::reached("a page expired");
+        self.sealed_bytes = self.sealed_bytes.saturating_sub(page.bytes);
+        page.ends.iter().for_each(|(run, end)| self.floor.raise(run, *end));
+        Some(page)
+    }
+
     fn place_of(&self, id: PartitionId) -> usize {
         self.spans.partition_point(|span| span.id < id)
     }
+}
+
+/// Whether a reader at `from` has yet to finish a partition that takes `range` and ends at `end`.
+pub(super) fn is_unread(range: HashRange, end: Offset, from: &Checkpoint) -> bool {
+    range.intersection(from.range).is_some_and(|shared| end == ENDLESS || end > from.next.lowest(shared))
 }

@@ -8,12 +8,15 @@
 
 mod answers;
 mod apply;
+mod archive;
 mod files;
 mod for_clients;
 mod force_seal;
 mod keyring;
 mod lineage;
+mod pages;
 mod reshard;
+mod restore;
 mod roster;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,9 +32,13 @@ use tidelog_protocol::{
 pub(crate) use answers::Answer;
 use answers::Answers;
 pub use apply::COORDINATOR_SHARDS;
+use archive::Archive;
+pub use archive::{Attempt, Object, Upload};
 use force_seal::Forcing;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
+pub use pages::{MapPage, Paged, Pages, Unloaded};
+pub use restore::{Commits, Folder, Inheritance, JUMP, Salvaged};
 pub use roster::NodeInfo;
 use roster::Roster;
 
@@ -57,6 +64,8 @@ pub struct Map {
     forcing: Forcing,
     answers: Answers,
     keyring: Keyring,
+    archive: Archive,
+    inheritance: Inheritance,
     last_stream: StreamId,
     last_partition: PartitionId,
     last_intent: IntentId,
@@ -75,6 +84,19 @@ pub(crate) struct Entry {
     pub sealed_at: Timestamp,
     /// How many good copies it should have.
     pub copies: u8,
+    pub object: Option<Object>,
+    pub is_archived: bool,
+}
+
+impl Entry {
+    /// The size of a sealed partition.
+    pub fn bytes(&self) -> u64 {
+        self.partition.ending.map_or(0, |ending| ending.bytes)
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.partition.replicas.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +117,8 @@ pub enum Standing<'a> {
     Open(&'a Partition),
     /// Its seal is published.
     Sealed(&'a Partition),
+    /// It is sealed and released, and all else about it is in a [page](Map::recall) in the object store.
+    Paged,
     /// Its intent was aborted, retention has deleted it, or its stream is deleted.
     Gone,
 }
@@ -197,7 +221,10 @@ impl Map {
         let reserved = self.pending_with(id).and_then(|Pending { intent, .. }| {
             Some(Standing::Reserved(intent, intent.children.iter().find(|child| child.id == id)?))
         });
-        reserved.unwrap_or(if id > self.last_partition { Standing::Unborn } else { Standing::Gone })
+        reserved.unwrap_or_else(|| match id > self.last_partition {
+            true => Standing::Unborn,
+            false => self.page_of(id).map_or(Standing::Gone, |_| Standing::Paged),
+        })
     }
 
     /// When a partition opened, if it is open and no reshard of it has been planned.

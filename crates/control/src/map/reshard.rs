@@ -127,6 +127,7 @@ impl Map {
         let Some(entry) = self.partitions.get_mut(&id) else { return };
         (entry.partition.ending, entry.partition.children) = (Some(*ending), children.to_vec());
         (entry.sealed_at, entry.holders_since) = (at, self.index);
+        self.archive.on_sealed(entry);
         if let Some(lineage) = self.streams.get_mut(&entry.partition.stream) {
             lineage.seal(&entry.partition, entry.epoch, ending);
         }

@@ -54,6 +54,11 @@ fn an_idle_stream_empties_and_its_floor_is_where_its_records_ended() {
     cluster.run(60);
     assert_eq!((records_kept(&mut cluster), lineage(&mut cluster).len()), (0, 4));
     let origin = Checkpoint::origin(cluster.open()[0].stream, HashRange::ALL);
-    let floor = cluster.map.lineage(&origin, PartitionId(0), 10).unwrap().floor;
+    let floor = cluster
+        .map
+        .lineage(&origin, (PartitionId(0), 10), &mut std::collections::BTreeMap::new())
+        .unwrap()
+        .unwrap()
+        .floor;
     assert!(cluster.open().iter().all(|open| open.start > 0 && floor.lowest(open.range) == open.start));
 }

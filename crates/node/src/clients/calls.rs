@@ -1,12 +1,16 @@
 //! Clients' questions. Nearly all are answered from this node's own map.
 
-use tidelog_control::Map;
+use std::sync::Arc;
+
+use tidelog_control::{Attempt, Map, MapPage, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{Call, GroupResponse, Identity, Refusal, Request, Response};
 use tidelog_replica::{PartitionRequest, Question, Task};
+use tidelog_tiering::Error;
 
 use super::Clients;
+use super::listings::Listing;
 use crate::bootstrap;
 use crate::context::{Context, Effect};
 use crate::lookup::{Lookup, look_up};
@@ -25,6 +29,7 @@ impl Clients {
                 let reply = bootstrap::on_request(bootstrap, map, cx);
                 cx.reply(call, reply);
             }
+            Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, cx.me, call, plan),
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
@@ -49,16 +54,54 @@ impl Clients {
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
-            Request::Resolve(_) | Request::Partition(..) => answer_from_own_map(call, request, map, cx),
-            Request::Lineage { .. } | Request::History { .. } => self.listings.enqueue(call, request),
+            Request::Resolve(_) | Request::Partition(..) => {
+                self.answer_from_own_map(Listing::new(call, request), map, cx)
+            }
+            Request::Lineage { .. } | Request::History { .. } => {
+                self.listings.enqueue(Listing::new(call, request))
+            }
+        }
+    }
+
+    pub(super) fn answer_from_own_map(&mut self, mut listing: Listing, map: &Map, cx: &mut Context) {
+        let mut pages = cx.tiering.pages();
+        pages.pinned = listing.pages;
+        let found = look_up(map, &listing.request, &mut pages);
+        listing.pages = pages.pinned;
+        match (found, pages.error) {
+            (Ok(Lookup::Found(response)), _) => cx.reply(listing.call, Ok(response)),
+            (Ok(Lookup::Missing(_)), _) => {
+                cx.ask_controller(ControllerRequest::Call(listing.call, listing.request))
+            }
+            (Err(Unloaded(page)), None) => self.listings.enqueue(Listing { awaited: Some(page), ..listing }),
+            (Err(_), Some(error)) => give_up(listing, &error, cx),
+        }
+    }
+
+    /// A page of the map has come from the object store, or has failed to.
+    pub fn on_page_arrived(
+        &mut self,
+        attempt: Attempt,
+        page: &Result<Arc<MapPage>, Error>,
+        cx: &mut Context,
+    ) {
+        for mut listing in self.listings.take_awaiting(attempt) {
+            match page {
+                Ok(page) => {
+                    listing.pages.insert(attempt, page.clone());
+                    self.listings.enqueue(Listing { awaited: None, ..listing });
+                }
+                Err(error) => give_up(listing, error, cx),
+            }
         }
     }
 }
 
-pub(super) fn answer_from_own_map(call: Call, request: Request, map: &Map, cx: &mut Context) {
-    match look_up(map, &request) {
-        Lookup::Found(response) => cx.reply(call, Ok(response)),
-        Lookup::Missing(_) => cx.ask_controller(ControllerRequest::Call(call, request)),
+/// A page that is missing may have expired, which only the latest map can tell.
+fn give_up(Listing { call, request, .. }: Listing, error: &Error, cx: &mut Context) {
+    match error.bad_object() {
+        Some(_) => cx.ask_controller(ControllerRequest::Call(call, request)),
+        None => cx.reply(call, Err(Refusal::Unavailable(format!("the object store is failing: {error}")))),
     }
 }
 

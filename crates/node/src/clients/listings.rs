@@ -6,9 +6,11 @@
 
 use std::collections::VecDeque;
 
+use tidelog_control::Attempt;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, CallId, Request};
 use tidelog_protocol::{FastSet, codec, marks};
+use tidelog_tiering::Pinned;
 
 const MAX_WAITING: usize = 4096;
 /// A call carries a checkpoint, which a client can make as large as a frame.
@@ -17,32 +19,55 @@ pub(super) const PAGES_A_TURN: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Listings {
-    waiting: VecDeque<(Call, Request)>,
+    ready: VecDeque<Listing>,
+    /// Those that wait for a page of the map.
+    parked: Vec<Listing>,
     waiting_bytes: usize,
     calls: FastSet<(ConnId, CallId)>,
 }
 
+pub(super) struct Listing {
+    pub call: Call,
+    pub request: Request,
+    /// The pages of the map that it has needed so far, and the one that it needs next.
+    pub pages: Pinned,
+    pub awaited: Option<Attempt>,
+}
+
+impl Listing {
+    pub fn new(call: Call, request: Request) -> Self {
+        Self { call, request, pages: Pinned::new(), awaited: None }
+    }
+}
+
 impl Listings {
     /// A call that finds no room is asked again by its client.
-    pub fn enqueue(&mut self, call: Call, request: Request) {
-        let has_room = self.waiting.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES;
-        if has_room && self.calls.insert((call.caller.conn, call.id)) {
-            self.waiting_bytes += codec::encoded_bytes(&request);
-            self.waiting.push_back((call, request));
-        } else {
-            marks::reached("a call for lineage was dropped");
+    pub fn enqueue(&mut self, listing: Listing) {
+        let has_room = self.calls.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES;
+        if !has_room || !self.calls.insert((listing.call.caller.conn, listing.call.id)) {
+            return marks::reached("a call for lineage was dropped");
         }
+        self.waiting_bytes += codec::encoded_bytes(&listing.request);
+        if listing.awaited.is_some() { self.parked.push(listing) } else { self.ready.push_back(listing) }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.ready.is_empty()
     }
 
-    pub fn next(&mut self) -> Option<(Call, Request)> {
-        let (call, request) = self.waiting.pop_front()?;
+    pub fn next(&mut self) -> Option<Listing> {
+        self.ready.pop_front().inspect(|listing| self.forget(listing))
+    }
+
+    pub fn take_awaiting(&mut self, page: Attempt) -> Vec<Listing> {
+        let taken: Vec<_> = self.parked.extract_if(.., |listing| listing.awaited == Some(page)).collect();
+        taken.iter().for_each(|listing| self.forget(listing));
+        taken
+    }
+
+    fn forget(&mut self, Listing { call, request, .. }: &Listing) {
         self.calls.remove(&(call.caller.conn, call.id));
-        self.waiting_bytes -= codec::encoded_bytes(&request);
-        Some((call, request))
+        self.waiting_bytes -= codec::encoded_bytes(request);
     }
 }
 
@@ -60,7 +85,7 @@ mod tests {
         for _ in 0..2 {
             for id in (0..100).map(CallId) {
                 let stream = "s".repeat(MAX_WAITING_BYTES / 4);
-                listings.enqueue(Call { caller, id }, Request::History { stream, after: None });
+                listings.enqueue(Listing::new(Call { caller, id }, Request::History { stream, after: None }));
             }
             assert_eq!(std::iter::from_fn(|| listings.next()).count(), 4);
         }

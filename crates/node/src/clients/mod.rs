@@ -81,10 +81,9 @@ impl Clients {
         self.warn_if_slow(cx);
         self.members.on_time(cx.now.instant);
         let waiting = std::iter::from_fn(|| self.listings.next());
-        for (call, request) in
-            waiting.filter(|(it, _)| self.greeted.contains(&it.caller.conn)).take(PAGES_A_TURN)
-        {
-            calls::answer_from_own_map(call, request, map, cx);
+        let wanted = waiting.filter(|listing| self.greeted.contains(&listing.call.caller.conn));
+        for listing in wanted.take(PAGES_A_TURN).collect::<Vec<_>>() {
+            self.answer_from_own_map(listing, map, cx);
         }
         if self.listings.is_empty() { Instant::NEVER } else { cx.now.instant }
     }

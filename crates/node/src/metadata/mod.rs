@@ -72,6 +72,14 @@ impl MetadataHost {
         self.membership.office().is_some()
     }
 
+    pub fn term_in_office(&self) -> Option<u64> {
+        self.membership.office().and_then(|(_, replica)| replica.group.leading_term())
+    }
+
+    pub fn propose(&mut self, change: Change) {
+        self.membership.propose(change);
+    }
+
     /// How many things keep the cluster from being healthy. Only the leader can tell.
     pub fn count_problems(&self, now: Now) -> Option<usize> {
         let (office, replica) = self.membership.office()?;
@@ -115,6 +123,8 @@ impl MetadataHost {
         let is_new = self.membership.take_office(|term, replica| {
             tracing::info!(term, "leading the metadata group");
             if let (None, Some(bootstrap)) = (replica.state().0.bootstrap(), &cx.peers.transport().bootstrap)
+                // A restored cluster's first map comes from the object store.
+                && bootstrap.restore_from.is_none()
             {
                 replica.propose(Change::Bootstrap(bootstrap.clone()));
             }

@@ -1,9 +1,10 @@
 //! Getting reports, outcomes and calls to the controller, from any node.
 
-use tidelog_control::{Map, answer_from_map};
+use tidelog_control::{Map, Unloaded, answer_from_map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{Refusal, Request};
 use tidelog_protocol::{Instant, LogId, marks};
+use tidelog_tiering::Name;
 
 use super::MetadataHost;
 use crate::context::Context;
@@ -75,6 +76,7 @@ impl MetadataHost {
             ControllerRequest::Outcome(intent, decision) => {
                 office.controller.on_outcome(now, map, intent, decision, orders)
             }
+            ControllerRequest::Commits(shard, index, commits) => cx.tiering.on_commits(shard, index, commits),
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {
                     office.confirming.push_back((replica.group.confirm_leadership(), call, request));
@@ -99,9 +101,16 @@ impl MetadataHost {
                 office.controller.on_request(cx.now, map, call, request, &mut self.orders);
                 continue;
             }
-            let reply = match look_up(map, &request) {
-                Lookup::Found(response) => Ok(response),
-                Lookup::Missing(refusal) => Err(refusal),
+            let reply = match look_up(map, &request, &mut cx.tiering.pages()) {
+                Ok(Lookup::Found(response)) => Ok(response),
+                Ok(Lookup::Missing(refusal)) => Err(refusal),
+                Err(Unloaded(page)) if cx.tiering.is_bad(page) => Err(Refusal::Invalid(format!(
+                    "some history cannot be listed: the object {} is missing or damaged",
+                    Name::Page(page)
+                ))),
+                Err(_) => {
+                    Err(Refusal::Unavailable("part of the map is being fetched from the object store".into()))
+                }
             };
             cx.reply(call, reply);
         }

@@ -282,14 +282,16 @@ impl Node {
             Standing::Reserved(_, child) => &child.replicas,
             // Whoever has the voters has the newer map.
             Standing::Unborn => map.voters(),
-            Standing::Gone => &[],
+            Standing::Paged | Standing::Gone => &[],
         };
         // A write that is in trouble is followed by a probe, so only those need look for cuts.
         if request.is_question() {
             cx.look_for_cuts(&request, members, map);
         }
         match standing {
-            Standing::Sealed(_) | Standing::Gone => self.partitions.redirect(request, map, cx),
+            Standing::Sealed(_) | Standing::Paged | Standing::Gone => {
+                self.partitions.redirect(request, map, cx)
+            }
             Standing::Unborn => {
                 self.map.hurry(cx.now.instant);
                 self.parking

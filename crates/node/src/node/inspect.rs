@@ -68,6 +68,7 @@ impl Node {
             clock: cx.now.wall,
             map_index: self.map().index(),
             disk_full: cx.store.is_full(),
+            disk_filling: cx.store.is_filling(),
             stopping: cx.is_stopping,
             overloaded: cx.is_overloaded,
             lateness: self.load.lateness,
@@ -82,6 +83,9 @@ impl Node {
             quick_peers,
             commit_waits,
             remains: self.partitions.durable_remains(&cx.store),
+            uploads: cx.tiering.upload_outcomes(),
+            store_error: cx.tiering.error().map(ToString::to_string),
+            bad_objects: cx.tiering.bad_objects().map(|name| name.to_string()).collect(),
             groups_led: groups_led.map(|group| (group.id(), group.members().voters.clone())).collect(),
         }
     }
@@ -110,6 +114,13 @@ impl Node {
             sealed_files: cx.store.sealed().count(),
             lacking_files: self.partitions.lacking().count(),
             unchecked_files: self.partitions.files().archive().unchecked(),
+            is_store_failing: cx.tiering.error().is_some(),
+            bad_objects: cx.tiering.bad_objects().count(),
+            unarchived: map.unarchived().len(),
+            oldest_unarchived: map
+                .unarchived()
+                .next()
+                .map_or(Duration::ZERO, |(sealed_at, _)| cx.now.wall - sealed_at),
             clients: self.clients.count(),
             peers: cx.peers.health().connected().count(),
             subscriptions: self.partitions.feeds().subscriptions(),

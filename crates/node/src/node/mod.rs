@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod inspect;
+mod object_store;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,7 +83,7 @@ impl Node {
             map,
             partitions: Partitions::new(config.tuning, archive),
             metadata: MetadataHost::new(config.control.clone(), snapshot_after_bytes),
-            shards: CoordinatorShards::new(snapshot_after_bytes),
+            shards: CoordinatorShards::new(snapshot_after_bytes, config.control.catalogue_every),
             clients: Clients::new(me.clone(), config.zone.clone()),
             reporter: Reporter::new(now.instant, seeds),
             cx: Context {
@@ -95,6 +96,7 @@ impl Node {
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
                 peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store),
                 store,
+                tiering: object_store::tiering(&config),
                 suspicion,
                 random,
                 counters: Default::default(),
@@ -218,6 +220,7 @@ impl Node {
             self.tick(net);
         }
         self.partitions.follow_store(self.map.map(), &mut self.cx, net);
+        self.follow_tiering(net);
         for ((from, log), inquiry) in self.cx.suspicion.release_inquiries(&self.cx.store) {
             self.on_message(from, PeerMessage::Raft(log, inquiry));
         }
@@ -263,7 +266,7 @@ impl Node {
             self.clients.turn(map, cx),
         ];
         self.carry_out_effects();
-        wake_times.into_iter().fold(metadata_at.min(map_at), Instant::min)
+        wake_times.into_iter().fold(metadata_at.min(map_at).min(self.turn_tiering()), Instant::min)
     }
 
     /// Sends what is due to clients and to other nodes.
@@ -318,7 +321,11 @@ impl Endpoint for Node {
         if self.cx.peers.needs_ticks() || !self.parking.is_empty() || self.cx.is_overloaded {
             self.tick_at = self.tick_at.min(now.instant + HEARTBEAT / 2);
         }
-        if self.cx.peers.has_news() || self.cx.store.has_events() || self.metadata.has_orders() {
+        if self.cx.peers.has_news()
+            || self.cx.store.has_events()
+            || self.cx.tiering.has_events()
+            || self.metadata.has_orders()
+        {
             return now.instant;
         }
         let wake_times = [

@@ -35,7 +35,7 @@ impl Files {
             Standing::Reserved(intent, _) => intent.offspring(0).find(|child| child.id == id),
             // The damage has taken the map back too. This is called again when the map gets that far.
             Standing::Unborn => return,
-            Standing::Gone => None,
+            Standing::Paged | Standing::Gone => None,
         };
         let is_wiped = |node| map.node(node).is_some_and(|it| it.superseded);
         match partition {

@@ -7,6 +7,7 @@ mod files;
 mod forced;
 mod reconcile;
 mod redirects;
+mod released;
 mod replicas;
 mod supply;
 mod tables;
@@ -17,6 +18,7 @@ use tidelog_archive::Archive;
 use tidelog_consensus::Group;
 use tidelog_control::{Map, PartitionReport, Remains};
 use tidelog_protocol::net::Network;
+use tidelog_protocol::wire::Push;
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 use tidelog_replica::{Feeds, PartitionRequest, Phase, Replica, Tuning};
 use tidelog_storage::Event;
@@ -132,7 +134,7 @@ impl Partitions {
         while let Some(event) = cx.store.next_event() {
             match event {
                 Event::Read { ticket, result } => {
-                    self.feeds.on_read(cx.now.instant, ticket, result.ok(), net)
+                    self.feeds.on_read(cx.now.instant, ticket, result.or(Err(Push::Elsewhere)), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
                 Event::Sealed(id) => {

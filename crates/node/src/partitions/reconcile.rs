@@ -55,7 +55,7 @@ impl Partitions {
             Standing::Sealed(_) if has_file && registered_at(map, &cx.store).is_none() => {
                 self.spared.push(id);
             }
-            Standing::Sealed(_) | Standing::Gone => self.discard(id, cx),
+            Standing::Sealed(_) | Standing::Paged | Standing::Gone => self.discard(id, cx),
         }
         if self.files.archive.is_damaged(id) {
             self.files.fetch(id, map);
@@ -83,7 +83,7 @@ impl Partitions {
             Standing::Open(it) => (it.stream, it.range, it.replicas.clone(), opens_at(it)),
             // Its group is over. With no members, the replica only replays its log.
             Standing::Sealed(it) => (it.stream, it.range, Vec::new(), opens_at(it)),
-            Standing::Unborn | Standing::Gone => return None,
+            Standing::Unborn | Standing::Paged | Standing::Gone => return None,
         };
         let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
         let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);

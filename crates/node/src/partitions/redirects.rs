@@ -7,9 +7,10 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{FastMap, marks};
 use tidelog_replica::{PartitionRequest, Question, Task};
+use tidelog_tiering::{Ask, Error};
 
-use super::Partitions;
 use super::supply::succession;
+use super::{Partitions, released};
 use crate::context::{Context, Effect};
 
 const MAX_COUNTS_IN_FLIGHT: usize = 100_000;
@@ -31,6 +32,15 @@ impl Partitions {
             // Asked again, it will find the child.
             Task::Ask(_, _, Question::LastKeySeq(_)) => {
                 return cx.answer(request.caller, request.unavailable());
+            }
+            Task::Ask(call, _, Question::End) if released::is_released(id, map) => {
+                let Ok((_, succession)) = released::succession(id, map, &mut cx.tiering) else {
+                    return cx.answer(request.caller, request.unavailable());
+                };
+                return cx.answer(
+                    request.caller,
+                    NodeFrame::Reply(*call, Ok(Response::End(End::Sealed(succession)))),
+                );
             }
             Task::Ask(call, _, Question::End) => {
                 let end = succession(id, self.replicas.get(id), map)
@@ -69,12 +79,12 @@ impl Partitions {
                 AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(batch, map) }
             }
             // A forced seal may have lost records that readers saw, so its file cannot say "not stored".
-            Standing::Sealed(_) if !map.is_condemned(id) => return None,
+            Standing::Sealed(_) | Standing::Paged if !map.is_condemned(id) => return None,
             _ => AckStatus::Forgotten { routes: self.routes_for(batch, map) },
         })
     }
 
-    /// Asks the sealed file, here or on another holder, how far it has the producer's numbers.
+    /// Asks the sealed file, here or on another holder, or else its object, how far it has the producer's numbers.
     fn settle(
         &mut self,
         request: &PartitionRequest,
@@ -84,14 +94,34 @@ impl Partitions {
         cx: &mut Context,
     ) {
         let PartitionRequest { caller, hops, .. } = *request;
-        if cx.store.has_sealed(probe.partition) && self.redirects.counting.len() < MAX_COUNTS_IN_FLIGHT {
-            self.last_ticket += 1;
-            self.redirects.counting.insert(self.last_ticket, (caller, conn, probe));
-            cx.store.count_saved(self.last_ticket, probe.partition, probe.producer);
-        } else {
+        let (id, has_room) = (probe.partition, self.redirects.counting.len() < MAX_COUNTS_IN_FLIGHT);
+        let is_released = released::is_released(id, map);
+        if !(is_released || cx.store.has_sealed(id) && has_room) {
             let task = Task::Write(Writes::one(conn, &probe));
-            self.ask_another_holder(PartitionRequest { caller, hops, task }, map, cx);
+            return self.ask_another_holder(PartitionRequest { caller, hops, task }, map, cx);
         }
+        self.last_ticket += 1;
+        self.redirects.counting.insert(self.last_ticket, (caller, conn, probe));
+        if !is_released {
+            cx.store.count_saved(self.last_ticket, id, probe.producer);
+        } else if let Some(object) = released::object(id, map, &mut cx.tiering).filter(|_| has_room) {
+            marks::reached("an object was asked to settle a session");
+            cx.tiering.ask(self.last_ticket, id, object, Ask::Count(probe.producer));
+        } else {
+            self.on_counted(self.last_ticket, None, map, cx);
+        }
+    }
+
+    /// An object that is missing or damaged will never say, and the producer's next records must not wait for it.
+    pub fn on_object_counted(&mut self, ticket: u64, count: Result<u64, Error>, map: &Map, cx: &mut Context) {
+        if count.as_ref().is_err_and(|error| error.bad_object().is_some())
+            && let Some((caller, conn, probe)) = self.redirects.counting.remove(&ticket)
+        {
+            let mut acks = WriteAcks::with_capacity(probe.partition, 1);
+            acks.push(conn, probe.tag, AckStatus::Forgotten { routes: self.routes_for(&probe, map) });
+            return send_redirects(caller, acks, cx);
+        }
+        self.on_counted(ticket, count.ok(), map, cx);
     }
 
     /// The store has looked a producer up, or failed to.

@@ -3,18 +3,52 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
-use tidelog_protocol::{Instant, NodeId, Offset, Partition, PartitionId};
-use tidelog_replica::{Phase, Replica, Supply};
+use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Partition, PartitionId};
+use tidelog_replica::{Phase, Replica, Source, Supply};
 use tidelog_storage::Store;
+use tidelog_tiering::Ask;
 
-use super::Partitions;
+use super::replicas::Replicas;
+use super::{Partitions, released};
 use crate::context::Context;
+
+/// This node's replicas and files, and the object store.
+struct Records<'a> {
+    replicas: &'a Replicas,
+    map: &'a Map,
+    cx: &'a mut Context,
+    last_ticket: &'a mut u64,
+}
 
 impl Partitions {
     /// Pushes what is due to readers, and says when more will be.
     pub fn feed_readers(&mut self, map: &Map, cx: &mut Context, net: &mut dyn Network) -> Instant {
-        let supply = |id, store: &Store| supply(id, store.node(), self.replicas.get(id), map, store);
-        self.feeds.turn(cx.now.instant, supply, (&mut cx.store, &mut self.last_ticket), net)
+        let now = cx.now.instant;
+        self.feeds.turn(
+            now,
+            &mut Records { replicas: &self.replicas, map, cx, last_ticket: &mut self.last_ticket },
+            net,
+        )
+    }
+}
+
+impl Source for Records<'_> {
+    fn supply(&mut self, id: PartitionId) -> Supply {
+        if !released::is_released(id, self.map) {
+            return supply(id, self.cx.me, self.replicas.get(id), self.map, &self.cx.store);
+        }
+        let succession = released::succession(id, self.map, &mut self.cx.tiering);
+        succession.map_or_else(|instead| instead, |(start, it)| Supply::Released(start, it))
+    }
+
+    fn read(&mut self, id: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64 {
+        *self.last_ticket += 1;
+        let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
+        match released::is_released(id, self.map).then(|| released::object(id, self.map, tiering)).flatten() {
+            Some(object) => tiering.ask(ticket, id, object, Ask::Records(range, from, max_bytes)),
+            None => store.read(ticket, id, range, from, max_bytes),
+        }
+        ticket
     }
 }
 

@@ -12,7 +12,7 @@ fn member(id: NodeId) -> Member {
 }
 
 fn bootstrap(cluster: u64) -> Option<Bootstrap> {
-    Some(Bootstrap { cluster: ClusterId(cluster), voters: vec![member(PEER)] })
+    Some(Bootstrap { cluster: ClusterId(cluster), voters: vec![member(PEER)], restore_from: None })
 }
 
 fn transport() -> (Transport, Recorder) {

@@ -67,6 +67,8 @@ pub enum AdminChange {
     Issue(Credential),
     /// Takes them away for good.
     Revoke(CredentialId),
+    /// Begins to archive to the object store at this URL, which a node has [claimed](super::StorePlan).
+    UseStore(String),
 }
 
 /// A way to seal partitions and open others.
@@ -138,6 +140,8 @@ pub struct ClusterStatus {
     pub voters: Vec<Address>,
     /// Every node.
     pub nodes: Vec<NodeStatus>,
+    /// Its object store, if it has one.
+    pub store: Option<super::StoreStatus>,
 }
 
 /// How one node is.
@@ -176,6 +180,9 @@ pub struct Description {
     pub partitions: Vec<PartitionStatus>,
     /// Every node that is named above.
     pub members: Vec<Member>,
+    /// The newest of the sealed partitions that were wanted and are left out, because they may be millions.
+    /// [`Request::History`](super::Request::History) lists them.
+    pub left_out: Option<PartitionId>,
 }
 
 /// A partition, and what its leader last reported.
@@ -189,10 +196,30 @@ pub struct PartitionStatus {
     pub leader: Option<NodeId>,
     /// Whether it is a parent in an intent that has no outcome yet.
     pub resharding: bool,
+    /// Whether a restore from the object store would include it.
+    pub archived: bool,
     /// One past its last record, when last heard.
     pub next_offset: Offset,
     /// Its recent load.
     pub records_per_s: f64,
     /// Its recent load.
     pub bytes_per_s: f64,
+}
+
+impl PartitionStatus {
+    /// The status of a sealed partition that is in the object store.
+    pub fn archived(partition: Partition, opened_at: crate::Timestamp) -> Self {
+        let next_offset = partition.ending.map_or(partition.start, |ending| ending.offset);
+        let (leader, resharding, records_per_s, bytes_per_s) = Default::default();
+        Self {
+            partition,
+            opened_at,
+            leader,
+            resharding,
+            archived: true,
+            next_offset,
+            records_per_s,
+            bytes_per_s,
+        }
+    }
 }

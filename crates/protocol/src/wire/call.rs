@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, LineagePage, Probe,
-    Routes,
+    Restored, Routes, StorePlan,
 };
 use crate::net::ConnId;
 use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
@@ -84,6 +84,8 @@ pub enum Request {
         /// The last one that is known already.
         after: Option<PartitionId>,
     },
+    /// Has the node try an object store, whether or not it is part of a cluster.
+    PrepareStore(StorePlan),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -131,6 +133,8 @@ pub enum Response {
     Partition(Located),
     /// A page of history.
     History(HistoryPage),
+    /// The store will do. A claim for a cluster that is being restored says what it found.
+    PrepareStore(Option<Restored>),
 }
 
 /// Who a node is.
@@ -151,6 +155,8 @@ pub struct Bootstrap {
     pub cluster: crate::ClusterId,
     /// The first voters of its metadata group.
     pub voters: Vec<Member>,
+    /// The object store that has its first map, if it takes over from a cluster that is gone.
+    pub restore_from: Option<String>,
 }
 
 /// Why a question was not answered.

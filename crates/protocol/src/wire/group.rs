@@ -38,11 +38,17 @@ pub enum GroupRequest {
 impl GroupRequest {
     /// Which of `shards` shards can answer.
     pub fn shard(&self, shards: u32) -> u32 {
-        let hash = match self {
-            Self::List(shard) => u64::from(*shard),
-            Self::Describe(key) | Self::Change(key, _) => twox_hash::XxHash3_64::oneshot(&codec::encode(key)),
-        };
-        (hash % u64::from(shards.max(1))) as u32
+        match self {
+            Self::List(shard) => shard % shards.max(1),
+            Self::Describe(key) | Self::Change(key, _) => key.shard(shards),
+        }
+    }
+}
+
+impl GroupKey {
+    /// Which of `shards` shards has the group.
+    pub fn shard(&self, shards: u32) -> u32 {
+        (twox_hash::XxHash3_64::oneshot(&codec::encode(self)) % u64::from(shards.max(1))) as u32
     }
 }
 

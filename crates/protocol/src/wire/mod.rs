@@ -11,6 +11,7 @@ mod greeting;
 mod group;
 mod produce;
 mod read;
+mod store;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,7 @@ pub use greeting::*;
 pub use group::*;
 pub use produce::*;
 pub use read::*;
+pub use store::*;
 
 /// From a client to a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub enum Push {
     /// This node cannot serve the partition now. Try another holder, and look the partition up again
     /// if none can.
     Elsewhere,
+    /// Nodes have let the partition go, and this object, which has it, is missing or damaged.
+    BadObject(String),
 }
 
 /// How a sealed partition's hashes carry on.

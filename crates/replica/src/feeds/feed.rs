@@ -65,14 +65,16 @@ impl Feed {
         reads: &mut Reads,
         net: &mut dyn Network,
     ) -> (Instant, Vec<Key>) {
-        self.is_live |= !matches!(supply, Supply::Sealed(..));
-        let reads = if self.is_live { &mut reads.live } else { &mut reads.history };
+        let is_released = matches!(supply, Supply::Released(..) | Supply::Fetching);
+        self.is_live |= !is_released && !matches!(supply, Supply::Sealed(..));
+        let local = if self.is_live { &mut reads.live } else { &mut reads.history };
+        let reads = if is_released { &mut reads.released } else { local };
         let is_stuck = matches!(supply, Supply::Coming | Supply::Stranded(_));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let offsets = match supply {
-            Supply::Coming | Supply::Absent => 0..0,
+            Supply::Coming | Supply::Absent | Supply::Fetching | Supply::BadObject(_) => 0..0,
             Supply::Open(offsets, _) | Supply::Stranded(offsets) => offsets.clone(),
-            Supply::Sealed(start, succession) => *start..succession.end,
+            Supply::Sealed(start, succession) | Supply::Released(start, succession) => *start..succession.end,
         };
         self.subscribers
             .values_mut()
@@ -89,7 +91,11 @@ impl Feed {
             let give_up_at =
                 self.stuck_since.map_or(Instant::NEVER, |at| at.max(subscriber.subscribed_at) + PATIENCE);
             let farewell = match supply {
-                Supply::Sealed(_, succession) => Some(Push::Finished(succession.clone())),
+                Supply::Sealed(_, succession) | Supply::Released(_, succession) => {
+                    Some(Push::Finished(succession.clone()))
+                }
+                Supply::Fetching => None,
+                Supply::BadObject(object) => Some(Push::BadObject(object.clone())),
                 Supply::Absent => Some(Push::Elsewhere),
                 Supply::Coming | Supply::Stranded(_) => (now >= give_up_at).then_some(Push::Elsewhere),
                 Supply::Open(_, leader) => {
@@ -107,6 +113,11 @@ impl Feed {
                 }
                 None => again_at = again_at.min(give_up_at).min(subscriber.progress_due_at()),
             }
+        }
+        let is_waiting =
+            |it: &&mut Subscriber| is_released && it.reading || matches!(supply, Supply::Fetching);
+        for subscriber in self.subscribers.values_mut().filter(is_waiting) {
+            again_at = again_at.min(subscriber.keep_alive(now, net));
         }
         (again_at, ended)
     }

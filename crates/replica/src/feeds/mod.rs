@@ -15,8 +15,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
-use tidelog_protocol::{FastMap, Instant, NodeId, Offset, Page, PartitionId};
-use tidelog_storage::Store;
+use tidelog_protocol::{FastMap, HashRange, Instant, NodeId, Offset, Page, PartitionId};
 
 use self::feed::Feed;
 use self::reads::Reads;
@@ -37,6 +36,22 @@ pub enum Supply {
     Stranded(Range<Offset>),
     /// Every record, from this offset.
     Sealed(Offset, Succession),
+    /// The same, but from the object store.
+    Released(Offset, Succession),
+    /// It is released, and what the map says of it is being fetched.
+    Fetching,
+    /// What the map says of it is in this object, which is missing or damaged.
+    BadObject(String),
+}
+
+/// Where feeds get what they send.
+pub trait Source {
+    /// What there is of a partition now.
+    fn supply(&mut self, partition: PartitionId) -> Supply;
+
+    /// Starts reading the records of `range` from an offset on, up to the one that reaches `max_bytes`. It gives the
+    /// ticket for [`Feeds::on_read`].
+    fn read(&mut self, partition: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64;
 }
 
 /// Every subscription on a node.
@@ -46,6 +61,8 @@ pub struct Feeds {
     partition_of: BTreeMap<Key, PartitionId>,
     /// When each feed that has work must be looked at.
     due: BTreeSet<(Instant, PartitionId)>,
+    /// The partitions whose supply was [`Supply::Fetching`].
+    fetching: BTreeSet<PartitionId>,
     reads: Reads,
 }
 
@@ -101,14 +118,22 @@ impl Feeds {
         self.look_at(partition, now);
     }
 
-    /// Takes the answer to a read, which is `None` if it failed. Tickets that are not its own are ignored.
-    pub fn on_read(&mut self, now: Instant, ticket: u64, page: Option<Page>, net: &mut dyn Network) {
+    /// Something that was being fetched has come, or has failed to.
+    pub fn on_fetched(&mut self, now: Instant) {
+        std::mem::take(&mut self.fetching).into_iter().for_each(|partition| self.look_at(partition, now));
+    }
+
+    /// Takes the answer to a read, or else what to end its subscription with. Tickets that are not its own are
+    /// ignored.
+    pub fn on_read(&mut self, now: Instant, ticket: u64, page: Result<Page, Push>, net: &mut dyn Network) {
         let Some(key) = self.reads.end(ticket) else { return };
         let Some((partition, subscriber)) = self.find(key) else { return };
         match page {
-            Some(page) => subscriber.on_read(now, page, net),
-            None => {
-                subscriber.push(Push::Elsewhere, net);
+            // Thousands of its connection's reads may have waited for the object store together.
+            Ok(_) if subscriber.is_clogged(net) => subscriber.reading = false,
+            Ok(page) => subscriber.on_read(now, page, net),
+            Err(farewell) => {
+                subscriber.push(farewell, net);
                 self.unsubscribe(key.0, key.1);
             }
         }
@@ -116,20 +141,16 @@ impl Feeds {
     }
 
     /// Pushes what is due, starts reads, and says when it next has work.
-    pub fn turn(
-        &mut self,
-        now: Instant,
-        supply: impl Fn(PartitionId, &Store) -> Supply,
-        (store, next_ticket): (&mut Store, &mut u64),
-        net: &mut dyn Network,
-    ) -> Instant {
+    pub fn turn(&mut self, now: Instant, source: &mut dyn Source, net: &mut dyn Network) -> Instant {
         while let Some(&(at, partition)) = self.due.first().filter(|(at, _)| *at <= now) {
             self.due.pop_first();
             let Some(feed) = self.feeds.get_mut(&partition).filter(|feed| feed.due_at == at) else {
                 continue;
             };
             feed.due_at = Instant::NEVER;
-            let (again_at, ended) = feed.serve(now, &supply(partition, store), &mut self.reads, net);
+            let supply = source.supply(partition);
+            self.fetching.extend(matches!(supply, Supply::Fetching).then_some(partition));
+            let (again_at, ended) = feed.serve(now, &supply, &mut self.reads, net);
             self.look_at(partition, again_at);
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
@@ -144,9 +165,7 @@ impl Feeds {
                 return None;
             }
             let (range, from, max_bytes) = subscriber.wanted();
-            *next_ticket += 1;
-            store.read(*next_ticket, partition, range, from, max_bytes);
-            Some(*next_ticket)
+            Some(source.read(partition, range, from, max_bytes))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
         self.due.first().map_or(Instant::NEVER, |(at, _)| *at)

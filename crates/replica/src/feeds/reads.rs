@@ -13,13 +13,17 @@ use super::subscriber::Key;
 /// Reads in flight.
 const MAX_LIVE_READS: usize = 16;
 const MAX_HISTORY_READS: usize = 4;
+/// These wait for the object store, which has limits of its own, and take no turn at the disk.
+const MAX_RELEASED_READS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Reads {
     pub live: VecDeque<Key>,
     pub history: VecDeque<Key>,
+    pub released: VecDeque<Key>,
     live_in_flight: FastMap<u64, Key>,
     history_in_flight: FastMap<u64, Key>,
+    released_in_flight: FastMap<u64, Key>,
 }
 
 impl Reads {
@@ -28,6 +32,7 @@ impl Reads {
         for (waiting, in_flight, limit) in [
             (&mut self.live, &mut self.live_in_flight, MAX_LIVE_READS),
             (&mut self.history, &mut self.history_in_flight, MAX_HISTORY_READS),
+            (&mut self.released, &mut self.released_in_flight, MAX_RELEASED_READS),
         ] {
             while let Some(key) = waiting.pop_front_if(|_| in_flight.len() < limit) {
                 in_flight.extend(start(key).map(|ticket| (ticket, key)));
@@ -37,7 +42,9 @@ impl Reads {
 
     /// Says whom a read was for, if the ticket is one of these.
     pub fn end(&mut self, ticket: u64) -> Option<Key> {
-        self.live_in_flight.remove(&ticket).or_else(|| self.history_in_flight.remove(&ticket))
+        let mut lanes =
+            [&mut self.live_in_flight, &mut self.history_in_flight, &mut self.released_in_flight].into_iter();
+        lanes.find_map(|in_flight| in_flight.remove(&ticket))
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
 use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Page, PageWriter};
 
@@ -101,6 +102,15 @@ impl Subscriber {
         if self.told < self.next {
             self.send(now, PageWriter::new(self.told, 0).finish(self.next), net);
         }
+    }
+
+    /// Sends an empty page now and then, so that a wait for the object store does not look like a slow node. Says
+    /// when the next is due.
+    pub fn keep_alive(&mut self, now: Instant, net: &mut dyn Network) -> Instant {
+        if now >= self.told_at.unwrap_or(self.subscribed_at) + 2 * RETRY {
+            self.send(now, PageWriter::new(self.told, 0).finish(self.next), net);
+        }
+        self.told_at.unwrap_or(self.subscribed_at) + 2 * RETRY
     }
 
     pub fn hint_leader(&mut self, leader: Option<NodeId>, net: &mut dyn Network) {

@@ -130,10 +130,14 @@ impl<'a> Bearer<'a> {
                 _,
             )) => self.on_name(Right::Admin, Some(name)),
             // Until there is a cluster, there is no newer map to wait for.
-            Request::Bootstrap(_) if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST => {
+            Request::Bootstrap(_) | Request::PrepareStore(_)
+                if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
+            {
                 Ok(())
             }
-            Request::Admin(_) | Request::Bootstrap(_) => self.on_name(Right::Admin, None),
+            Request::Admin(_) | Request::Bootstrap(_) | Request::PrepareStore(_) => {
+                self.on_name(Right::Admin, None)
+            }
         }
     }
 
@@ -143,6 +147,7 @@ impl<'a> Bearer<'a> {
                 self.on_stream(right, partition.stream)
             }
             Standing::Reserved(intent, _) => self.on_stream(right, intent.stream),
+            Standing::Paged => self.on_stream(right, self.map.stream_of_paged(id).ok_or_else(behind)?),
             Standing::Unborn => self.on_name(right, None).map_err(|_| behind()),
             // The node has only that fact to tell.
             Standing::Gone => self.credential().map(drop),

@@ -1,6 +1,8 @@
 //! `/metrics`. The node keeps plain numbers, which are copied when someone asks. The only labels are a
 //! histogram's buckets, so the number of series does not grow with streams, partitions or clients.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -26,6 +28,7 @@ struct Figures {
     commit_waits: Waits,
     metrics: Metrics,
     traffic: Traffic,
+    objects: Arc<tidelog_bucket::Counters>,
     connections: usize,
     busy: Duration,
 }
@@ -35,6 +38,7 @@ pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
         commit_waits: Waits(node_loop.node().commit_waits()),
         metrics: node_loop.node().metrics(),
         traffic: node_loop.sockets.traffic(),
+        objects: node_loop.object_store.counters.clone(),
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
     });
@@ -73,6 +77,7 @@ impl Figures {
 
     fn counters(&self) -> impl IntoIterator<Item = (&str, &str, u64)> {
         let (node, disk, traffic) = (self.metrics.counters, self.metrics.disk, self.traffic);
+        let objects = &self.objects;
         [
             ("batches", "Batches taken from this node's own clients", node.batches),
             ("saved_records", "Records committed in partitions that this node led", node.records_saved),
@@ -88,6 +93,10 @@ impl Figures {
             ("scanned_bytes", "Bytes read from files for readers", disk.scanned_bytes),
             ("delivered_from_files_bytes", "Bytes that readers got from that", disk.delivered_bytes),
             ("delivered_from_memory_bytes", "Bytes that readers got from memory", disk.recent_bytes),
+            ("object_gets", "Reads of the object store", objects.gets.load(Relaxed)),
+            ("object_fetched_bytes", "Bytes that they fetched", objects.fetched_bytes.load(Relaxed)),
+            ("object_uploaded_bytes", "Bytes written to it", objects.uploaded_bytes.load(Relaxed)),
+            ("object_failures", "Requests to it that failed", objects.failures.load(Relaxed)),
             ("network_received_bytes", "Bytes from clients and nodes", traffic.received_bytes),
             ("network_sent_bytes", "Bytes to clients and nodes", traffic.sent_bytes),
             ("turned_away_connections", "Connections closed for cause or for room", traffic.turned_away),
@@ -107,6 +116,14 @@ impl Figures {
             ("open_replicas", "Its replicas of partitions that are not files yet", metrics.replicas),
             ("sealed_files", "The sealed partitions that it holds", metrics.sealed_files),
             ("lacking_files", "The files that it has yet to fetch or repair", metrics.lacking_files),
+            ("object_store_failing", "Whether it cannot use the store", metrics.is_store_failing.into()),
+            ("bad_objects", "Objects that it has found missing or damaged", metrics.bad_objects),
+            ("unarchived_partitions", "Sealed partitions that a restore would lose", metrics.unarchived),
+            (
+                "oldest_unarchived_seconds",
+                "The oldest one's age",
+                metrics.oldest_unarchived.as_secs() as usize,
+            ),
             ("leading_groups", "The Raft groups that it leads", metrics.leading),
             ("leaderless_groups", "Its Raft groups that know of no leader", metrics.leaderless),
             ("recovering_groups", "Its Raft groups that are catching up after a start", metrics.recovering),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_control::{Map, Standing};
+use tidelog_control::{JUMP, Map, Pages, Standing};
 use tidelog_protocol::{FastMap, Instant, KeyHash, NodeId, Partition, PartitionId, StreamId};
 
 use super::Checked;
@@ -40,6 +40,7 @@ pub(crate) struct Lineage {
     /// The operator has asked for a forced seal.
     pub is_force_allowed: bool,
     partitions: BTreeMap<PartitionId, Known>,
+    last_id: PartitionId,
     /// The digest of the map at each index.
     digests: FastMap<u64, u32>,
     fully_read: BTreeSet<StreamId>,
@@ -47,7 +48,7 @@ pub(crate) struct Lineage {
 
 impl Lineage {
     /// Some node's map has changed.
-    pub fn observe(&mut self, now: Instant, map: &Map) -> Checked {
+    pub fn observe(&mut self, now: Instant, map: &Map, pages: &mut dyn Pages) -> Checked {
         // Most often it has just caught up, and comparing is cheaper than encoding.
         if map.index() > 0 && *map == self.map {
             return Ok(());
@@ -60,18 +61,27 @@ impl Lineage {
                 == (map.voters(), map.coordinator_shards());
             self.have_voters_changed |= !are_same && self.map.bootstrap().is_some();
             self.map = map.clone();
-            let ids = (1..).map(PartitionId).take_while(|id| map.standing(*id) != Standing::Unborn);
-            ids.into_iter().try_for_each(|id| self.update(now, id, map))?;
+            let newer = (self.last_id.0 + 1..)
+                .map(PartitionId)
+                .take_while(|id| map.standing(*id) != Standing::Unborn);
+            let ids: Vec<_> = self.partitions.keys().copied().chain(newer).collect();
+            self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
+            ids.into_iter().try_for_each(|id| self.update(now, id, map, pages))?;
         }
         Ok(())
     }
 
-    fn update(&mut self, now: Instant, id: PartitionId, map: &Map) -> Checked {
+    fn update(&mut self, now: Instant, id: PartitionId, map: &Map, pages: &mut dyn Pages) -> Checked {
         let (partition, fate) = match map.standing(id) {
             Standing::Reserved(intent, _) => {
                 (intent.offspring(0).find(|child| child.id == id).expect("it is reserved"), Fate::Reserved)
             }
             Standing::Open(partition) | Standing::Sealed(partition) => (partition.clone(), Fate::Opened),
+            Standing::Paged => match map.recall(id, pages) {
+                Ok(Some((partition, _))) => (partition, Fate::Opened),
+                // The store's own checks say whether that page should be there.
+                _ => return Ok(()),
+            },
             Standing::Unborn | Standing::Gone => return self.bury(now, id, map),
         };
         let group = partition.replicas.clone();
@@ -102,6 +112,16 @@ impl Lineage {
         Ok(())
     }
 
+    /// The lineage of a cluster that is about to begin with the `restored` map.
+    pub fn restored(restored: &Map, pages: &mut dyn Pages) -> Checked<Self> {
+        let mut lineage = Self { is_force_allowed: true, ..Self::default() };
+        for id in (1..).take_while(|id| restored.standing(PartitionId(JUMP + id)) != Standing::Unborn) {
+            lineage.update(Instant(0), PartitionId(id), restored, pages)?;
+        }
+        lineage.last_id = PartitionId(JUMP);
+        Ok(lineage)
+    }
+
     pub fn get(&self, id: PartitionId) -> Option<&Known> {
         self.partitions.get(&id)
     }
@@ -129,7 +149,7 @@ impl Lineage {
 
     /// Whether a partition may open only once a log has sealed its parents.
     pub fn awaits_seal(&self, partition: &Partition) -> bool {
-        let follows_force = partition.parents.iter().all(|parent| self.was_forced(*parent));
+        let follows_force = partition.parents.iter().all(|it| self.was_forced(*it) || self.has_expired(*it));
         !(follows_force && self.map.was_born_open(partition))
     }
 

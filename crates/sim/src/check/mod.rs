@@ -4,7 +4,7 @@
 //!
 //! | promise | module | rests on |
 //! |---|---|---|
-//! | P1 Saved | [`saved`], [`ages`] | answers and deliveries, and the true time |
+//! | P1 Saved | [`saved`], [`ages`], [`objects`] | answers and deliveries, the true time, and the object store |
 //! | P2 Order | [`History::check_order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
@@ -18,16 +18,20 @@ mod checkpoints;
 mod groups;
 mod lineage;
 mod majority;
+mod objects;
 mod output;
 mod resent;
 mod saved;
 mod sealed;
 
-use tidelog_protocol::{FastMap, LogId, NodeId, StreamId};
+use tidelog_control::Map;
+use tidelog_protocol::wire::Restored;
+use tidelog_protocol::{FastMap, Instant, LogId, NodeId, StreamId};
 
 pub(crate) use self::checkpoints::Sink;
-pub(crate) use self::lineage::Fate;
-use crate::{Checked, Glimpse, History};
+pub(crate) use self::lineage::{Fate, Lineage};
+use crate::objects::ObjectStore;
+use crate::{Checked, Glimpse, History, WriteId};
 
 /// Everything that has been observed, from above.
 #[derive(Default)]
@@ -37,11 +41,19 @@ pub(crate) struct Checker {
     pub lineage: lineage::Lineage,
     pub uptime: majority::Uptime,
     pub agreement: agreement::Agreement,
+    pub stored: objects::Stored,
+    /// In a restored cluster: the first write that is its own, and what the restore said.
+    pub inherited: Option<(WriteId, Restored)>,
     seals: sealed::Seals,
     groups: FastMap<StreamId, groups::GroupRecord>,
 }
 
 impl Checker {
+    /// Some node's map has changed.
+    pub fn observe_map(&mut self, now: Instant, map: &Map, store: &ObjectStore) -> Checked {
+        self.lineage.observe(now, map, &mut self.stored.pages(&store.state().objects))
+    }
+
     /// One of a node's replicas has changed.
     pub fn on_replica(&mut self, node: NodeId, replica: &Glimpse) -> Checked {
         self.agreement.observe(node, replica)?;

@@ -186,6 +186,7 @@ pub(super) fn has_cause(error: &Error, stream: Option<StreamId>, checker: &Check
             stream.map_or(checker.lineage.has_deleted_any(), |stream| checker.lineage.is_deleted(stream))
         }
         Error::Expired { .. } => checker.lineage.has_expired_any(),
+        Error::BadObject { .. } | Error::Refused(Refusal::Invalid(_)) => checker.stored.is_excused,
         _ => false,
     }
 }

@@ -6,12 +6,15 @@
 //! 4. Everything is healed, and everything must be answered, delivered and repaired.
 //! 5. At times one machine then dies for good, and the same two demands are made again.
 //!
+//! Some clusters have an object store. For some of those the storm ends in a [`disaster`] instead.
+//!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the modules are private, and this is their map")]
 
 mod bad_disks;
+mod disaster;
 mod majorities;
 mod nemesis;
 mod workload;
@@ -46,7 +49,12 @@ pub fn replay_command(seed: u64) -> String {
 /// Runs one seed.
 pub fn simulate(seed: u64) -> Checked<Summary> {
     let mut random = Random::seed_from_u64(seed);
-    let setup = Setup::draw(&mut random);
+    let mut setup = Setup::draw(&mut random);
+    // The store has dice of its own, so that a seed without one runs as it would if there were no such thing.
+    let mut store_dice = Random::seed_from_u64(!seed);
+    if store_dice.chance(0.35) {
+        setup.draw_store(&mut store_dice);
+    }
     let nodes = random.one_of([1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7]);
     let bootstrap_nodes = if nodes >= 5 && random.chance(0.4) { 5 } else { nodes.min(3) };
     tracing::info!("{nodes} nodes, {bootstrap_nodes} bootstrap nodes, {setup:?}");
@@ -64,6 +72,13 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         workload.act(&mut world)?;
     }
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
+    if setup.store.is_some() && store_dice.chance(0.3) {
+        let are_disks_honest = nemesis.bad_disks.spoilt.is_empty();
+        return Ok(summarize(
+            &disaster::strike(world, workload, are_disks_honest, &mut store_dice)?,
+            &nemesis,
+        ));
+    }
     // The strict setting gives up P4 on purpose.
     if !setup.config.strict_recovery {
         majorities::demand_writes(&mut world, &workload, &nemesis.bad_disks.spoilt, &mut random)?;
@@ -79,10 +94,14 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         world.settle()?;
     }
 
-    Ok(Summary {
+    Ok(summarize(&world, &nemesis))
+}
+
+fn summarize(world: &World, nemesis: &Nemesis) -> Summary {
+    Summary {
         fingerprint: world.fingerprint(),
         writes: world.checker.history.writes().len() as u64,
         partitions: world.checker.lineage.iter().count() as u64,
         faults: nemesis.faults,
-    })
+    }
 }

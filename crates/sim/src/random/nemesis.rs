@@ -12,7 +12,7 @@ use tidelog_protocol::{Instant, Random};
 use super::bad_disks::BadDisks;
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Host, World};
+use crate::{Checked, Host, Service, World};
 
 const MAX_NODES: usize = 8;
 
@@ -40,6 +40,8 @@ enum Fault {
     /// One node falls behind. Then the bad disk forgets, and the only other copy is out of reach.
     Betrayal,
     AddNode,
+    /// Most runs with an object store have it.
+    StoreOutage,
 }
 
 /// What is cut off from what.
@@ -86,6 +88,7 @@ enum Event {
     Resume(Host),
     Reconnect(Vec<Host>, Vec<Host>),
     RepairDisk(usize),
+    RepairStore(Service),
     /// The second half of a betrayal, with the node that has fallen behind.
     Betray(usize),
 }
@@ -122,6 +125,9 @@ impl Nemesis {
             nemesis.kinds.push(Fault::JumpBadClock);
             nemesis.jump_bad_clock(world);
         }
+        if world.store_service().is_some() && nemesis.random.chance(0.6) {
+            nemesis.kinds.push(Fault::StoreOutage);
+        }
         nemesis
     }
 
@@ -147,6 +153,7 @@ impl Nemesis {
                 Event::Betray(laggard) => self.betray(world, laggard)?,
                 Event::Resume(host) => world.resume(host),
                 Event::Reconnect(one, other) => world.reconnect(&one, &other),
+                Event::RepairStore(service) => world.set_store(service),
                 Event::RepairDisk(node) => {
                     world.repair_disk(node);
                     world.start(node)?;
@@ -190,6 +197,10 @@ impl Nemesis {
                 undo = Some(Event::Betray(node));
             }
             Fault::Betrayal => {}
+            Fault::StoreOutage => {
+                undo = world.store_service().map(Event::RepairStore);
+                world.set_store(Service { lateness: self.random.span(ms(10), secs(10)), ..Service::DOWN });
+            }
             Fault::AddNode if world.nodes().len() >= MAX_NODES => {}
             Fault::AddNode => _ = world.add_node(world.nodes().len().min(3))?,
         }

@@ -56,6 +56,7 @@ pub(super) struct Workload {
     is_group_exact: bool,
     pub replicas: u8,
     key_expiry: Option<Duration>,
+    has_store: bool,
     deadline_share: f64,
     longest_padding_bytes: u64,
     longest_burst: u64,
@@ -82,6 +83,7 @@ impl Workload {
             is_group_exact: random.chance(0.5),
             replicas,
             key_expiry: random.chance(0.15).then(|| life(&mut random)),
+            has_store: world.store_service().is_some(),
             deadline_share: random.one_of([0.0, 0.0, 0.1, 0.9]),
             longest_padding_bytes: random.magnitude(2, 2048),
             longest_burst: random.magnitude(1, 8),
@@ -172,7 +174,14 @@ impl Workload {
         };
         let roll_bytes = if random.chance(0.2) { random.magnitude(1 << 10, 64 << 10) } else { 1 << 30 };
         let (replicas, key_expiry) = (self.replicas, self.key_expiry);
-        StreamSettings { replicas, autoscale, retention, key_expiry, roll_bytes, ..Default::default() }
+        let mut settings =
+            StreamSettings { replicas, autoscale, retention, key_expiry, roll_bytes, ..Default::default() };
+        if self.has_store {
+            settings.local_retention =
+                if random.chance(0.8) { random.span(ms(1), secs(3)) } else { LONG_LIFE };
+            settings.roll_age = random.chance(0.2).then(|| random.span(ms(500), secs(5)));
+        }
+        settings
     }
 
     fn add_gateway(&mut self, world: &mut World) {

@@ -12,13 +12,14 @@ use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, N
 use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, StreamSettings};
 
 use super::World;
+use super::object_store::URL;
 use super::server::Server;
 use crate::clients::Progress;
 use crate::dice::{ms, secs};
 use crate::{Checked, Glimpse, Host, broken, require};
 
 /// How long a cluster without faults has to answer, deliver and repair everything.
-const RECOVERY_TIME: Duration = secs(30);
+pub(super) const RECOVERY_TIME: Duration = secs(30);
 
 impl World {
     /// Starts `nodes` nodes, bootstraps a cluster of the first `bootstrap_nodes`, and waits for the rest to join.
@@ -34,7 +35,12 @@ impl World {
             };
             identities.push(identity);
         }
-        let bootstrap = bootstrap_for(&identities).expect("none of them is in a cluster");
+        let mut bootstrap = bootstrap_for(&identities).expect("none of them is in a cluster");
+        let is_restore = self.predecessor.is_some();
+        bootstrap.restore_from = is_restore.then(|| URL.into());
+        if self.setup.store.is_some() {
+            self.claim_store(&bootstrap)?;
+        }
         for node in 0..bootstrap_nodes {
             self.connect_operator(Some(node));
             let answer = self.ask(Request::Bootstrap(bootstrap.clone()))?;
@@ -44,6 +50,14 @@ impl World {
         let has_joined =
             |world: &Self| world.map().nodes().filter(|node| node.boot_since > 0).count() == nodes;
         require!(Recovery, self.run_until(RECOVERY_TIME, has_joined)?, "some node never joins");
+        if self.setup.store.is_some() && !is_restore {
+            let answer = self.ask(Request::Admin(AdminRequest::Change(
+                Nonce(0),
+                AdminChange::UseStore(URL.into()),
+                None,
+            )))?;
+            require!(Sanity, answer.is_ok(), "the cluster does not take its store: {answer:?}");
+        }
         Ok(())
     }
 
@@ -172,11 +186,12 @@ impl World {
         self.wait_out(deadline + RECOVERY_TIME, |world| {
             Ok(sealed.iter().find_map(|id| world.file_trouble(*id)))
         })?;
+        self.wait_out(deadline + 2 * RECOVERY_TIME, Self::store_trouble)?;
         self.review()
     }
 
     /// Runs until `trouble` finds none.
-    fn wait_out(
+    pub(super) fn wait_out(
         &mut self,
         deadline: Instant,
         trouble: impl Fn(&mut Self) -> Checked<Option<String>>,
@@ -216,7 +231,7 @@ impl World {
         Ok(())
     }
 
-    fn read_to_end(&mut self, stream: &str, deadline: Instant) -> Checked<Progress> {
+    pub(super) fn read_to_end(&mut self, stream: &str, deadline: Instant) -> Checked<Progress> {
         let options = ReaderOptions { until_end: true, ..ReaderOptions::default() };
         let auditor = self.add_consumer(stream, options, Duration::ZERO, None);
         let has_stopped = |world: &Self| *world.progress(auditor) != Progress::Reading;

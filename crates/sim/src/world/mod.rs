@@ -8,6 +8,8 @@ mod cluster;
 mod cpu;
 mod faults;
 mod files;
+mod object_store;
+mod restoring;
 mod server;
 mod setup;
 mod traps;
@@ -30,6 +32,7 @@ use crate::clients::{Client, Consumer, Gateway, Operator, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
 use crate::net::{Arrival, Net, Sockets};
+use crate::objects::{ObjectStore, Service};
 use crate::{Checked, Host, require, trace};
 
 /// A process that asks for this many turns at once, with nothing new to look at, would burn a core.
@@ -41,6 +44,9 @@ pub struct World {
     now: Instant,
     random: Random,
     net: Net,
+    pub(crate) objects: ObjectStore,
+    /// The cluster that this one was restored from, which goes on running beside it.
+    pub(crate) predecessor: Option<Box<World>>,
     turns: Agenda<Host>,
     cpus: PerHost<Cpu>,
     servers: Vec<Server>,
@@ -60,12 +66,15 @@ impl World {
         let net = Net::new(setup.weather, random.fork());
         let (now, turns, cpus, servers, gateways, consumers, workers, operator, checker, milestone_on) =
             Default::default();
+        let objects = ObjectStore::new(setup.store.unwrap_or(Service::GOOD), Random::seed_from_u64(!seed));
         trace::set_scene(now, None);
         Self {
             setup,
             now,
             random,
             net,
+            objects,
+            predecessor: None,
             turns,
             cpus,
             servers,
@@ -107,6 +116,9 @@ impl World {
     /// Runs the next turn of any process. If there is none by `deadline`, moves on to then and says so.
     pub fn step(&mut self, deadline: Instant) -> Checked<bool> {
         self.milestone_on = None;
+        if let Some(old) = &mut self.predecessor {
+            old.run_for(self.now - old.now)?;
+        }
         loop {
             while let Some(host) = self.net.next_to_wake() {
                 self.wake(host);
@@ -129,6 +141,9 @@ impl World {
     fn set_time(&mut self, now: Instant) {
         self.now = now;
         self.net.set_time(now);
+        if self.setup.store.is_some() {
+            self.objects.set_time(now);
+        }
         if self.net.has_held_up {
             self.checker.clocks.first_holdup_at.get_or_insert(self.checker.clocks.now);
         }

@@ -9,6 +9,7 @@ use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Fatal, Job, Lane, MemoryDisk};
 
+use super::object_store::StoreJobs;
 use super::{DiskSpeed, World, hand_over};
 use crate::agenda::Agenda;
 use crate::clients::Moment;
@@ -48,6 +49,7 @@ pub(super) struct Process {
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
+    pub store_jobs: StoreJobs,
 }
 
 impl Server {
@@ -89,6 +91,7 @@ impl Process {
             unread,
             jobs,
             busy_until,
+            store_jobs: StoreJobs::default(),
         }
     }
 
@@ -172,6 +175,7 @@ impl World {
             self.servers[index].reboot(&mut self.random);
             return Ok(Instant::NEVER);
         }
+        process.store_jobs.advance(moment, &self.objects, &mut process.node);
         let (mut sockets, mut took) = (self.net.sockets(host), Duration::ZERO);
         let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
         // A real loop may find its timers due before it has read all its sockets.
@@ -196,6 +200,7 @@ impl World {
             &mut self.random,
         );
         let next_job = process.jobs.next_at().max(server.stalled_until);
+        let next_job = next_job.min(process.store_jobs.begin(moment.real, &self.objects, &mut process.node));
         let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();
         self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;
@@ -206,7 +211,10 @@ impl World {
         let Some(process) = &mut self.servers[index].process else { return Ok(()) };
         let map = process.node.map();
         if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
-            self.checker.lineage.observe(self.now, map)?;
+            self.checker.observe_map(self.now, map, &self.objects)?;
+        }
+        if self.setup.store.is_some() {
+            self.checker.stored.observe(&self.objects.state(), &self.checker.lineage.map)?;
         }
         let mut earlier = process.replicas.iter();
         let is_unchanged =

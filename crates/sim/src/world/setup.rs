@@ -8,7 +8,7 @@ use tidelog_protocol::Random;
 use tidelog_storage::Options;
 
 use crate::dice::{Dice, ms, secs};
-use crate::{Host, Weather};
+use crate::{Host, Service, Weather};
 
 /// The machines and their settings.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct Setup {
     pub zone_run: usize,
     /// The nodes that clients are given as seeds. If this is empty, they are given all.
     pub client_seeds: Vec<usize>,
+    /// How the cluster's object store works, if it has one.
+    pub store: Option<Service>,
     /// What every node is started with, its address, seeds and zone aside.
     pub config: Config,
 }
@@ -59,6 +61,7 @@ impl Default for Setup {
             zones: 1,
             zone_run: 1,
             client_seeds: Vec::new(),
+            store: None,
             config: Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) },
         }
     }
@@ -116,7 +119,23 @@ impl Setup {
             zones: random.random_range(1..=3),
             zone_run: 1,
             client_seeds: Vec::new(),
+            store: None,
             config,
         }
+    }
+
+    /// Adds any object store, with objects and pages so small that a few records reach every part of them.
+    pub(crate) fn draw_store(&mut self, random: &mut Random) {
+        self.store = Some(Service::draw(random));
+        self.config.tiering = tidelog_tiering::Options {
+            chunk_bytes: random.magnitude(64, 64 << 10) as usize,
+            small_bytes: random.magnitude(16, 4 << 10),
+            page_bytes: random.magnitude(32, 4 << 10) as usize,
+            cache_bytes: random.magnitude(16 << 10, 1 << 20) as usize,
+        };
+        let control = &mut self.config.control;
+        control.catalogue_every = random.span(ms(200), secs(2));
+        control.page_partitions = random.magnitude(1, 16) as usize;
+        control.linger = control.linger.min(random.span(ms(100), secs(10)));
     }
 }

@@ -25,6 +25,7 @@ mod lifelines;
 mod links;
 mod memberships;
 mod memory;
+mod object_store;
 mod producers;
 mod readers;
 mod script;

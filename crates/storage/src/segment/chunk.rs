@@ -16,7 +16,7 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp};
 
 use super::splice::splice;
-use super::{Region, SegmentFile};
+use super::{Pieces, Region, SegmentFile};
 use crate::error::ReadError;
 use crate::{Entry, piece};
 
@@ -79,7 +79,7 @@ impl Chunk {
     /// Encodes `entries`, of which there is at least one, as the chunk after `previous`. It is padded to end on
     /// a multiple of `alignment`. `out` is replaced.
     pub fn encode(
-        file: &SegmentFile,
+        file: &impl Pieces,
         previous: Option<&Self>,
         entries: &[Entry],
         alignment: u64,
@@ -122,7 +122,7 @@ impl Chunk {
     }
 
     /// The entries, from the chunk's bytes.
-    pub fn decode(&self, file: &SegmentFile, bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
+    pub fn decode(&self, file: &impl Pieces, bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
         let (index, rest) = bytes.split_at_checked(self.index_bytes as usize).ok_or(Malformed)?;
         let index: Index = codec::decode(piece::open(index, file.seed(self.region.at))?)?;
         let (buckets_at, all) = (self.region.at + u64::from(self.index_bytes), 0..index.buckets.len());
@@ -207,7 +207,7 @@ impl Index {
     /// The records of some buckets, which were read from `at`.
     pub fn records<'a>(
         &self,
-        file: &SegmentFile,
+        file: &impl Pieces,
         mut at: u64,
         buckets: Range<usize>,
         mut read: &'a [u8],

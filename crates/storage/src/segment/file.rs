@@ -34,6 +34,28 @@ impl Region {
     }
 }
 
+/// Something made of a partition's pieces: its file, or an object that has only the partition's name.
+pub trait Pieces {
+    fn partition(&self) -> PartitionId;
+
+    /// The seed of the piece that starts at `at`.
+    fn seed(&self, at: u64) -> u64 {
+        self.partition().0.rotate_left(40) ^ at
+    }
+}
+
+impl Pieces for PartitionId {
+    fn partition(&self) -> PartitionId {
+        *self
+    }
+}
+
+impl Pieces for SegmentFile {
+    fn partition(&self) -> PartitionId {
+        self.partition
+    }
+}
+
 /// A partition's file, under whichever name it has now.
 #[derive(Clone)]
 pub struct SegmentFile {
@@ -49,11 +71,6 @@ impl SegmentFile {
 
     pub fn sealed(disk: &Arc<dyn Disk>, partition: PartitionId) -> Self {
         Self { disk: disk.clone(), partition, name: FileName::Sealed(partition) }
-    }
-
-    /// The seed of the piece that starts at `at`.
-    pub fn seed(&self, at: u64) -> u64 {
-        self.partition.0.rotate_left(40) ^ at
     }
 
     /// Unchecked bytes, perhaps fewer than were asked for.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Ending, HashRange, Offset, PartitionId, ProducerId, StreamId};
 
-use super::{Chunk, Region, SegmentFile};
+use super::{Chunk, Pieces, Region, SegmentFile};
 use crate::error::{ReadError, if_intact};
 use crate::{FORMAT_VERSION, Fatal, piece};
 
@@ -41,7 +41,7 @@ pub struct Footer {
 
 impl Footer {
     /// Appends the footer and the trailer.
-    pub fn encode_into(&self, file: &SegmentFile, out: &mut Vec<u8>) {
+    pub fn encode_into(&self, file: &impl Pieces, out: &mut Vec<u8>) {
         let start = out.len();
         codec::encode_into(self, out);
         piece::close(out, start, file.seed(ANYWHERE));
@@ -66,11 +66,11 @@ impl Footer {
     }
 
     /// The footer that `end` ends with.
-    pub fn parse(file: &SegmentFile, end: &[u8]) -> Result<Self, Malformed> {
+    pub fn parse(file: &impl Pieces, end: &[u8]) -> Result<Self, Malformed> {
         let (rest, trailer) = end.split_last_chunk::<TRAILER_BYTES>().ok_or(Malformed)?;
         let start = rest.len().checked_sub(Self::size_in(trailer)? as usize).ok_or(Malformed)?;
         let footer: Self = codec::decode(piece::open(&rest[start..], file.seed(ANYWHERE))?)?;
-        (footer.id == file.partition && footer.is_tiled()).then_some(footer).ok_or(Malformed)
+        (footer.id == file.partition() && footer.is_tiled()).then_some(footer).ok_or(Malformed)
     }
 
     fn read_by_trailer(file: &SegmentFile, size: u64) -> Result<(u64, Vec<u8>), ReadError> {

@@ -15,8 +15,8 @@ mod repair;
 mod splice;
 mod write;
 
-pub use chunk::Chunk;
-pub use file::{Region, SegmentFile};
+pub use chunk::{Chunk, Index};
+pub use file::{Pieces, Region, SegmentFile};
 pub use footer::{Footer, ProducerCounts};
 pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
 pub use repair::{Part, Progress, Repair};

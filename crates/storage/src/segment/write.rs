@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidelog_protocol::{Ending, Partition, codec};
 
-use super::{Chunk, Footer, ProducerCounts, Region, SegmentFile};
+use super::{Chunk, Footer, Pieces, ProducerCounts, Region, SegmentFile};
 use crate::error::WriteError;
 use crate::{Entry, FileName, Options, piece};
 

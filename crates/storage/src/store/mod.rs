@@ -1,5 +1,6 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
+mod exports;
 mod flush;
 mod job;
 mod open;
@@ -25,6 +26,7 @@ use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
 use self::reads::Shelf;
+pub(crate) use self::reads::count_in;
 use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;

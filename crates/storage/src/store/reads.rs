@@ -194,6 +194,6 @@ fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)])
     Ok(pieces)
 }
 
-fn count_in(counts: &ProducerCounts, producer: ProducerId) -> u64 {
+pub(crate) fn count_in(counts: &ProducerCounts, producer: ProducerId) -> u64 {
     counts.binary_search_by_key(&producer, |(producer, _)| *producer).map_or(0, |at| counts[at].1)
 }

@@ -9,6 +9,7 @@ use crate::{Disk, Fatal, FileName, Lane, Space};
 #[derive(Default)]
 pub struct Room {
     low: bool,
+    is_filling: bool,
     /// A write has found no room since the last tick.
     refused: bool,
     /// So has a write to the write-ahead log.
@@ -46,6 +47,11 @@ impl Store {
     /// Whether to refuse new records. It turns true while there is still room for votes, seals and the map.
     pub fn is_full(&self) -> bool {
         self.room.low || self.room.refused
+    }
+
+    /// Whether files that are safe elsewhere should go, before the disk [is full](Self::is_full).
+    pub fn is_filling(&self) -> bool {
+        self.room.is_filling || self.is_full()
     }
 
     /// Call this about once a second. It looks at the free space, and retries writes that found none.
@@ -87,6 +93,7 @@ impl Store {
             _ => {}
         }
         (self.room.low, self.room.total_bytes) = (low, space.total_bytes);
+        self.room.is_filling = space.free_bytes < (2 * reserve).max(space.total_bytes / 10);
         self.room.measure_at_bytes =
             self.written_bytes() + (reserve / 8).max(self.shared.options.wal_bytes / 512);
     }

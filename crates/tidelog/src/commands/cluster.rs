@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tidelog_local::{Cluster, Ports};
 
+use super::init;
 use crate::output;
 
 /// Restarted nodes usually catch up within this. Repair can take far longer, and is not waited for.
@@ -47,6 +48,8 @@ struct Up {
     /// Deal the nodes out over this many zones
     #[arg(long)]
     zones: Option<usize>,
+    #[command(flatten)]
+    store: init::Store,
     /// More flags for each new node
     #[arg(last = true)]
     node_flags: Vec<String>,
@@ -84,11 +87,12 @@ fn up(args: Up) -> Result<Cluster> {
         node.flags.clone_from(&args.node_flags);
     }
     cluster.spread_over_zones(args.zones.unwrap_or(0));
-    if let Err(error) = cluster.up() {
-        if existing == 0 {
-            cluster.kill_all()?;
-        }
-        return Err(error);
+    let flags = args.store.flags();
+    match cluster.up_with(&flags) {
+        Ok(said) if flags.contains(&"--restore".into()) => output::note(said.trim_end()),
+        Ok(_) => {}
+        Err(error) if existing == 0 => return cluster.kill_all().and(Err(error)),
+        Err(error) => return Err(error),
     }
     if let Err(unhealthy) = cluster.wait_until_healthy(HEALTH_PATIENCE) {
         output::note(format_args!("The cluster is up, but {unhealthy}"));

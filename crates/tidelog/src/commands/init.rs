@@ -1,10 +1,11 @@
 //! `tidelog init`
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
+use tidelog_protocol::wire::{Loss, Restored};
 
-use crate::output;
 use crate::session::Session;
+use crate::{output, units};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -13,12 +14,37 @@ use crate::session::Session;
 )]
 pub struct Args {
     #[command(flatten)]
+    store: Store,
+    #[command(flatten)]
     session: Session,
 }
 
-pub async fn run(Args { session }: Args) -> Result<()> {
+#[derive(Debug, clap::Args)]
+pub struct Store {
+    /// Archive sealed partitions to s3://BUCKET/PREFIX, with the usual AWS_* variables on each node, or to
+    /// file:///DIR
+    #[arg(long, value_name = "URL", value_parser = units::store_url)]
+    object_store: Option<String>,
+    /// Take over the streams and history in this object store. Switch the old cluster off first
+    #[arg(long, value_name = "URL", value_parser = units::store_url, conflicts_with = "object_store")]
+    restore: Option<String>,
+}
+
+impl Store {
+    /// The same, as flags for `tidelog init`.
+    pub fn flags(self) -> Vec<String> {
+        let flags = [("--object-store", self.object_store), ("--restore", self.restore)];
+        flags.into_iter().filter_map(|(flag, url)| Some([flag.into(), url?])).flatten().collect()
+    }
+}
+
+pub async fn run(Args { store, session }: Args) -> Result<()> {
     let admin = session.admin()?;
-    let bootstrap = admin.init().await?;
+    let (bootstrap, restored) = match (&store.object_store, &store.restore) {
+        (Some(url), _) => (admin.init_with_store(url).await?, None),
+        (_, Some(url)) => admin.restore(url).await?,
+        (None, None) => (admin.init().await?, None),
+    };
     // Whatever a script does next needs the metadata group, so wait for its first leader.
     let led = async {
         while admin.status().await.is_ok_and(|status| status.leader.is_none()) {
@@ -31,8 +57,38 @@ pub async fn run(Args { session }: Args) -> Result<()> {
         );
     }
     let bootstrap_nodes: Vec<_> = bootstrap.voters.iter().map(|voter| &voter.address).collect();
+    let mut answer = json!({"id": bootstrap.cluster.to_string(), "bootstrap_nodes": bootstrap_nodes});
+    restored.iter().for_each(|restored| answer["restored"] = for_scripts(restored));
     session.answer(
-        json!({"id": bootstrap.cluster.to_string(), "bootstrap_nodes": bootstrap_nodes}),
+        answer,
         format_args!("Cluster {} is bootstrapped by {}.", bootstrap.cluster, output::list(&bootstrap_nodes)),
-    )
+    )?;
+    restored.filter(|_| !session.json).map_or(Ok(()), |restored| print_for_people(&restored))
+}
+
+fn for_scripts(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored) -> Value {
+    let loss = |Loss { stream, range, from, since }: &Loss| {
+        let (first, last) = (range.first().to_string(), range.last().to_string());
+        json!({"stream": stream, "first_hash": first, "last_hash": last, "from_offset": from, "since_ms": since})
+    };
+    json!({
+        "cluster": cluster.to_string(),
+        "catalogued_at_ms": catalogued_at,
+        "salvaged_nodes": salvaged_nodes,
+        "lost": losses.iter().map(loss).collect::<Value>(),
+    })
+}
+
+fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored) -> Result<()> {
+    let (at, salvaged) =
+        (output::time(*catalogued_at), format!(", and from {salvaged_nodes} salvaged folder(s)"));
+    let salvaged = if *salvaged_nodes == 0 { "" } else { &salvaged };
+    output::line(format_args!("It is restored from cluster {cluster}'s catalogue of {at}{salvaged}."))?;
+    output::line("Groups go on from their commits of that time, and every key's key_seq starts afresh.")?;
+    if losses.is_empty() {
+        return output::line("No saved record is lost.");
+    }
+    output::line("Any records that these hashes had from these offsets on are lost:")?;
+    let row = |it: &Loss| format!("{}\t{}\t{}\t{}", it.stream, it.range, it.from, output::time(it.since));
+    output::table("\nSTREAM\tHASHES\tFROM OFFSET\tSAVED SINCE", losses.iter().map(row))
 }

@@ -12,5 +12,6 @@ pub mod init;
 pub mod node;
 pub mod partition;
 pub mod produce;
+pub mod salvage;
 pub mod status;
 pub mod stream;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tidelog_protocol::wire::{ClusterStatus, NodeStatus};
+use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
 
 use crate::output;
 use crate::session::Session;
@@ -39,6 +39,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
         "problems": status.problems,
         "id": status.cluster.to_string(),
         "metadata": {"leader": status.leader, "voters": status.voters},
+        "object_store": status.store,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),
     })
 }
@@ -47,6 +48,11 @@ fn print_for_people(status: &ClusterStatus) -> Result<()> {
     let verdict = if status.problems.is_empty() { "is healthy." } else { "is not healthy:" };
     output::line(format_args!("Cluster {} {verdict}", status.cluster))?;
     status.problems.iter().try_for_each(|problem| output::line(format_args!("  - {problem}")))?;
+    if let Some(StoreStatus { url, unarchived }) = &status.store {
+        output::line(format_args!(
+            "It archives to {url}, and {unarchived} sealed partition(s) are on their way."
+        ))?;
+    }
     let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING";
     output::table(header, status.nodes.iter().map(|node| row(status, node)))
 }

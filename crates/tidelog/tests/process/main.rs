@@ -13,6 +13,7 @@ mod hostile;
 mod library;
 mod lost_parent;
 mod nodes;
+mod object_store;
 mod records;
 mod scaling;
 mod security;

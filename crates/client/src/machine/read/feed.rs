@@ -49,6 +49,8 @@ pub(super) struct Feed {
     source: Source,
     /// The holders that have been asked in this round.
     tried: Vec<NodeId>,
+    /// Those that have found its object missing or damaged, and that object.
+    found_bad: Vec<(NodeId, String)>,
     rounds: Backoff,
     failing_since: Option<Instant>,
     hint: Option<NodeId>,
@@ -92,6 +94,7 @@ impl Feed {
             fetched_to: from,
             source: Source::Wanted { from: Instant(0) },
             tried: Vec::new(),
+            found_bad: Vec::new(),
             rounds: Backoff::default(),
             failing_since: None,
             hint: None,
@@ -166,6 +169,20 @@ impl Feed {
         self.hint = Some(leader);
     }
 
+    pub fn on_bad_object(&mut self, object: String) {
+        if let Source::Subscribed(Subscribed { holder: Member { id: node, .. }, .. }) = self.source {
+            self.found_bad.retain(|(other, _)| *other != node);
+            self.found_bad.push((node, object));
+        }
+    }
+
+    /// The object that has its next records, if no holder can read it. One alone may have an old map.
+    pub fn bad_object(&self, known: &Known) -> Option<&str> {
+        let (_, object) = self.found_bad.last().filter(|_| self.ready && self.pages.is_empty())?;
+        let has_found_it_bad = |holder: &Member| self.found_bad.iter().any(|(node, _)| *node == holder.id);
+        (known.is_released && known.holders.iter().all(has_found_it_bad)).then_some(object)
+    }
+
     pub fn on_finished(&mut self) {
         self.source = Source::Finished;
         self.recover();
@@ -226,7 +243,7 @@ impl Feed {
             let score = endpoints.score(*now, &holder.address);
             let spread =
                 || (endpoints.read_conn(&holder.address).is_none(), endpoints.random().random::<u32>());
-            ((score, known.is_sealed().then(spread)), holder)
+            ((score, (known.is_sealed() && !known.is_released).then(spread)), holder)
         });
         let ((score, _), holder) = ranked.min_by_key(|(rank, _)| *rank)?;
         (!is_picky || score == Score::Good).then_some(holder)
@@ -318,6 +335,7 @@ impl Feed {
 
     fn recover(&mut self) {
         self.failing_since = None;
+        self.found_bad.clear();
         self.rounds.reset();
     }
 }

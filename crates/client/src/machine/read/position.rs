@@ -37,6 +37,8 @@ pub(super) struct Known {
     end: Option<Offset>,
     children: Vec<PartitionId>,
     pub holders: Vec<Member>,
+    /// Its holders read it from the object store, and the first is the likeliest to have it in memory.
+    pub is_released: bool,
 }
 
 impl Known {
@@ -266,8 +268,9 @@ impl Position {
         let is_stale = end.is_none() && self.known(partition.id).is_some_and(Known::is_sealed);
         let is_wanted = partition.id > UNPLACED && self.at.lowest(partition.range) <= partition.id;
         if is_wanted && !is_stale && partition.id < NOT_READ {
+            let is_released = partition.replicas.is_empty();
             let (range, start, children) = (partition.range, partition.start, partition.children);
-            self.known.insert(partition.id, Known { range, start, end, children, holders });
+            self.known.insert(partition.id, Known { range, start, end, children, holders, is_released });
         }
     }
 

@@ -169,7 +169,11 @@ impl Walk {
     ) -> Result<Instant, Error> {
         while let Some((answer, places)) = self.lookups.take_answer(endpoints) {
             match answer {
-                Ok(Response::Lineage(page)) => self.position.on_lineage(page, places)?,
+                Ok(Response::Lineage(page)) => {
+                    // Had retention deleted an object, the page would have said so.
+                    self.position.on_lineage(page, places)?;
+                    places.map_or(Ok(()), |range| self.check_objects(range))?;
+                }
                 Err(Refusal::UnknownStream(_)) => return Err(Error::StreamDeleted(self.stream_name.clone())),
                 Err(refusal) => return Err(refusal.into()),
                 Ok(_) => return Err(Error::Protocol),
@@ -223,6 +227,11 @@ impl Walk {
                 self.position.on_succession(leg.partition, succession);
                 self.must_replan = true;
             }
+            Push::BadObject(object) => {
+                feed.on_bad_object(object);
+                self.subscriptions.forget(id);
+                self.must_replan = true;
+            }
             Push::Elsewhere => {
                 self.subscriptions.forget(id);
                 self.must_replan = true;
@@ -230,6 +239,16 @@ impl Walk {
         }
         enqueue(&mut self.queue, leg, feed);
         Ok(())
+    }
+
+    /// Fails if some hashes of `range` can go no further, because an object is missing or damaged.
+    fn check_objects(&self, range: HashRange) -> Result<(), Error> {
+        let mut feeds = self.feeds.iter().filter(|(leg, _)| range.covers(leg.range));
+        let bad = feeds.find_map(|(leg, feed)| {
+            let known = self.position.known(leg.partition)?;
+            Some(Error::BadObject { partition: leg.partition, object: feed.bad_object(known)?.into() })
+        });
+        bad.map_or(Ok(()), Err)
     }
 
     /// Chooses the legs to have feeds for.

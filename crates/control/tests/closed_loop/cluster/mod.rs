@@ -89,7 +89,9 @@ impl Cluster {
         };
         (0..nodes).for_each(|_| cluster.add_node());
         let voters = cluster.nodes.iter().take(3).map(|node| node.member.clone()).collect();
-        cluster.map.apply(1, &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters }));
+        cluster
+            .map
+            .apply(1, &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters, restore_from: None }));
         cluster
     }
 
@@ -181,7 +183,11 @@ impl Cluster {
     /// The fewest copies that any sealed partition has on nodes that are up.
     pub fn fewest_copies(&self) -> Option<usize> {
         let origin = Checkpoint::origin(self.map.stream_named(STREAM)?.id, HashRange::ALL);
-        let all = self.map.lineage(&origin, PartitionId(0), usize::MAX)?.partitions;
+        let all = self
+            .map
+            .lineage(&origin, (PartitionId(0), usize::MAX), &mut std::collections::BTreeMap::new())
+            .ok()??
+            .partitions;
         let sealed = all.iter().map(|it| &it.partition).filter(|it| it.ending.is_some());
         sealed.map(|it| self.nodes.iter().filter(|node| node.up && node.files.contains(&it.id)).count()).min()
     }

@@ -131,6 +131,7 @@ impl Cluster {
             clock: Timestamp(self.now.wall.0 + node.clock_ahead_ms),
             map_index: self.map.index(),
             disk_full: node.disk_full,
+            disk_filling: node.disk_full,
             stopping: false,
             overloaded: node.overloaded,
             lateness: Default::default(),
@@ -145,6 +146,9 @@ impl Cluster {
             slow_peers: peers.filter(|peer| peer.slow || blames_all).map(|peer| peer.member.id).collect(),
             quick_peers: Vec::new(),
             remains: Vec::new(),
+            uploads: Vec::new(),
+            store_error: None,
+            bad_objects: Vec::new(),
             groups_led: groups.filter(|(_, voters)| n == 0 && self.has_majority(voters)).collect(),
         }
     }

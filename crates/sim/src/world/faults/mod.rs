@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use self::disks::{Damage, Restoration};
 use super::World;
-use crate::{Checked, Host};
+use crate::{Checked, Host, Service};
 
 impl World {
     /// Ends every fault, and starts every node.
@@ -22,6 +22,7 @@ impl World {
         self.reconnect_all();
         self.net.lift_all();
         self.net.calm();
+        self.set_store(Service::GOOD);
         self.consumers.iter_mut().for_each(|consumer| consumer.slowness = Duration::ZERO);
         self.nodes().map(Host::Node).chain(self.clients()).for_each(|host| self.resume(host));
         for node in self.nodes() {

@@ -73,7 +73,7 @@ impl Stage {
         match self.map().standing(partition) {
             Standing::Open(it) | Standing::Sealed(it) => it.range,
             Standing::Reserved(_, child) => child.range,
-            Standing::Unborn | Standing::Gone => HashRange::ALL,
+            Standing::Unborn | Standing::Paged | Standing::Gone => HashRange::ALL,
         }
     }
 

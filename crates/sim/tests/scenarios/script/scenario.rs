@@ -4,7 +4,7 @@ use std::panic::{self, AssertUnwindSafe, Location};
 use std::time::Duration;
 
 use tidelog_protocol::StreamSettings;
-use tidelog_sim::{Promise, Run, Setup, Violation, trace, watched};
+use tidelog_sim::{Promise, Run, Service, Setup, Violation, trace, watched};
 
 use super::Stage;
 use super::stage::BOOTSTRAP_NODES;
@@ -79,6 +79,12 @@ impl Scenario {
     /// Has every node keep this batch interval, however few its clients are.
     pub fn with_batch_interval(mut self, interval: Duration) -> Self {
         (self.setup.config.batch_interval, self.setup.config.connections_for_batching) = (interval, 0);
+        self
+    }
+
+    /// Gives the cluster an object store that works.
+    pub fn with_store(mut self) -> Self {
+        self.setup.store = Some(Service::GOOD);
         self
     }
 

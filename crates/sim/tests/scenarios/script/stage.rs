@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use tidelog_client::machine::PoolOptions;
-use tidelog_protocol::{LogId, NodeId};
+use tidelog_protocol::{LogId, NodeId, PartitionId};
 use tidelog_sim::{Checked, Producer, Promise, Violation, World, secs};
 
 use super::scenario::{Exit, fail};
@@ -111,6 +111,19 @@ impl Stage {
     #[track_caller]
     pub fn join(&mut self) {
         check(self.world.add_node(BOOTSTRAP_NODES));
+    }
+
+    /// From now on the script plays on a cluster that is restored from this one, which goes on running.
+    #[track_caller]
+    pub fn restore_beside(&mut self, nodes: usize) {
+        let old = std::mem::replace(&mut self.world, World::new(Default::default(), 0));
+        (self.world, self.traffic) = (check(old.restore_beside(nodes)), None);
+    }
+
+    /// Demands a prefix of each van's records of the restored cluster, with all those in partitions that are `due`.
+    #[track_caller]
+    pub fn review_restore(&mut self, due: impl Fn(PartitionId) -> bool) {
+        check(self.world.review_restore(due));
     }
 
     /// The node that leads a group, as soon as one does.

@@ -11,7 +11,7 @@ use crate::output::{self, list};
 type Addresses = FastMap<NodeId, Address>;
 
 pub fn print(description: Description, json: bool) -> Result<()> {
-    let Description { stream, epoch, mut partitions, members } = description;
+    let Description { stream, epoch, mut partitions, members, .. } = description;
     let addresses: Addresses = members.into_iter().map(|member| (member.id, member.address)).collect();
     // History first, oldest first, and then the open partitions from left to right.
     partitions
@@ -34,6 +34,7 @@ fn for_scripts(status: &PartitionStatus, addresses: &Addresses) -> Value {
         "first_hash": partition.range.first().to_string(),
         "last_hash": partition.range.last().to_string(),
         "state": state(status),
+        "archived": status.archived,
         "parents": partition.parents,
         "children": partition.children,
         "start_offset": partition.start,
@@ -51,7 +52,12 @@ fn row(status: &PartitionStatus, addresses: &Addresses) -> String {
     let end = partition.ending.map_or(status.next_offset.max(partition.start), |ending| ending.offset);
     let cells = [
         partition.id.to_string(),
-        if status.resharding { "resharding" } else { state(status) }.into(),
+        match status {
+            PartitionStatus { resharding: true, .. } => "resharding",
+            PartitionStatus { archived: true, .. } => "archived",
+            _ => state(status),
+        }
+        .into(),
         partition.range.to_string(),
         format!("{}..{end}", partition.start),
         format!("{:.0}", status.records_per_s),

@@ -43,6 +43,13 @@ pub struct Settings {
     /// Roll a partition once it holds this much [default: 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     roll_bytes: Option<u64>,
+    /// Roll a partition that has records once it is this old, or `off`. Only sealed ones are archived, so this
+    /// bounds what a restore can lose [default: off]
+    #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
+    roll_age: Option<OrOff<Duration>>,
+    /// How long after its seal nodes keep a partition that is in the object store [default: 4h]
+    #[arg(long, value_name = "TIME", value_parser = units::age_or_zero)]
+    local_retention: Option<Duration>,
     /// Forget the key_seq of a key that has been silent this long, or `off`. A later resend
     /// is then stored again [default: off]
     #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
@@ -56,6 +63,8 @@ impl Settings {
         settings.retention.age = self.retention.unwrap_or(settings.retention.age);
         settings.retention.bytes = self.retention_bytes.unwrap_or(settings.retention.bytes);
         settings.roll_bytes = self.roll_bytes.unwrap_or(settings.roll_bytes);
+        settings.roll_age = self.roll_age.unwrap_or(settings.roll_age);
+        settings.local_retention = self.local_retention.unwrap_or(settings.local_retention);
         settings.key_expiry = self.key_expiry.unwrap_or(settings.key_expiry);
         Ok(settings)
     }
@@ -92,7 +101,16 @@ fn bounds(text: &str) -> Parsed<(u32, u32)> {
 }
 
 pub fn for_scripts(stream: &Stream) -> Value {
-    let StreamSettings { replicas, autoscale, retention, roll_bytes, key_expiry, tags } = &stream.settings;
+    let StreamSettings {
+        replicas,
+        autoscale,
+        retention,
+        roll_bytes,
+        roll_age,
+        local_retention,
+        key_expiry,
+        tags,
+    } = &stream.settings;
     json!({
         "name": stream.name,
         "hash": match stream.hash {
@@ -110,6 +128,8 @@ pub fn for_scripts(stream: &Stream) -> Value {
         })),
         "retention": {"seconds": retention.age.map(|age| age.as_secs_f64()), "bytes": retention.bytes},
         "roll_bytes": roll_bytes,
+        "roll_age_seconds": roll_age.map(|age| age.as_secs_f64()),
+        "local_retention_seconds": local_retention.as_secs_f64(),
         "key_expiry_seconds": key_expiry.map(|age| age.as_secs_f64()),
         "tags": tags,
     })
@@ -129,10 +149,5 @@ pub fn row(stream: &Stream) -> String {
     let limits: Vec<_> =
         age.into_iter().chain(retention.bytes.map(|bytes| ByteSize(bytes).to_string())).collect();
     let keeps = if limits.is_empty() { "everything".into() } else { limits.join(" or ") };
-    let created = std::time::UNIX_EPOCH + Duration::from_millis(stream.created_at.0);
-    format!(
-        "{}\t{replicas}\t{autoscale}\t{keeps}\t{}",
-        stream.name,
-        humantime::format_rfc3339_seconds(created)
-    )
+    format!("{}\t{replicas}\t{autoscale}\t{keeps}\t{}", stream.name, output::time(stream.created_at))
 }

@@ -1,0 +1,195 @@
+//! A real object store behind [`Bucket`]: S3 and its imitators, or a folder. It decides nothing.
+//!
+//! | URL | is |
+//! |---|---|
+//! | `s3://bucket/prefix` | set up by the usual `AWS_*` variables |
+//! | `file:///dir` | a folder that every node sees |
+
+mod folder;
+mod open;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+use tidelog_tiering::{Bucket, Error, Parts};
+use tokio::io::AsyncWriteExt;
+
+pub use open::open;
+
+/// How long a request may take, its retries included, and a second more for each [`SLOWEST_BYTES_PER_S`] it carries.
+const DEADLINE: Duration = Duration::from_secs(8);
+const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
+/// A larger object goes up in parts of this size. S3 takes 10,000 of them.
+const PART_BYTES: usize = 16 << 20;
+
+/// Totals of all of a process's requests.
+#[derive(Debug, Default)]
+pub struct Counters {
+    /// Requests for an object or a part of one.
+    pub gets: AtomicU64,
+    /// What they fetched.
+    pub fetched_bytes: AtomicU64,
+    /// What has been written.
+    pub uploaded_bytes: AtomicU64,
+    /// Requests of any kind that failed or timed out.
+    pub failures: AtomicU64,
+}
+
+struct Store {
+    /// Why there is none, if the URL is of no use.
+    objects: Result<Arc<dyn ObjectStore>, String>,
+    /// Set for a store in a folder.
+    dir: Option<PathBuf>,
+    counters: Arc<Counters>,
+}
+
+impl Store {
+    fn objects(&self) -> Result<&Arc<dyn ObjectStore>, Error> {
+        self.objects.as_ref().map_err(|why| Error::Failed(why.clone()))
+    }
+
+    async fn request<T>(
+        &self,
+        name: &str,
+        bytes: u64,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        let deadline = DEADLINE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
+        let error = match tokio::time::timeout(deadline, request).await {
+            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Err(error)) => explain(name, &error),
+            Err(_) => Error::Failed(format!("it has not answered for {} s", deadline.as_secs())),
+        };
+        self.counters.failures.fetch_add(matches!(error, Error::Failed(_)).into(), Ordering::Relaxed);
+        Err(error)
+    }
+
+    async fn write(&self, name: &str, writer: &mut BufWriter, parts: Parts<'_>) -> Result<(), Error> {
+        // A step may wait for the part before it as well as for its own.
+        let (mut bytes, step) = (0, |bytes: u64| bytes.min(2 * PART_BYTES as u64));
+        for part in parts {
+            let part = part?;
+            bytes += part.len() as u64;
+            self.request(name, step(bytes), writer.put(part)).await?;
+        }
+        let shutdown = async { writer.shutdown().await.map_err(unwrap_io) };
+        self.request(name, step(bytes), shutdown).await?;
+        self.counters.uploaded_bytes.fetch_add(bytes, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Bucket for Store {
+    async fn get(&self, name: &str, span: Option<Range<u64>>) -> Result<Bytes, Error> {
+        let (objects, path) = (self.objects()?, Path::from(name));
+        self.counters.gets.fetch_add(1, Ordering::Relaxed);
+        let options = GetOptions::new().with_range(span.clone().map(GetRange::Bounded));
+        let answer = match self.request(name, 0, objects.get_opts(&path, options)).await {
+            // Stores refuse a range that begins beyond the end, each in its own words.
+            Err(Error::Failed(why))
+                if let Some(span) = span
+                    && why.to_lowercase().contains("range") =>
+            {
+                let size = self.request(name, 0, objects.head(&path)).await?.size;
+                return if size <= span.start { Ok(Bytes::new()) } else { Err(Error::Failed(why)) };
+            }
+            answer => answer?,
+        };
+        let bytes = self.request(name, answer.range.end - answer.range.start, answer.bytes()).await?;
+        self.counters.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(bytes)
+    }
+
+    async fn upload(&self, name: &str, parts: Parts<'_>) -> Result<(), Error> {
+        let writer = BufWriter::with_capacity(self.objects()?.clone(), name.into(), PART_BYTES);
+        let mut writer = writer.with_max_concurrency(1);
+        let written = self.write(name, &mut writer, parts).await;
+        if written.is_err() {
+            // If this fails too, the parts are left to the bucket's lifecycle rule.
+            let _ = tokio::time::timeout(DEADLINE, writer.abort()).await;
+        }
+        written
+    }
+
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        let (objects, path, size) = (self.objects()?, Path::from(name), bytes.len() as u64);
+        self.request(name, size, objects.put_opts(&path, bytes.into(), PutMode::Create.into())).await?;
+        self.counters.uploaded_bytes.fetch_add(size, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
+        let (objects, path) = (self.objects()?, Path::from(folder));
+        if let Some(dir) = &self.dir {
+            return self.request(folder, 0, folder::list(dir, folder, after, limit)).await;
+        }
+        let listing = match after {
+            "" => objects.list(Some(&path)),
+            _ => objects.list_with_offset(Some(&path), &after.into()),
+        };
+        self.request(folder, 0, listing.take(limit).map_ok(|it| it.location.into()).try_collect()).await
+    }
+
+    async fn delete(&self, names: Vec<String>) -> Result<(), Error> {
+        let objects = self.objects()?;
+        if let Some(dir) = &self.dir {
+            return self.request("", 0, folder::delete(dir, names)).await;
+        }
+        let deletions = objects.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
+        match self.request("", 0, deletions.try_collect::<Vec<_>>()).await {
+            Ok(_) | Err(Error::Missing(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Puts an error in a line that says what to do, where that is clear.
+fn explain(name: &str, error: &object_store::Error) -> Error {
+    let text = error.to_string();
+    let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
+    let mut cause: &dyn std::error::Error = error;
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    Error::Failed(match (error, between("<Code>", "</Code>")) {
+        (_, Some("NoSuchBucket")) => "the bucket does not exist: create it, or check the URL".into(),
+        (object_store::Error::NotFound { .. }, _) => return Error::Missing(name.into()),
+        (object_store::Error::AlreadyExists { .. }, _) => return Error::Taken(name.into()),
+        (
+            _,
+            Some(code @ ("AccessDenied" | "InvalidAccessKeyId" | "SignatureDoesNotMatch" | "ExpiredToken")),
+        ) => {
+            format!(
+                "it refuses the node's credentials ({code}): check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            )
+        }
+        (_, Some("NotImplemented")) => {
+            "it lacks conditional writes (If-None-Match), or another part of S3".into()
+        }
+        (_, Some(code)) => format!("it answers {code}: {}", between("<Message>", "</Message>").unwrap_or("")),
+        _ if text.contains("/latest/api/token") => {
+            "the node has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for it".into()
+        }
+        _ => match between("://", "/").filter(|_| text.contains("error sending request")) {
+            Some(host) => format!("{host} cannot be reached ({cause}): check AWS_ENDPOINT and AWS_REGION"),
+            None => cause.to_string().chars().take(300).collect(),
+        },
+    })
+}
+
+/// A writer wraps the store's errors in I/O errors.
+fn unwrap_io(error: std::io::Error) -> object_store::Error {
+    error
+        .downcast()
+        .unwrap_or_else(|error| object_store::Error::Generic { store: "file", source: Box::new(error) })
+}

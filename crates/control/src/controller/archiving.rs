@@ -1,0 +1,171 @@
+//! Moving sealed partitions to the object store: who uploads each, and when nodes and the map let it go.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{FastMap, NodeId, PartitionId, Retention};
+
+use super::copies::is_leaving;
+use super::rolls::RETENTION_STEPS;
+use super::survey::Survey;
+use crate::map::{Entry, Lineage};
+use crate::{Archival, Attempt, Change, Object, Report};
+
+/// The most partitions that one tick begins to upload, or releases for one reason.
+const PARTITIONS_PER_TICK: usize = 4096;
+/// Archiving is late once a sealed partition has waited for this many catalogues.
+const LATE_AFTER_CATALOGUES: u32 = 24;
+
+pub(super) fn changes(survey: &Survey) -> Vec<Change> {
+    if !survey.map.is_archiving() {
+        return Vec::new();
+    }
+    [uploads(survey), releases(survey), page(survey)].into_iter().flatten().map(Change::Archive).collect()
+}
+
+/// What keeps history from reaching the store, or from being read there.
+pub(super) fn problems(survey: &Survey) -> Vec<String> {
+    let (map, mut problems) = (survey.map, Vec::new());
+    let Some(url) = map.store_url() else { return problems };
+    if let Some(cluster) = map.replaced_by() {
+        return vec![format!(
+            "cluster {cluster} has taken over {url}: this one archives nothing, and should be stopped"
+        )];
+    }
+    let reports = || map.nodes().filter_map(|node| report_of(survey, node.member.id));
+    let mut failing = reports().filter_map(|it| Some((&it.member.address, it.store_error.as_ref()?)));
+    if let Some((address, error)) = failing.next() {
+        let others = failing.count();
+        let who = if others == 0 { address.to_string() } else { format!("{address} and {others} more") };
+        problems.push(format!("the object store is failing for {who}: {error}"));
+    }
+    problems.extend(
+        reports()
+            .flat_map(|report| &report.bad_objects)
+            .map(|name| format!("the object {}/{name} is missing or damaged", url.trim_end_matches('/'))),
+    );
+    problems.dedup();
+    if let Some(seconds) = late_by_seconds(survey) {
+        let count = map.unarchived().len();
+        problems.push(format!(
+            "{count} sealed partitions are not in the object store, the oldest after {seconds} s"
+        ));
+    }
+    problems
+}
+
+/// Whether the store has a file, or is about to, so that a holder that is leaving need not pass it on.
+pub(super) fn spares_a_copy(survey: &Survey, entry: &Entry) -> bool {
+    let is_keeping_up = || {
+        let mut involved = entry.partition.replicas.iter().chain([&survey.liveness.me]);
+        involved.all(|node| can_use_store(survey, *node)) && late_by_seconds(survey).is_none()
+    };
+    survey.map.is_archiving() && (entry.is_archived || is_keeping_up())
+}
+
+fn late_by_seconds(survey: &Survey) -> Option<u64> {
+    let age = survey.time.earliest - survey.map.unarchived().next()?.0;
+    (age >= survey.policy.catalogue_every * LATE_AFTER_CATALOGUES).then_some(age.as_secs())
+}
+
+fn uploads(survey: &Survey) -> Option<Archival> {
+    let (map, policy) = (survey.map, survey.policy);
+    let reports = map.nodes().filter_map(|node| report_of(survey, node.member.id));
+    let outcomes: FastMap<Attempt, Option<Object>> = reports.flat_map(|it| &it.uploads).copied().collect();
+    let (mut end, mut queued) = (Vec::new(), BTreeMap::<NodeId, (usize, u64)>::new());
+    for (id, upload) in map.uploads() {
+        let is_given_up = map.node(upload.node).is_none_or(|node| node.boot != upload.boot)
+            || !map.should_hold(upload.node, id)
+            || !survey.liveness.downtime(survey.now, map, upload.node).is_zero();
+        match outcomes.get(&upload.attempt) {
+            Some(object) => end.push((id, upload.attempt, *object)),
+            None if is_given_up => end.push((id, upload.attempt, None)),
+            None => {
+                map.entry(id).into_iter().for_each(|it| enqueue(queued.entry(upload.node).or_default(), it))
+            }
+        }
+    }
+
+    let mut begin = Vec::new();
+    let unarchived = map.unarchived().filter_map(|(_, id)| map.entry(id));
+    let waiting = unarchived.filter(|it| it.object.is_none() && map.upload(it.partition.id).is_none());
+    for entry in waiting.take(PARTITIONS_PER_TICK) {
+        let queue_of = |node: &NodeId| queued.get(node).copied().unwrap_or_default();
+        let is_able = |node: &NodeId| {
+            let (files, bytes) = queue_of(node);
+            let has_room = files < policy.max_copies && bytes < policy.max_copy_bytes;
+            has_room
+                && can_use_store(survey, *node)
+                && survey.liveness.has_file(survey.now, map, *node, entry)
+        };
+        // Leaders have the most to do, and the first replica is the one that leads.
+        let holders = entry.partition.replicas.iter().rev().copied().filter(is_able);
+        if let Some(node) = holders.min_by_key(|node| (map.slow().contains(node), queue_of(node).1)) {
+            enqueue(queued.entry(node).or_default(), entry);
+            begin.push((entry.partition.id, node));
+        }
+    }
+    (!end.is_empty() || !begin.is_empty()).then_some(Archival::Uploads { end, begin })
+}
+
+fn enqueue((files, bytes): &mut (usize, u64), entry: &Entry) {
+    (*files, *bytes) = (*files + 1, *bytes + entry.bytes());
+}
+
+fn releases(survey: &Survey) -> Option<Archival> {
+    let (map, policy) = (survey.map, survey.policy);
+    // Producers that have records in doubt ask soon after the seal, and must not have to wait for the store.
+    let is_older = |entry: &Entry, age| survey.time.earliest - entry.sealed_at >= policy.linger.max(age);
+    let mut ids: Vec<PartitionId> = Vec::new();
+    for stream in map.streams() {
+        let old = map.held(stream.id).take_while(|entry| is_older(entry, stream.settings.local_retention));
+        ids.extend(old.take(PARTITIONS_PER_TICK).map(|entry| entry.partition.id));
+    }
+    for node in map.nodes() {
+        let mut wanted_bytes = match report_of(survey, node.member.id) {
+            _ if is_leaving(survey, node) => u64::MAX,
+            Some(report) if report.disk_filling => policy.max_copy_bytes,
+            _ => continue,
+        };
+        let held = node.placed.iter().filter_map(|id| map.entry(*id));
+        // One that a fast clock has dated would otherwise keep its holder from leaving.
+        let may_go = |it: &&Entry| is_older(it, policy.linger) || it.sealed_at > survey.time.latest;
+        for entry in held.filter(|entry| entry.is_archived).filter(may_go).take(PARTITIONS_PER_TICK) {
+            ids.push(entry.partition.id);
+            wanted_bytes = wanted_bytes.saturating_sub(entry.bytes());
+            if wanted_bytes == 0 {
+                break;
+            }
+        }
+    }
+    (!ids.is_empty()).then_some(Archival::Release(ids))
+}
+
+fn page(survey: &Survey) -> Option<Archival> {
+    let may_begin = survey.map.pending_page().is_none() && can_use_store(survey, survey.liveness.me);
+    let mut lineages = survey.map.lineages().filter(|_| may_begin);
+    lineages.find_map(|lineage| Some(Archival::BeginPage(lineage.stream.id, page_length(survey, lineage)?)))
+}
+
+/// How many partitions a stream's next page should have, if it has a page's worth of released ones.
+fn page_length(survey: &Survey, lineage: &Lineage) -> Option<usize> {
+    let (length, map) = (survey.policy.page_partitions, survey.map);
+    // The newest is the likeliest to be held still, and this is asked at every tick.
+    map.entry(lineage.sealed().nth(length - 1)?).filter(|entry| entry.is_released())?;
+    let oldest: Vec<_> = lineage.sealed().take(length).filter_map(|id| map.entry(id)).collect();
+    // A page expires whole, so it must not make retention overshoot by more than a partition may.
+    let (Retention { age, bytes: max_bytes }, mut bytes) = (lineage.stream.settings.retention, 0);
+    let fits = |entry: &&&Entry| {
+        bytes += entry.bytes();
+        age.is_none_or(|age| entry.sealed_at - oldest[0].sealed_at <= age / RETENTION_STEPS)
+            && max_bytes.is_none_or(|max| bytes <= max / u64::from(RETENTION_STEPS))
+    };
+    oldest.iter().all(|entry| entry.is_released()).then(|| oldest.iter().take_while(fits).count().max(1))
+}
+
+fn can_use_store(survey: &Survey, node: NodeId) -> bool {
+    report_of(survey, node).is_some_and(|report| report.store_error.is_none())
+}
+
+fn report_of<'a>(survey: &Survey<'a>, node: NodeId) -> Option<&'a Report> {
+    survey.liveness.latest(survey.now, survey.map, node).map(|heard| &heard.report)
+}

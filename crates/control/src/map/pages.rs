@@ -1,0 +1,212 @@
+//! Pages: the oldest of a stream's released partitions, moved out of the map into the store a few thousand
+//! at a time. A page never changes, and retention drops it whole.
+//!
+//! The map keeps just enough of each to tell who needs it. Whoever does is handed a [`Pages`], and gives up
+//! with [`Unloaded`] if the page is not at hand, to be asked again when it is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Checkpoint, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks};
+
+use super::{Attempt, Entry, Map, Object};
+
+/// Some released partitions of one stream, as the store has them.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct MapPage {
+    /// In the order of their seals.
+    sealed: Vec<Paged>,
+    /// Places in `sealed`, in id order.
+    by_id: Vec<u32>,
+}
+
+/// What a page keeps of one partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Paged {
+    /// The partition.
+    pub partition: Partition,
+    /// When it was opened, and when it was sealed.
+    pub life: Range<Timestamp>,
+    /// It has none if a restore lost its records.
+    pub object: Option<Object>,
+}
+
+/// The pages that are at hand.
+pub trait Pages {
+    /// The page that this attempt wrote.
+    fn get(&mut self, page: Attempt) -> Result<Arc<MapPage>, Unloaded>;
+}
+
+/// The answer is in this page, which has to be fetched first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unloaded(pub Attempt);
+
+/// What the map keeps of a page.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PageSummary {
+    pub attempt: Attempt,
+    /// They are nearly consecutive, and take two bytes each at worst.
+    ids: RoaringTreemap,
+    /// The first and the last to be sealed.
+    pub first: PartitionId,
+    pub last: PartitionId,
+    pub last_sealed_at: Timestamp,
+    pub bytes: u64,
+    /// For each hash, the end of the last partition over it that has records.
+    pub ends: RangeMap<Offset>,
+    highest_end: Offset,
+}
+
+/// An attempt to write a page of a stream's `count` oldest partitions. It ends if any of those expires.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Paging {
+    attempt: Attempt,
+    pub stream: StreamId,
+    count: usize,
+}
+
+impl Pages for BTreeMap<Attempt, Arc<MapPage>> {
+    fn get(&mut self, page: Attempt) -> Result<Arc<MapPage>, Unloaded> {
+        BTreeMap::get(self, &page).cloned().ok_or(Unloaded(page))
+    }
+}
+
+impl MapPage {
+    /// One of its partitions.
+    pub fn get(&self, id: PartitionId) -> Option<&Paged> {
+        self.place_of(id).map(|place| &self.sealed[place])
+    }
+
+    /// How many partitions it has.
+    pub fn count(&self) -> usize {
+        self.sealed.len()
+    }
+
+    /// Those that were sealed after `id`, or all of them if it is not among them.
+    pub(super) fn sealed_after(&self, id: Option<PartitionId>) -> &[Paged] {
+        &self.sealed[id.and_then(|id| self.place_of(id)).map_or(0, |place| place + 1)..]
+    }
+
+    /// Those above `after`, in id order.
+    pub(super) fn above(&self, after: PartitionId) -> impl Iterator<Item = &Partition> {
+        let start = self.by_id.partition_point(|place| self.at(*place).id <= after);
+        self.by_id[start..].iter().map(|place| self.at(*place))
+    }
+
+    fn place_of(&self, id: PartitionId) -> Option<usize> {
+        Some(self.by_id[self.by_id.binary_search_by_key(&id, |place| self.at(*place).id).ok()?] as usize)
+    }
+
+    fn at(&self, place: u32) -> &Partition {
+        &self.sealed[place as usize].partition
+    }
+}
+
+impl PageSummary {
+    fn of(attempt: Attempt, entries: &[&Entry]) -> Option<Self> {
+        let (mut ids, mut ends, mut bytes) = (RoaringTreemap::new(), RangeMap::default(), 0);
+        for Entry { partition, .. } in entries {
+            let ending = partition.ending?;
+            ids.insert(partition.id.0);
+            bytes += ending.bytes;
+            if ending.offset > partition.start {
+                ends.raise(partition.range, ending.offset);
+            }
+        }
+        ids.optimize();
+        let (first, last) = (entries.first()?.partition.id, entries.last()?);
+        let highest_end = ends.iter().map(|(_, end)| *end).max()?;
+        let (last, last_sealed_at) = (last.partition.id, last.sealed_at);
+        Some(Self { attempt, ids, first, last, last_sealed_at, bytes, ends, highest_end })
+    }
+
+    pub fn has(&self, id: PartitionId) -> bool {
+        self.ids.contains(id.0)
+    }
+
+    /// The lowest of its ids above `after`.
+    pub(super) fn first_above(&self, after: PartitionId) -> Option<PartitionId> {
+        self.ids.select(self.ids.rank(after.0)).map(PartitionId)
+    }
+
+    /// Whether it has records that a reader at `from`, whose lowest offset is `lowest`, has yet to read.
+    pub(super) fn has_unread(&self, from: &Checkpoint, lowest: Offset) -> bool {
+        self.highest_end > lowest
+            && self.ends.within(from.range).any(|(run, end)| *end > from.next.lowest(run))
+    }
+}
+
+impl Map {
+    /// The page that is being written, if one is.
+    pub fn pending_page(&self) -> Option<Attempt> {
+        self.archive.paging.map(|paging| paging.attempt)
+    }
+
+    /// What that page must hold.
+    pub fn draft_page(&self) -> Option<MapPage> {
+        let paged = |entry: &Entry| Paged {
+            partition: entry.partition.clone(),
+            life: entry.opened_at..entry.sealed_at,
+            object: entry.object,
+        };
+        let sealed: Vec<_> = self.oldest_sealed(self.archive.paging?).into_iter().map(paged).collect();
+        let mut by_id: Vec<_> = (0..sealed.len() as u32).collect();
+        by_id.sort_unstable_by_key(|place| sealed[*place as usize].partition.id);
+        Some(MapPage { sealed, by_id })
+    }
+
+    /// Every page.
+    pub fn pages(&self) -> impl Iterator<Item = Attempt> {
+        self.lineages().flat_map(|lineage| &lineage.pages).map(|page| page.attempt)
+    }
+
+    /// The page that a partition has been moved to.
+    pub fn page_of(&self, id: PartitionId) -> Option<Attempt> {
+        self.lineages().flat_map(|lineage| &lineage.pages).find(|page| page.has(id)).map(|page| page.attempt)
+    }
+
+    /// The stream of a partition that has been moved to a page.
+    pub fn stream_of_paged(&self, id: PartitionId) -> Option<StreamId> {
+        self.lineages().find(|lineage| lineage.pages.iter().any(|page| page.has(id))).map(|it| it.stream.id)
+    }
+
+    /// An open or sealed partition and its object, wherever they are written down.
+    pub fn recall(
+        &self,
+        id: PartitionId,
+        pages: &mut dyn Pages,
+    ) -> Result<Option<(Partition, Option<Object>)>, Unloaded> {
+        if let Some(entry) = self.entry(id) {
+            return Ok(Some((entry.partition.clone(), entry.object)));
+        }
+        let Some(page) = self.page_of(id) else { return Ok(None) };
+        Ok(pages.get(page)?.get(id).map(|paged| (paged.partition.clone(), paged.object)))
+    }
+
+    pub(super) fn begin_page(&mut self, stream: StreamId, count: usize) {
+        let paging = Paging { attempt: Attempt(0), stream, count };
+        let released = self.oldest_sealed(paging).into_iter().filter(|entry| entry.is_released()).count();
+        if self.archive.paging.is_none() && released == count {
+            self.archive.paging = Some(Paging { attempt: self.archive.begin_attempt(), ..paging });
+        }
+    }
+
+    pub(super) fn end_page(&mut self, attempt: Attempt, is_written: bool) {
+        let paging = self.archive.paging.take_if(|paging| paging.attempt == attempt);
+        let Some(paging) = paging.filter(|_| is_written) else { return };
+        let summary = PageSummary::of(attempt, &self.oldest_sealed(paging));
+        if let Some((lineage, summary)) = self.streams.get_mut(&paging.stream).zip(summary) {
+            marks::reached("partitions were moved to a page");
+            summary.ids.iter().for_each(|id| drop(self.partitions.remove(&PartitionId(id))));
+            lineage.add_page(summary, paging.count);
+        }
+    }
+
+    fn oldest_sealed(&self, Paging { stream, count, .. }: Paging) -> Vec<&Entry> {
+        let ids = self.lineage_of(stream).into_iter().flat_map(|lineage| lineage.sealed());
+        ids.take(count).filter_map(|id| self.entry(id)).collect()
+    }
+}

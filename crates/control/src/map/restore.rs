@@ -1,0 +1,181 @@
+//! Making a new cluster's first map from the last one of a cluster that is gone.
+//!
+//! It is a [forced seal](super::force_seal) of everything that the store lacks. Such a partition keeps its place in
+//! the lineage and loses its records, and so does all that follows it, so that each key keeps a prefix. Fresh
+//! partitions then open over the same hashes.
+//!
+//! The old cluster went on after its last catalogue, and may be running still. So offsets, ids, attempts and
+//! groups' fences all jump by [`JUMP`]: none is used twice, and old checkpoints stay valid.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Bootstrap, GroupKey, Loss};
+use tidelog_protocol::{Ending, NodeId, Offset, PartitionId, RangeMap, Timestamp};
+
+use super::{Entry, Map, Object};
+use crate::{Applied, Remains};
+
+/// More than a cluster uses of any of those in years.
+pub const JUMP: u64 = 1 << 40;
+
+/// Each consumer group and its commits.
+pub type Commits = Vec<(GroupKey, RangeMap<Offset>)>;
+
+/// What one stopped node held, and has put in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folder {
+    /// The node.
+    pub node: NodeId,
+    /// Whether it has every log that it ever made.
+    pub is_intact: bool,
+    /// Its logs and files.
+    pub logs: BTreeMap<PartitionId, Salvaged>,
+}
+
+/// One log or file of a [`Folder`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvaged {
+    /// How far it goes.
+    pub remains: Remains,
+    /// Whether it has every entry that it ever acknowledged.
+    pub is_intact: bool,
+    /// The records, unless the partition never opened there.
+    pub object: Option<Object>,
+}
+
+/// What a restored cluster starts with besides its map.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// Every fence that earlier clusters gave to a group's member is below this.
+    pub first_fence: u64,
+    /// The groups.
+    pub commits: Commits,
+}
+
+impl Map {
+    /// The first map of the cluster `bootstrap`, and where the old one's history breaks off.
+    pub fn restored(
+        mut self,
+        bootstrap: &Bootstrap,
+        (commits, folders): (Commits, &[Folder]),
+        at: Timestamp,
+    ) -> (Self, Vec<Loss>) {
+        let applied = &mut Applied::default();
+        let unsettled: BTreeSet<_> = self.engaged.keys().copied().collect();
+        for intent in self.intents().cloned().collect::<Vec<_>>() {
+            let best = super::reshard::participants(&intent).filter_map(|id| logs_of(id, folders).pop());
+            self.settle(&intent, &best.map(|it| it.remains).collect::<Vec<_>>(), at, applied);
+        }
+        // Taken before any partition is emptied, since readers of the old cluster may have got this far.
+        let ends =
+            self.partitions.values().map(|it| it.partition.ending.map_or(it.partition.start, |it| it.offset));
+        let start = ends.max().unwrap_or(0).saturating_add(JUMP);
+        let (endings, losses) = self.keep_what_is_stored(folders, &unsettled);
+
+        self.forget_the_old_cluster(bootstrap);
+        self.inheritance = Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits };
+        let mut nodes = bootstrap.voters.iter().map(|voter| voter.id).cycle();
+        for (id, ending) in endings {
+            let stream = self.entry(id).and_then(|entry| self.stream(entry.partition.stream));
+            let count = stream.map_or(1, |it| it.settings.replicas.into()).min(bootstrap.voters.len());
+            let replicas: Vec<_> = nodes.clone().take(count).collect();
+            nodes.next();
+            self.succeed(id, &ending, (start, &replicas), at, applied);
+        }
+        self.archive.unarchived.clear();
+        self.partitions.values_mut().for_each(|it| it.is_archived = it.partition.ending.is_some());
+        (self, losses)
+    }
+
+    /// What the cluster's consumer groups start with, if it was restored.
+    pub fn inheritance(&self) -> &Inheritance {
+        &self.inheritance
+    }
+
+    /// Takes a [restored](Self::restored) map for its own, if it has none yet.
+    pub(super) fn restore(&mut self, restored: &Self, applied: &mut Applied) {
+        if self.bootstrap.is_none() {
+            *self = Self { index: self.index, ..restored.clone() };
+            self.partitions.values_mut().for_each(|entry| entry.planned_at = self.index);
+            applied.touched.extend(self.all_open().map(|entry| entry.partition.id));
+        }
+    }
+
+    /// Empties the partitions that cannot be kept. Returns how each open one is to end.
+    fn keep_what_is_stored(
+        &mut self,
+        folders: &[Folder],
+        unsettled: &BTreeSet<PartitionId>,
+    ) -> (Vec<(PartitionId, Ending)>, Vec<Loss>) {
+        let (mut cut_short, mut endings, mut losses) = (BTreeSet::new(), Vec::new(), Vec::new());
+        for entry in self.partitions.values_mut().filter(|entry| !entry.is_archived) {
+            let (id, Some(lineage)) = (entry.partition.id, self.streams.get_mut(&entry.partition.stream))
+            else {
+                continue;
+            };
+            let short_parents = entry.partition.parents.iter().filter(|it| cut_short.contains(*it)).count();
+            let kept = stored(entry, &logs_of(id, folders)).filter(|_| short_parents == 0);
+            let ending = kept.map_or(Ending::empty_at(entry.partition.start), |(ending, _)| ending);
+            let was_published = entry.partition.ending.is_some() && !unsettled.contains(&id);
+            let is_whole = short_parents == 0
+                && if was_published { kept.is_some() } else { has_majority(entry, folders) };
+            if !is_whole {
+                cut_short.insert(id);
+            }
+            // The loss of a partition whose parents were all cut short has been told with theirs.
+            if !is_whole && short_parents < entry.partition.parents.len().max(1) {
+                let (range, since) = (entry.partition.range, ending.last_saved_at.max(entry.opened_at));
+                losses.push(Loss { stream: lineage.stream.name.clone(), range, from: ending.offset, since });
+            }
+            // A salvaged object has no producer table, so records in doubt are unknown there too.
+            if kept.is_none() || entry.object.is_none() {
+                self.forcing.condemn(id);
+            }
+            entry.object = kept.map(|(_, object)| object);
+            match entry.partition.ending.as_mut() {
+                Some(published) => lineage.shorten(id, std::mem::replace(published, ending), ending),
+                None => endings.push((id, ending)),
+            }
+        }
+        (endings, losses)
+    }
+
+    fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap) {
+        let old = std::mem::take(self);
+        let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
+        partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
+        forcing.give_up();
+        *self = Self { streams, names, partitions, forcing, keyring, inheritance, ..Self::default() };
+        (self.archive.url, self.archive.last_attempt.0) =
+            (bootstrap.restore_from.clone(), archive.last_attempt.0 + JUMP);
+        (self.last_stream.0, self.last_partition.0) = (old.last_stream.0 + JUMP, old.last_partition.0 + JUMP);
+        self.last_intent = old.last_intent;
+        // A producer that knows the old routes takes only those of a later epoch.
+        self.streams.values_mut().for_each(|lineage| lineage.epoch += JUMP);
+        self.apply_bootstrap(bootstrap);
+    }
+}
+
+/// The most that the store has of a partition.
+fn stored(entry: &Entry, logs: &[Salvaged]) -> Option<(Ending, Object)> {
+    let uploaded = entry.partition.ending.zip(entry.object);
+    let mut salvaged = logs.iter().rev().filter_map(|it| Some((it.remains.ending, it.object?)));
+    let Some(published) = entry.partition.ending else { return salvaged.next() };
+    // Any other log of a sealed partition may end in records that were never saved.
+    uploaded.or_else(|| Some((published, salvaged.find(|(it, _)| it.digest == published.digest)?.1)))
+}
+
+/// The logs of one partition, the best last. By Raft's order, that has all that any other knows to be committed.
+fn logs_of(id: PartitionId, folders: &[Folder]) -> Vec<Salvaged> {
+    let mut logs: Vec<_> = folders.iter().filter_map(|folder| folder.logs.get(&id)).copied().collect();
+    logs.sort_by_key(|log| log.remains.ending.position);
+    logs
+}
+
+/// Whether the best log has every record that the partition saved. Each of those is in a majority.
+fn has_majority(Entry { partition, .. }: &Entry, folders: &[Folder]) -> bool {
+    let replicas = folders.iter().filter(|folder| partition.replicas.contains(&folder.node));
+    let intact = replicas.filter(|it| it.logs.get(&partition.id).map_or(it.is_intact, |log| log.is_intact));
+    2 * intact.count() > partition.replicas.len()
+}

@@ -1,0 +1,57 @@
+//! Partitions that no node holds any more. Any node answers for them, from the object store.
+
+use tidelog_control::{Map, Object, Standing};
+use tidelog_protocol::net::Network;
+use tidelog_protocol::wire::{Push, Succession};
+use tidelog_protocol::{Instant, Offset, Page, PartitionId, marks};
+use tidelog_replica::Supply;
+use tidelog_tiering::{Error, Tiering};
+
+use super::Partitions;
+
+pub(super) fn is_released(id: PartitionId, map: &Map) -> bool {
+    match map.standing(id) {
+        Standing::Sealed(partition) => partition.replicas.is_empty(),
+        standing => standing == Standing::Paged,
+    }
+}
+
+/// The partition's object, unless the page that names it is not at hand, or a restore has lost its records.
+pub(super) fn object(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Option<Object> {
+    map.recall(id, &mut tiering.pages()).ok()??.1
+}
+
+/// Its start and how it ends, or else what there is of it instead.
+pub(super) fn succession(
+    id: PartitionId,
+    map: &Map,
+    tiering: &mut Tiering,
+) -> Result<(Offset, Succession), Supply> {
+    let mut pages = tiering.pages();
+    let found = map.recall(id, &mut pages).and_then(|recalled| {
+        let Some((partition, _)) = recalled else { return Ok(None) };
+        Ok(map.succession(&partition, &mut pages)?.map(|succession| (partition.start, succession)))
+    });
+    match (found, pages.error) {
+        (Ok(found), _) => found.ok_or(Supply::Absent),
+        (Err(_), None) => Err(Supply::Fetching),
+        (Err(_), Some(error)) => {
+            Err(error.bad_object().map_or(Supply::Absent, |it| Supply::BadObject(it.into())))
+        }
+    }
+}
+
+impl Partitions {
+    pub fn on_object_read(
+        &mut self,
+        now: Instant,
+        ticket: u64,
+        page: Result<Page, Error>,
+        net: &mut dyn Network,
+    ) {
+        marks::reached("a reader was served from the object store");
+        let farewell =
+            |error: Error| error.bad_object().map_or(Push::Elsewhere, |it| Push::BadObject(it.into()));
+        self.feeds.on_read(now, ticket, page.map_err(farewell), net);
+    }
+}

@@ -1,0 +1,52 @@
+//! Giving a cluster an object store, and restoring one from it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Bootstrap;
+use crate::{ClusterId, HashRange, Offset, Timestamp};
+
+/// Asks a node whether a cluster could use an object store. Only nodes have the store's credentials.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorePlan {
+    /// The store.
+    pub url: String,
+    /// The cluster, which need not exist yet.
+    pub bootstrap: Bootstrap,
+    /// Whether to take the store for that cluster too. Any other can then delete nothing from it.
+    pub claim: bool,
+}
+
+/// What a restore found in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restored {
+    /// The cluster that had it.
+    pub cluster: ClusterId,
+    /// When that cluster last wrote its catalogue. Changes to streams, credentials and groups since then are lost.
+    pub catalogued_at: Timestamp,
+    /// How many nodes' folders had been salvaged.
+    pub salvaged_nodes: usize,
+    /// Where each stream's history breaks off.
+    pub losses: Vec<Loss>,
+}
+
+/// The end of some keys' history, which the store did not have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The stream's name.
+    pub stream: String,
+    /// The keys' hashes.
+    pub range: HashRange,
+    /// Any records that they had from this offset on are lost.
+    pub from: Offset,
+    /// None of those was saved before about this time.
+    pub since: Timestamp,
+}
+
+/// How archiving is going.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// The store.
+    pub url: String,
+    /// How many sealed partitions a restore would not include yet.
+    pub unarchived: usize,
+}

@@ -1,0 +1,143 @@
+//! P1 with an object store: what nodes let go is safe there, and stays so.
+//!
+//! - Whatever the newest catalogue or the newest map names is in the store, and has the records that it should.
+//! - A partition is called archived, and so may be released, only if the newest catalogue names it.
+//! - A cluster's catalogues never go back, and no object of records is written twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidelog_control::{Attempt, Map, MapPage, Pages, Unloaded};
+use tidelog_protocol::ClusterId;
+use tidelog_tiering::{Catalogue, Name};
+
+use crate::objects::{Objects, Snapshot, State, at_once};
+use crate::{Checked, broken, require};
+
+#[derive(Default)]
+pub(crate) struct Stored {
+    /// A script has spoilt an object on purpose, or another cluster has the store.
+    pub is_excused: bool,
+    /// The store's version and the map's index, as of the last look.
+    seen: (u64, u64),
+    newest: Option<Newest>,
+    verified: BTreeSet<Name>,
+    pages: BTreeMap<Attempt, Arc<MapPage>>,
+}
+
+struct Newest {
+    number: u64,
+    cluster: ClusterId,
+    map: Map,
+}
+
+/// The pages that have ever been in the store.
+struct AllPages<'a>(&'a mut BTreeMap<Attempt, Arc<MapPage>>, &'a Objects);
+
+impl Stored {
+    /// Looks at the store and at the most advanced map, if either has changed.
+    pub fn observe(&mut self, store: &State, map: &Map) -> Checked {
+        let (objects, seen) = (&store.objects, (store.version, map.index()));
+        if std::mem::replace(&mut self.seen, seen) == seen || self.is_excused {
+            return Ok(());
+        }
+        self.follow_catalogues(objects)?;
+        let Some(newest) = self.newest.take() else { return Ok(()) };
+        let catalogued = self.check_names(&newest.map, objects, "the newest catalogue")?;
+        self.is_excused = map.bootstrap().is_some_and(|ours| ours.cluster != newest.cluster);
+        self.newest = Some(newest);
+        if self.is_excused {
+            return Ok(());
+        }
+        for name in self.check_names(map, objects, "the map")? {
+            let Name::Data(id, _) = name else { continue };
+            let is_held = map.nodes().any(|node| map.should_hold(node.member.id, id));
+            require!(Saved, is_held || map.is_archived(id), "p{id} has no holder, and is not archived");
+            require!(Saved, catalogued.contains(&name) || !map.is_archived(id), "no catalogue has {name}");
+            require!(Saved, store.writes[&name.to_string()] == 1, "{name} has been written twice");
+        }
+        Ok(())
+    }
+
+    pub fn pages<'a>(&'a mut self, objects: &'a Objects) -> impl Pages {
+        AllPages(&mut self.pages, objects)
+    }
+
+    /// An object that nothing names.
+    pub fn orphan(&mut self, objects: &Objects, map: &Map) -> Checked<Option<String>> {
+        let named = self.check_names(map, objects, "the map")?;
+        let is_orphan = |text: &&String| match Name::parse(text) {
+            Some(Name::Catalogue(_)) | None => false,
+            Some(name) => !named.contains(&name),
+        };
+        Ok(objects.keys().find(is_orphan).cloned())
+    }
+
+    fn follow_catalogues(&mut self, objects: &Objects) -> Checked {
+        let last = objects
+            .keys()
+            .rev()
+            .find_map(|text| Name::parse(text).filter(|it| matches!(it, Name::Catalogue(_))));
+        if last == self.newest.as_ref().map(|newest| Name::Catalogue(newest.number)) {
+            return Ok(());
+        }
+        let Ok(Some((number, catalogue))) = at_once(Catalogue::newest(&Snapshot(objects))) else {
+            broken!(Saved, "the store has no catalogue that can be read");
+        };
+        let next = Newest { number, cluster: catalogue.cluster, map: catalogue.map().expect("it is intact") };
+        if let Some(before) = &self.newest {
+            let is_later = before.cluster != next.cluster || before.map.index() <= next.map.index();
+            require!(
+                Saved,
+                is_later && before.number < number,
+                "catalogue {number} is behind the one before"
+            );
+        }
+        self.newest = Some(next);
+        Ok(())
+    }
+
+    /// Checks every object that `map` names, directly or through a page, and gives their names.
+    fn check_names(&mut self, map: &Map, objects: &Objects, whose: &str) -> Checked<BTreeSet<Name>> {
+        let (mut names, mut pages) =
+            (BTreeSet::from_iter(map.pages().map(Name::Page)), AllPages(&mut self.pages, objects));
+        for stream in map.streams() {
+            let mut after = None;
+            while let Some(history) = map.history(stream.id, (after, usize::MAX), &mut pages).ok().flatten() {
+                for (partition, _) in &history.sealed {
+                    let Ok(Some((_, Some(object)))) = map.recall(partition.id, &mut pages) else { continue };
+                    let (name, ending) =
+                        (Name::Data(partition.id, object.attempt), partition.ending.expect("it is sealed"));
+                    if self.verified.insert(name) {
+                        let verdict = at_once(tidelog_tiering::verify(
+                            &Snapshot(objects),
+                            partition.id,
+                            object,
+                            ending,
+                        ));
+                        require!(Saved, verdict.is_ok(), "{whose} names {name}, and {verdict:?}");
+                    }
+                    names.insert(name);
+                }
+                after = history.sealed.last().map(|(partition, _)| partition.id);
+                if !history.more {
+                    break;
+                }
+            }
+        }
+        match names.iter().find(|name| !objects.contains_key(&name.to_string())) {
+            Some(name) => broken!(Saved, "{whose} names {name}, which is not in the store"),
+            None => Ok(names),
+        }
+    }
+}
+
+impl Pages for AllPages<'_> {
+    fn get(&mut self, attempt: Attempt) -> Result<Arc<MapPage>, Unloaded> {
+        if !self.0.contains_key(&attempt) {
+            let page = at_once(tidelog_tiering::read_page(&Snapshot(self.1), attempt));
+            self.0.insert(attempt, page.or(Err(Unloaded(attempt)))?);
+        }
+        Ok(self.0[&attempt].clone())
+    }
+}

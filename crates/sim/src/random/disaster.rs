@@ -1,0 +1,47 @@
+//! A restore, at whatever moment the storm has got to. Either the old cluster runs on, as if nobody had switched it
+//! off, or its nodes are stopped and their folders salvaged.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::{Random, marks};
+
+use super::workload::Workload;
+use crate::dice::{Dice, secs};
+use crate::{Checked, World};
+
+/// Gives the restored cluster.
+pub(super) fn strike(
+    mut old: World,
+    mut workload: Workload,
+    are_disks_honest: bool,
+    random: &mut Random,
+) -> Checked<World> {
+    let ids = old.checker.lineage.iter().map(|known| known.partition.id);
+    let archived: BTreeSet<_> = ids.filter(|id| old.map().is_archived(*id)).collect();
+    let (mut is_all_due, is_salvaged) = (false, random.chance(0.4));
+    if is_salvaged {
+        old.nodes().for_each(|node| old.cut_power(node));
+        // Every majority outlives the loss of one folder, unless a partition has too few replicas.
+        let is_thin = old.checker.lineage.iter().any(|known| known.group.len() < 3);
+        let lost = random.any_of(old.nodes()).filter(|_| random.chance(0.6));
+        is_all_due = are_disks_honest && (lost.is_none() || !is_thin);
+        old.nodes().filter(|node| Some(*node) != lost).try_for_each(|node| old.salvage(node))?;
+    } else if random.chance(0.7) {
+        old.nodes().try_for_each(|node| old.start(node))?;
+    }
+    old.store_service().into_iter().for_each(|service| old.set_store(service));
+    let mut heir = old.restore_beside(random.one_of([1, 3, 3, 5]))?;
+    let ends_at = heir.now() + random.up_to(secs(5));
+    while !is_salvaged && heir.now() < ends_at {
+        heir.step(workload.next_at().max(heir.now()).min(ends_at))?;
+        heir.step(heir.now())?;
+        workload.act(heir.old())?;
+    }
+    marks::reached(if is_all_due {
+        "sim: a salvage was to lose nothing"
+    } else {
+        "sim: a cluster was restored"
+    });
+    heir.review_restore(|id| is_all_due || archived.contains(&id))?;
+    Ok(heir)
+}

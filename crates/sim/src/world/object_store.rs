@@ -1,0 +1,119 @@
+//! The cluster's object store: running nodes' jobs on it, and what can be done to it.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_control::Standing;
+use tidelog_node::Node;
+use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
+use tidelog_protocol::{Instant, PartitionId};
+use tidelog_tiering::{Done, Name};
+
+use super::World;
+use crate::agenda::Agenda;
+use crate::clients::Moment;
+use crate::objects::{ObjectStore, Service};
+use crate::{Checked, broken};
+
+pub(super) const URL: &str = "sim://store";
+/// An operator runs `tidelog init` again if the store has failed it.
+const CLAIM_TRIES: usize = 50;
+
+/// One process's jobs, by when each can go on. They end with it, wherever they have got to.
+#[derive(Default)]
+pub(super) struct StoreJobs(Agenda<Pin<Box<dyn Future<Output = Done> + Send>>>);
+
+impl StoreJobs {
+    /// Takes the node's new jobs, and says when any job can next go on.
+    pub fn begin(&mut self, now: Instant, store: &ObjectStore, node: &mut Node) -> Instant {
+        let mut jobs = Vec::new();
+        node.take_store_jobs(&mut jobs);
+        jobs.into_iter().for_each(|job| self.0.add(now, job.run(Arc::new(store.clone()))));
+        self.0.next_at()
+    }
+
+    pub fn advance(&mut self, moment: Moment, store: &ObjectStore, node: &mut Node) {
+        while self.0.next_at() <= moment.real {
+            let mut job = self.0.pop().expect("one is due");
+            match store.poll(&mut job) {
+                Ok(done) => node.on_store_job_done(moment.local, done),
+                Err(at) => self.0.add(at, job),
+            }
+        }
+    }
+}
+
+impl World {
+    /// How the store usually treats requests, if the cluster has one.
+    pub fn store_service(&self) -> Option<Service> {
+        self.setup.store
+    }
+
+    /// Changes how the store treats the requests that are sent from now on.
+    pub fn set_store(&mut self, service: Service) {
+        tracing::info!("the store is {service:?}");
+        let mut state = self.objects.state();
+        (state.service, state.held) = (service, None);
+    }
+
+    /// Has requests for the names that begin with `start` take this much longer, until the store is next set.
+    pub fn hold_store_requests(&mut self, start: &'static str, extra: Duration) {
+        self.objects.state().held = Some((start, extra));
+    }
+
+    /// The names of the objects in one of the store's folders.
+    pub fn objects_in(&self, folder: &str) -> Vec<String> {
+        self.objects.state().objects.keys().filter(|name| name.starts_with(folder)).cloned().collect()
+    }
+
+    /// How many reads the store has been sent.
+    pub fn store_gets(&self) -> u64 {
+        self.objects.state().gets
+    }
+
+    /// Replaces an object, or deletes it, and gives what it was. The store's checks end here.
+    pub fn replace_object(&mut self, name: &str, bytes: Option<Vec<u8>>) -> Vec<u8> {
+        self.checker.stored.is_excused = true;
+        let mut state = self.objects.state();
+        let before = state.objects.remove(name).unwrap_or_default();
+        state.objects.extend(bytes.map(|bytes| (name.into(), bytes.into())));
+        before.into()
+    }
+
+    /// The name of a partition's object, if it has one and is not in a page.
+    pub fn object_of(&self, id: PartitionId) -> Option<String> {
+        Some(Name::Data(id, self.map().object(id)?.attempt).to_string())
+    }
+
+    /// Whether only the store has a partition.
+    pub fn is_released(&self, id: PartitionId) -> bool {
+        match self.map().standing(id) {
+            Standing::Sealed(partition) => partition.replicas.is_empty(),
+            standing => standing == Standing::Paged,
+        }
+    }
+
+    /// Has the node that the operator is connected to claim the store.
+    pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap) -> Checked {
+        let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true };
+        for _ in 0..CLAIM_TRIES {
+            if let Ok(Response::PrepareStore(restored)) = self.ask(Request::PrepareStore(plan.clone()))? {
+                return restored.map_or(Ok(()), |restored| self.on_restored(restored));
+            }
+        }
+        broken!(Recovery, "the store is never claimed")
+    }
+
+    /// Something that has yet to reach the store, or to leave it.
+    pub(super) fn store_trouble(&mut self) -> Checked<Option<String>> {
+        let (state, map) = (self.objects.state(), &self.checker.lineage.map);
+        if self.setup.store.is_none() || self.checker.stored.is_excused {
+            return Ok(None);
+        }
+        let unarchived = map.unarchived().next().map(|(_, id)| format!("p{id} is not archived"));
+        let orphan =
+            self.checker.stored.orphan(&state.objects, map)?.map(|name| format!("nothing names {name}"));
+        Ok(unarchived.or(orphan))
+    }
+}

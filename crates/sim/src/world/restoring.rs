@@ -1,0 +1,140 @@
+//! Restoring a new cluster from a world's store, and checking it against what the old one saved.
+//!
+//! The new cluster is a world of its own, with the old one running on inside it. Its history has the old one's
+//! writes, with no answers. So the usual checks hold for whatever it delivers, and those here say what it must.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_client::machine::PoolOptions;
+use tidelog_node::Salvage;
+use tidelog_protocol::wire::Restored;
+use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream};
+use tidelog_tiering::Catalogue;
+
+use super::World;
+use super::cluster::RECOVERY_TIME;
+use crate::check::Lineage;
+use crate::objects::{Service, Snapshot, at_once};
+use crate::{Checked, Place, Progress, Van, WriteId, broken, require};
+
+impl World {
+    /// Stops a node for good, and salvages its folder.
+    pub fn salvage(&mut self, node: usize) -> Checked {
+        self.cut_power(node);
+        self.repair_disk(node);
+        self.set_store(Service::GOOD);
+        let server = &mut self.servers[node];
+        server.is_scrapped = true;
+        let Ok(salvage) = Salvage::open(server.disk.clone(), &server.config, &mut self.random) else {
+            return Ok(());
+        };
+        let (store, bucket) = (self.objects.clone(), Arc::new(self.objects.clone()));
+        let mut upload = Box::pin(salvage.upload(&*bucket));
+        loop {
+            match store.poll(&mut upload) {
+                Ok(Ok(folder)) => {
+                    tracing::info!("n{node} is salvaged: {folder:?}");
+                    return Ok(());
+                }
+                Ok(Err(error)) => broken!(Recovery, "n{node} cannot be salvaged: {error}"),
+                Err(at) => self.run_for(at - self.now)?,
+            }
+        }
+    }
+
+    /// A new cluster of so many nodes, restored from this one's store while this one goes on.
+    pub fn restore_beside(mut self, nodes: usize) -> Checked<Self> {
+        let mut heir = Self::new(self.setup.clone(), self.random.random());
+        heir.objects = self.objects.clone();
+        heir.set_time(self.now);
+        heir.predecessor = Some(Box::new(self));
+        heir.bootstrap(nodes, nodes.min(3))?;
+        Ok(heir)
+    }
+
+    /// The cluster that this one was restored from.
+    pub fn old(&mut self) -> &mut Self {
+        self.predecessor.as_mut().expect("it was restored")
+    }
+
+    /// The store has just been claimed, so nothing that the old cluster does from now on can reach the new one.
+    pub(super) fn on_restored(&mut self, restored: Restored) -> Checked {
+        tracing::info!("{restored:?}");
+        let (state, checker) = (self.objects.state(), &mut self.checker);
+        let Ok(Some((_, claim))) = at_once(Catalogue::newest(&Snapshot(&state.objects))) else {
+            broken!(Saved, "a restore has left no catalogue");
+        };
+        let map = claim.map().expect("it is intact");
+        checker.lineage = Lineage::restored(&map, &mut checker.stored.pages(&state.objects))?;
+        for write in self.predecessor.iter().flat_map(|old| old.checker.history.writes()) {
+            let producer = checker.history.new_producer();
+            checker.history.start(Instant(0), producer, write.reading, None);
+        }
+        checker.inherited = Some((checker.history.next_id(), restored));
+        Ok(())
+    }
+
+    /// Writes to the restored cluster and reads it all. It must have a prefix of each van's records, with all that
+    /// were `due`, and go on at offsets that the old cluster never used.
+    pub fn review_restore(&mut self, due: impl Fn(PartitionId) -> bool) -> Checked {
+        self.heal()?;
+        for stream in self.map().streams().cloned().collect::<Vec<_>>() {
+            let producer = self.add_gateway(&[&stream.name], PoolOptions::default(), None)[0];
+            let writes: Vec<_> = (0..8).filter_map(|van| self.write(producer, Van(van), None)).collect();
+            let are_answered = self.run_until(RECOVERY_TIME, |world| world.unanswered().next().is_none())?;
+            require!(Recovery, are_answered, "a restored cluster takes no writes");
+            while self.read_to_end(&stream.name, self.now + RECOVERY_TIME)? != Progress::Finished {}
+            self.check_prefixes(&stream, &due)?;
+            let old = self.predecessor.iter().flat_map(|old| old.checker.history.stored());
+            let used = old.map(|(.., place)| place.offset).max();
+            let reused = writes.iter().find(|id| self.place(**id).is_some_and(|it| Some(it.offset) <= used));
+            require!(Checkpoints, reused.is_none(), "{reused:?} has an offset that the old cluster used");
+        }
+        // Its uploads would go on making orphans.
+        let old = self.old();
+        old.nodes().for_each(|node| old.kill(node));
+        self.run_for(Duration::from_secs(1))?;
+        self.wait_out(self.now + 2 * RECOVERY_TIME, Self::store_trouble)
+    }
+
+    fn check_prefixes(&self, stream: &Stream, due: &impl Fn(PartitionId) -> bool) -> Checked {
+        let (Some(old), Some((first_own, restored))) = (&self.predecessor, &self.checker.inherited) else {
+            return Ok(());
+        };
+        let origin = (Checkpoint::origin(stream.id, HashRange::ALL), (PartitionId(u64::MAX - 1), 0));
+        let listing = self.map().lineage(&origin.0, origin.1, &mut tidelog_tiering::Pinned::new());
+        let floor = listing.ok().flatten().map(|listing| listing.floor).unwrap_or_default();
+        let is_ours = |place: &Place| old.checker.lineage.stream_of(place.partition) == Some(stream.id);
+        let mut saved: Vec<(Place, WriteId, Van)> =
+            old.checker.history.stored().map(|(id, write, place)| (place, id, write.reading.van)).collect();
+        saved.retain(|(place, _, van)| is_ours(place) && place.offset >= *floor.get(van.hash()));
+        saved.sort_by_key(|(place, ..)| place.offset);
+        let mut broken_off = BTreeSet::new();
+        for (place, id, van) in saved {
+            let kept = (id < *first_own).then(|| self.place(id)).flatten();
+            require!(Saved, kept.is_none_or(|kept| kept == place), "{id} was at {place}, and is at {kept:?}");
+            if kept.is_some() {
+                require!(
+                    Order,
+                    !broken_off.contains(&van),
+                    "{id} is restored, and an earlier record of {van} is not"
+                );
+                continue;
+            }
+            broken_off.insert(van);
+            let has_expired = old.checker.lineage.has_expired(place.partition);
+            require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
+            let mut losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);
+            let is_told = losses.any(|loss| loss.range.contains(van.hash()) && loss.from <= place.offset);
+            require!(
+                Saved,
+                is_told || has_expired,
+                "{id} was at {place}, and the restore did not say that it is lost"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,243 @@
+//! Nodes let history go only once the store has it for good, whatever the store and the nodes do meanwhile.
+
+use tidelog_client::Error;
+use tidelog_protocol::PartitionId;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::{Progress, Service};
+
+use crate::script::*;
+
+/// Partitions are released as soon as may be, and every two make a page.
+fn archiving(nodes: usize, partitions: u32) -> Scenario {
+    let scenario = Scenario::of(nodes, partitions).with_store().with_stream(|it| it.local_retention = ms(1));
+    scenario.with_nodes(|config| {
+        (config.control.catalogue_every, config.control.linger) = (ms(300), ms(100));
+        (config.control.page_partitions, config.tiering.chunk_bytes, config.tiering.small_bytes) =
+            (2, 512, 64);
+    })
+}
+
+fn until_released(s: &mut Stage, id: PartitionId) {
+    s.until(format_args!("p{id} is released"), |world| world.is_released(id));
+}
+
+fn expect_problem(s: &mut Stage, words: &str) {
+    let deadline = s.now() + secs(15);
+    while !s.problem().unwrap().is_some_and(|problem| problem.contains(words)) {
+        s.expect(Promise::Recovery, s.now() < deadline, format_args!("the status never says `{words}`"));
+        s.wait(ms(100));
+    }
+}
+
+#[test]
+fn an_uploader_or_the_leader_loses_power_at_each_step_of_archiving() {
+    type Condition = fn(&World) -> bool;
+    let steps: [(&str, Condition); 6] = [
+        ("an attempt has begun", |world| world.map().upload(P1).is_some()),
+        ("the object is written", |world| !world.objects_in("data/").is_empty()),
+        ("the map names it", |world| world.map().object(P1).is_some()),
+        ("it is archived", |world| world.map().is_archived(P1)),
+        ("a page is begun", |world| world.map().pending_page().is_some()),
+        ("the page is written", |world| !world.objects_in("pages/").is_empty()),
+    ];
+    for ((step, is_reached), is_leader) in steps.into_iter().flat_map(|step| [(step, true), (step, false)]) {
+        archiving(4, 1).variant(format!("{step}, leader: {is_leader}")).play(|s| {
+            s.start_traffic();
+            let child = s.rolled(P1);
+            s.rolled(child);
+            s.until(step, is_reached);
+            let uploader = s.map().upload(P1).and_then(|upload| s.node_of(upload.node)).unwrap_or(0);
+            let victim = if is_leader { s.leader(METADATA) } else { uploader };
+            s.cut_power(victim);
+            s.save_everywhere();
+            s.until("there is a page", |world| world.map().pages().next().is_some());
+        });
+    }
+}
+
+#[test]
+fn writes_go_on_while_the_store_is_down_and_uploads_catch_up() {
+    archiving(3, 1).play(|s| {
+        s.set_store(Service::DOWN);
+        s.start_traffic();
+        let child = s.rolled(P1);
+        s.rolled(child);
+        expect_problem(s, "the object store is failing");
+        s.wait(secs(3));
+        s.save_everywhere();
+        s.expect(Promise::Saved, !s.is_released(P1), "a partition was released during the outage");
+        s.set_store(Service::GOOD);
+        until_released(s, child);
+    });
+}
+
+/// The sweeper goes by a catalogue from before the attempt, or from before its end.
+#[test]
+fn a_sweep_meets_uploads_that_its_catalogue_does_not_name() {
+    archiving(3, 2).on_seeds(5).play(|s| {
+        s.hold_store_requests("data", ms(900));
+        s.start_traffic();
+        (0..6).fold(P1, |parent, _| {
+            s.wait(ms(400));
+            s.rolled(parent)
+        });
+    });
+}
+
+#[test]
+fn an_upload_that_the_store_spoils_is_made_again() {
+    archiving(3, 1).reaches("sim: the store spoilt an upload").play(|s| {
+        s.set_store(Service { corruption_share: 1.0, ..Service::GOOD });
+        s.start_traffic();
+        s.rolled(P1);
+        expect_problem(s, "is damaged");
+        s.set_store(Service::GOOD);
+        until_released(s, P1);
+    });
+}
+
+/// The parent's holders cannot upload, and the child's can. A restore must not have the child alone.
+#[test]
+fn a_child_is_not_archived_before_its_parent() {
+    archiving(3, 1).play(|s| {
+        s.hold_store_requests("data/00000000000000000001", secs(5));
+        s.start_traffic();
+        let child = s.rolled(P1);
+        s.rolled(child);
+        s.until("the child is archived", |world| world.map().is_archived(child));
+        s.expect(Promise::Order, s.map().is_archived(P1), "the child is archived, and its parent is not");
+    });
+}
+
+/// Its catalogue lands when the chain has gone so far on that the name is free again.
+#[test]
+fn a_deposed_leaders_catalogue_is_written_late() {
+    archiving(3, 1).reaches("a catalogue was written behind the newest").play(|s| {
+        s.start_traffic();
+        let old = s.leader(METADATA);
+        s.hold_store_requests("catalogue/", secs(10));
+        let mut open = s.rolled(P1);
+        s.wait(ms(400));
+        s.set_store(Service::GOOD);
+        s.pause(Host::Node(old));
+        s.successor(METADATA, old);
+        for _ in 0..12 {
+            open = s.rolled(open);
+            s.wait(secs(1));
+        }
+        s.resume(Host::Node(old));
+        s.wait(secs(1));
+    });
+}
+
+#[test]
+fn a_missing_or_damaged_object_is_an_error_after_all_that_comes_before_it() {
+    for is_missing in [true, false] {
+        let scenario = archiving(3, 1).with_nodes(|config| config.control.page_partitions = 100);
+        scenario.variant(format!("missing: {is_missing}")).play(|s| {
+            let first = s.send(Van(1));
+            s.saved(first);
+            let child = s.rolled(P1);
+            s.save(Van(1));
+            s.rolled(child);
+            s.save(Van(1));
+            until_released(s, child);
+            let name = s.object_of(child).unwrap();
+            let good = s.replace_object(&name, None);
+            let mut bad = good.clone();
+            bad[0] ^= 1;
+            s.replace_object(&name, Some(bad).filter(|_| !is_missing));
+
+            let reader = s.read(ReaderOptions::default());
+            let error = Error::BadObject { partition: child, object: name.clone() };
+            let stopped = s.stopped(reader);
+            s.expect(
+                Promise::Saved,
+                stopped == Progress::Failed(error),
+                format_args!("it ends with {stopped:?}"),
+            );
+            s.expect(
+                Promise::Saved,
+                s.output(reader) == [first],
+                "it was given other than what comes before",
+            );
+            expect_problem(s, &name);
+
+            s.replace_object(&name, Some(good));
+            s.until_healthy();
+        });
+    }
+}
+
+#[test]
+fn a_producer_is_in_doubt_until_its_partition_is_in_a_page() {
+    archiving(3, 1).reaches("an object was asked to settle a session").play(|s| {
+        s.save(Van(1));
+        let (gateway, nodes) = ([s.gateway()], s.nodes().map(Host::Node).collect::<Vec<_>>());
+        s.cut_one_way(&nodes, &gateway);
+        let stored = s.send(Van(1));
+        s.wait(ms(100));
+        s.cut(&nodes, &gateway);
+        let lost = s.send(Van(1));
+        let child = s.rolled(P1);
+        s.rolled(child);
+        s.until("there is a page", |world| world.map().page_of(P1).is_some());
+        s.reconnect_all();
+        let places = (s.saved(stored), s.saved(lost));
+        s.expect(Promise::Saved, places.0 == P1 && places.1 != P1, format_args!("they are in {places:?}"));
+    });
+}
+
+#[test]
+fn a_draining_node_passes_no_file_on() {
+    archiving(4, 2).with_stream(|it| it.local_retention = secs(3600)).play(|s| {
+        s.start_traffic();
+        let [leaver, ..] = s.members::<3>(P1);
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        let id = s.id_of(leaver).unwrap();
+        let holders =
+            |world: &World| world.map().nodes().flat_map(|it| world.map().placed_on(it.member.id)).max();
+        s.administer(AdminChange::Drain(Host::Node(leaver).address()));
+        s.until("it holds nothing", |world| {
+            let ids = (1..=holders(world).unwrap().0).map(PartitionId);
+            let most = ids.map(|it| {
+                world.map().nodes().filter(|node| world.map().should_hold(node.member.id, it)).count()
+            });
+            assert!(most.max() <= Some(3), "a file is being copied");
+            world.map().placed_on(id).next().is_none()
+        });
+    });
+}
+
+/// The old cluster deletes its stream, and would sweep away all that the new one has.
+#[test]
+fn a_cluster_that_has_been_replaced_deletes_nothing() {
+    archiving(3, 2).losing_records().reaches("a cluster found that it had been replaced").play(|s| {
+        s.start_traffic();
+        let merge = s.merge(P1, P2);
+        s.succeeds(&merge);
+        s.until("the parents are archived", |world| [P1, P2].iter().all(|id| world.map().is_archived(*id)));
+        s.rolled(merge.child());
+        s.restore_beside(3);
+        s.old().change(AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(5));
+        s.review_restore(|id| [P1, P2].contains(&id));
+    });
+}
+
+/// At some steps the merge is decided, and only its parents' logs say so.
+#[test]
+fn salvaging_two_folders_of_three_in_the_middle_of_a_merge_loses_nothing() {
+    for step in Step::ALL.into_iter().filter(|step| *step != Step::Inheriting) {
+        archiving(3, 2).losing_records().variant(format!("{step:?}")).play(|s| {
+            s.start_traffic();
+            let merge = s.merge(P1, P2);
+            s.reach(&merge, step);
+            s.nodes().for_each(|node| s.cut_power(node));
+            (0..2).for_each(|node| s.salvage(node).unwrap());
+            s.restore_beside(3);
+            s.review_restore(|_| true);
+        });
+    }
+}

@@ -1,0 +1,108 @@
+//! Making an object, a chunk at a time.
+
+use bytes::Bytes;
+use tidelog_protocol::{Block, Ending, Partition, ProducerId};
+
+use crate::segment::{Chunk, Footer, Pieces, Region, SegmentFile};
+use crate::{Entry, Unavailable, piece};
+
+type Source<T> = Box<dyn Iterator<Item = Result<T, Unavailable>> + Send>;
+
+/// The bytes of an object, in order. Each step blocks. After an error it must not be used again.
+pub struct Export {
+    /// It lists what has been made so far.
+    footer: Footer,
+    entries: Source<Vec<Entry>>,
+    /// The pieces of the producer table, each with its first producer.
+    producers: Source<(ProducerId, Vec<u8>)>,
+    chunk_bytes: usize,
+    /// Zero until the footer has been made.
+    footer_bytes: u32,
+}
+
+impl Export {
+    /// A failure of the disk passes for damage here. The repair that follows meets it again, and stops the node.
+    pub(crate) fn of_file(file: SegmentFile, chunk_bytes: usize) -> Result<Self, Unavailable> {
+        let mut footer = Footer::read(&file).or(Err(Unavailable))?;
+        footer.keys.clear();
+        let tables = file.clone();
+        let read_chunk = move |chunk: Chunk| {
+            let entries = chunk.read_entries(&file).or(Err(Unavailable));
+            file.disk.evict(file.name, chunk.region.at..chunk.region.end());
+            entries
+        };
+        let read_piece = move |(first, piece): (_, Region)| {
+            Ok((first, tables.read_piece(piece.at, piece.bytes).or(Err(Unavailable))?))
+        };
+        let entries = Box::new(std::mem::take(&mut footer.chunks).into_iter().map(read_chunk));
+        let producers = Box::new(std::mem::take(&mut footer.producers).into_iter().map(read_piece));
+        Ok(Self { footer, entries, producers, chunk_bytes, footer_bytes: 0 })
+    }
+
+    /// The object of a log that was never sealed, up to where it is to end. It has no producer table.
+    pub(crate) fn of_log(
+        partition: &Partition,
+        ending: Ending,
+        (file, chunks, tail): (SegmentFile, Vec<Chunk>, Vec<Entry>),
+        chunk_bytes: usize,
+    ) -> Self {
+        let settled = chunks.into_iter().map(move |chunk| chunk.read_entries(&file).or(Err(Unavailable)));
+        let up_to_the_end = move |mut entries: Vec<Entry>| {
+            entries.retain(|entry| entry.index <= ending.position.index);
+            entries
+        };
+        let entries = Box::new(settled.chain([Ok(tail)]).map(move |entries| entries.map(up_to_the_end)));
+        let Partition { id, stream, range, parents, start, .. } = partition.clone();
+        let (chunks, producers, keys) = Default::default();
+        let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
+        Self { footer, entries, producers: Box::new(std::iter::empty()), chunk_bytes, footer_bytes: 0 }
+    }
+
+    /// The size of the object, and of the footer that it ends with, once all of it has been made.
+    pub fn sizes(&self) -> (u64, u32) {
+        (self.footer.at() + u64::from(self.footer_bytes), self.footer_bytes)
+    }
+
+    fn next_chunk(&mut self) -> Result<Option<Bytes>, Unavailable> {
+        let previous = self.footer.chunks.last();
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        while bytes < self.chunk_bytes
+            && let Some(entries) = self.entries.next()
+        {
+            for Entry { block, .. } in entries?.into_iter().filter(|it| Block::parse(&it.block).is_ok()) {
+                let index = previous.map_or(0, |chunk| chunk.last_index) + blocks.len() as u64 + 1;
+                bytes += block.len();
+                blocks.push(Entry { index, block, ..Entry::default() });
+            }
+        }
+        if blocks.is_empty() {
+            return Ok(None);
+        }
+        let mut out = Vec::with_capacity(bytes + bytes / 8);
+        let chunk = Chunk::encode(&self.footer.id, previous, &blocks, 1, &mut out);
+        self.footer.chunks.push(chunk);
+        Ok(Some(out.into()))
+    }
+
+    fn tables_and_footer(&mut self) -> Result<Bytes, Unavailable> {
+        let (id, mut out) = (self.footer.id, Vec::new());
+        for piece in &mut self.producers {
+            let ((first, body), at, start) = (piece?, self.footer.at(), out.len());
+            out.extend_from_slice(&body);
+            piece::close(&mut out, start, id.seed(at));
+            self.footer.producers.push((first, Region::of(at, &out[start..])));
+        }
+        let start = out.len();
+        self.footer.encode_into(&id, &mut out);
+        self.footer_bytes = (out.len() - start) as u32;
+        Ok(out.into())
+    }
+}
+
+impl Iterator for Export {
+    type Item = Result<Bytes, Unavailable>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (self.footer_bytes == 0).then(|| self.next_chunk()?.map_or_else(|| self.tables_and_footer(), Ok))
+    }
+}

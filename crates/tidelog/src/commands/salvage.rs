@@ -1,0 +1,48 @@
+//! `tidelog salvage`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::output;
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Stop the old nodes, run this on each one's folder with the object store's variables set, and \
+    then run `tidelog init --restore` on empty nodes. With a majority of each partition's folders, no saved record \
+    is lost. Doing it again does no harm."
+)]
+pub struct Args {
+    /// The --dir of a stopped node
+    #[arg(value_name = "DIR", required = true)]
+    dirs: Vec<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Args { dirs, json }: Args) -> Result<()> {
+    for dir in dirs {
+        let (url, folder) = tidelog_server::salvage(&dir)?;
+        let objects = || folder.logs.values().filter_map(|log| log.object);
+        let (partitions, bytes) = (objects().count(), objects().map(|object| object.bytes).sum::<u64>());
+        let damaged: Vec<_> =
+            folder.logs.iter().filter(|(_, log)| !log.is_intact).map(|(id, _)| id).collect();
+        if json {
+            output::line(
+                json!({"dir": dir, "url": url, "partitions": partitions, "bytes": bytes, "damaged": damaged}),
+            )?;
+            continue;
+        }
+        let (dir, size) = (dir.display(), bytesize::ByteSize(bytes));
+        output::line(format_args!("Uploaded {partitions} partition(s), {size}, from {dir} to {url}."))?;
+        if !damaged.is_empty() {
+            output::line(format_args!(
+                "These may lack records, and count towards no majority: {}",
+                output::list(damaged)
+            ))?;
+        }
+    }
+    Ok(())
+}

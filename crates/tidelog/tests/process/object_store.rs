@@ -1,0 +1,179 @@
+//! History in a store that is a folder. `tests/http/test_object_store.py` has a real S3 server.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+use tidelog_local::Signal;
+
+use crate::support::{Load, TestCluster, eventually, tidelog};
+
+/// A cluster with the stream `s`, and the folder that is its store.
+fn archiving(nodes: usize, flags: &str) -> (TestCluster, PathBuf) {
+    let mut cluster = TestCluster::planned(nodes);
+    let store = cluster.folder().join("store");
+    cluster.up_with(&["--object-store".into(), format!("file://{}", store.display())]).unwrap();
+    cluster.tidelog(&format!("stream create s --partitions 2 {flags}")).succeeds();
+    (cluster, store)
+}
+
+/// A new cluster from `store`, and what the restore said.
+fn restored(store: &std::path::Path) -> (TestCluster, Value) {
+    let mut cluster = TestCluster::planned(3);
+    let flags = ["--json".into(), "--restore".into(), format!("file://{}", store.display())];
+    let said: Value = serde_json::from_str(&cluster.up_with(&flags).unwrap()).unwrap();
+    (cluster, said["restored"].clone())
+}
+
+impl TestCluster {
+    fn roll_all(&self) {
+        for partition in self.open() {
+            self.reshard(&format!("roll s {}", partition["id"]));
+        }
+    }
+
+    fn until_every_sealed_partition(&self, what: &str, holds: impl Fn(&Value) -> bool) {
+        eventually(what, || {
+            let description = self.tidelog("stream describe s --lineage --json").json();
+            let partitions = description["partitions"].as_array()?;
+            partitions.iter().filter(|it| it["state"] == "sealed").all(&holds).then_some(())
+        });
+    }
+
+    fn until_archived(&self) {
+        self.until_every_sealed_partition("all are archived", |it| it["archived"] == true);
+    }
+
+    fn until_released(&self) {
+        self.until_every_sealed_partition("all are released", |it| it["replicas"] == json!([]));
+    }
+
+    /// The next numbers that the group `g` is given, sorted. It commits them.
+    fn read_in_group(&self, count: usize) -> Vec<u32> {
+        let member = self.tidelog("consume s --json --group g").spawn();
+        let lines = std::iter::repeat_with(|| member.next_json());
+        let mut numbers: Vec<_> =
+            lines.filter_map(|it| it["value"].as_str()?.parse().ok()).take(count).collect();
+        member.signal(Signal::TERM);
+        member.finish().succeeded();
+        numbers.sort_unstable();
+        numbers
+    }
+}
+
+fn objects(store: &std::path::Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(store.join("data")).unwrap().map(|it| it.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+#[test]
+fn readers_see_no_difference_while_nodes_die_and_history_is_released() {
+    let (mut cluster, store) = archiving(3, "--local-retention 0s --roll-age 2s");
+    let mut load = Load::start(&cluster);
+    for node in 0..3 {
+        let before = fs::read_dir(store.join("data")).map_or(0, Iterator::count);
+        eventually("another upload has begun", || {
+            (fs::read_dir(store.join("data")).ok()?.count() > before).then_some(())
+        });
+        cluster.kill(node).unwrap();
+        load.expect_writes_to_resume();
+        cluster.up().unwrap();
+    }
+    cluster.tidelog("stream configure s --roll-age off").succeeds();
+    cluster.until_released();
+    load.check(&cluster);
+
+    cluster.tidelog("stream delete s").succeeds();
+    eventually("no object is left", || objects(&store).is_empty().then_some(()));
+}
+
+#[test]
+fn a_damaged_object_is_an_error_and_not_a_gap() {
+    let (cluster, store) = archiving(3, "--local-retention 0s");
+    cluster.save_numbers(0..1000);
+    cluster.roll_all();
+    cluster.until_released();
+    let path = objects(&store).remove(0);
+    let (name, good) = (path.file_name().unwrap().to_str().unwrap(), fs::read(&path).unwrap());
+    let mut flipped = good.clone();
+    flipped[good.len() / 4] ^= 1;
+    for bad in [Some(flipped), Some(Vec::new()), None] {
+        bad.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        cluster.tidelog("consume s --until-end").fails(1, &format!("data/{name} is missing or damaged"));
+    }
+    eventually("the status names it", || cluster.tidelog("status").succeeds().contains(name).then_some(()));
+
+    fs::write(&path, good).unwrap();
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..1000));
+    cluster.expect_healthy();
+}
+
+#[test]
+fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
+    let (old, store) = archiving(3, "");
+    old.save_numbers(0..500);
+    let (_, early) = old.read_numbers(None);
+    assert_eq!(old.read_in_group(500), Vec::from_iter(0..500));
+    // Commits reach the leader every five seconds, and so are in the second catalogue from now.
+    for numbers in [500..700, 700..900, 900..1000] {
+        old.save_numbers(numbers);
+        old.roll_all();
+        old.until_archived();
+    }
+    old.save_numbers(1000..1100);
+    let (_, late) = old.read_numbers(None);
+    old.tidelog(&format!("init --restore file://{}", store.display()))
+        .fails(1, "needs nodes with empty folders");
+
+    let (new, said) = restored(&store);
+    assert_eq!(said["lost"].as_array().unwrap().len(), 2, "{said}");
+    old.tidelog("stream delete s").succeeds();
+    eventually("the old cluster knows", || {
+        old.tidelog("status").succeeds().contains("has taken over").then_some(())
+    });
+
+    new.save_numbers(2000..2100);
+    let from = |first| Vec::from_iter((first..1000).chain(2000..2100));
+    assert_eq!(new.read_numbers(None).0, from(0));
+    assert_eq!(new.read_numbers(Some(&early)).0, from(500));
+    assert_eq!(new.read_numbers(Some(&late)).0, from(1000));
+    assert_eq!(new.read_in_group(600), from(500));
+    new.expect_healthy();
+}
+
+#[test]
+fn salvaging_a_majority_of_folders_loses_nothing() {
+    let (mut old, store) = archiving(3, "");
+    old.save_numbers(0..500);
+    old.roll_all();
+    old.save_numbers(500..1000);
+    let salvage = |node: usize| format!("salvage {}", old.nodes()[node].dir.display());
+    let commands = [salvage(0), salvage(2)];
+    tidelog(&commands[0]).fails(1, "another node is already using");
+    tidelog(&format!("salvage {}", old.folder().display())).fails(1, "not a node's folder");
+    old.kill_all().unwrap();
+    commands.iter().for_each(|command| drop(tidelog(command).succeeds()));
+
+    let (new, said) = restored(&store);
+    assert_eq!((&said["lost"], &said["salvaged_nodes"]), (&json!([]), &json!(2)));
+    new.save_numbers(1000..1100);
+    assert_eq!(new.read_numbers(None).0, Vec::from_iter(0..1100));
+    tidelog(&commands[0]).fails(1, "salvage comes before a restore");
+}
+
+#[test]
+fn a_running_cluster_takes_a_store_and_then_no_other() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let init = |name: &str| {
+        cluster.tidelog(&format!("init --object-store file://{}/{name}", cluster.folder().display()))
+    };
+    cluster.save_numbers(0..10);
+    cluster.roll_all();
+    cluster.tidelog("init --object-store /tmp/store").fails(2, "give s3://BUCKET/PREFIX");
+    init("cluster.json/store").fails(1, "cannot use the object store");
+    init("store").succeeds();
+    cluster.until_archived();
+    init("store/").succeeds();
+    init("other").fails(1, "cannot move it");
+}

@@ -1,0 +1,88 @@
+//! The objects that this node has found missing or damaged. It tries each again until someone has put it back.
+
+use std::collections::BTreeMap;
+
+use tidelog_control::{Attempt, Map, Object, Standing};
+use tidelog_protocol::Instant;
+
+use crate::job::{Jobs, Outcome};
+use crate::reads::{Key, Source};
+use crate::{Bucket, Error, Name, read_page};
+
+/// Enough to raise the alarm.
+const MAX_BAD_OBJECTS: usize = 8;
+
+/// A read that has failed.
+#[derive(Clone, Copy)]
+pub(crate) enum Failed {
+    Part(Object, Key),
+    Page(Attempt),
+}
+
+/// Each with when it is next tried, which is `NEVER` while it is.
+#[derive(Default)]
+pub(crate) struct BadObjects(BTreeMap<Name, (Failed, Instant)>);
+
+impl BadObjects {
+    pub fn note(&mut self, failed: Failed, retry_at: Instant) {
+        if self.0.len() < MAX_BAD_OBJECTS && !self.has(failed.name()) {
+            tracing::error!(object = %failed.name(), "an object in the store is missing or damaged");
+            self.0.insert(failed.name(), (failed, retry_at));
+        }
+    }
+
+    pub fn has(&self, name: Name) -> bool {
+        self.0.contains_key(&name)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        self.0.keys().copied()
+    }
+
+    /// Forgets those that retention has deleted, tries those that are due, and says when the next is.
+    pub fn turn(&mut self, now: Instant, map: &Map, jobs: &mut Jobs) -> Instant {
+        self.0.retain(|_, (failed, _)| failed.is_named_by(map));
+        for (failed, retry_at) in self.0.values_mut().filter(|(_, retry_at)| *retry_at <= now) {
+            let failed = *failed;
+            jobs.spawn(async move |bucket| {
+                Outcome::Retried(failed.name(), failed.retry(&*bucket).await.is_ok())
+            });
+            *retry_at = Instant::NEVER;
+        }
+        self.0.values().map(|(_, retry_at)| *retry_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn on_retried(&mut self, name: Name, is_good: bool, retry_at: Instant) {
+        self.0.entry(name).and_modify(|(_, next)| *next = retry_at);
+        self.0.retain(|other, _| !is_good || *other != name);
+    }
+}
+
+impl Failed {
+    fn name(self) -> Name {
+        match self {
+            Self::Part(object, key) => Name::Data(key.partition(), object.attempt),
+            Self::Page(attempt) => Name::Page(attempt),
+        }
+    }
+
+    fn is_named_by(self, map: &Map) -> bool {
+        match self {
+            Self::Part(_, key) => map.standing(key.partition()) != Standing::Gone,
+            Self::Page(attempt) => map.pages().any(|page| page == attempt),
+        }
+    }
+
+    async fn retry(self, bucket: &dyn Bucket) -> Result<(), Error> {
+        let (object, key) = match self {
+            Self::Page(attempt) => return read_page(bucket, attempt).await.map(drop),
+            Self::Part(object, key) => (object, key),
+        };
+        let source = Source::open(bucket, key.partition(), object, 0).await?;
+        match key {
+            Key::Footer(_) => Ok(()),
+            Key::Run(_, chunk, range) => source.pages(bucket, (chunk, range), usize::MAX / 2).await.map(drop),
+            Key::Producers(..) => source.check_table(bucket).await,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Catalogues: the map and the groups' commits, as the store has them.
+//!
+//! They form one chain. Each is written under the number after the newest, only if that name is free, and by
+//! someone who has read the newest. So a cluster that has been replaced, or a leader with an old map, finds out
+//! before it can add to the chain.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_control::{Commits, Map};
+use tidelog_protocol::wire::Restored;
+use tidelog_protocol::{ClusterId, Timestamp, codec, marks};
+
+use crate::name::CATALOGUES;
+use crate::{Bucket, Error, Name, record};
+
+/// The commits of each shard of the consumer groups, and how far that shard's log had got.
+pub(crate) type Shards = BTreeMap<u32, (u64, Commits)>;
+
+/// All that a restore needs besides the objects that it names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Catalogue {
+    /// The cluster that has the store.
+    pub cluster: ClusterId,
+    pub(crate) written_at: Timestamp,
+    pub(crate) map_index: u64,
+    pub(crate) map: Bytes,
+    pub(crate) shards: Shards,
+    /// In a restored cluster's first catalogue, what the restore found.
+    pub(crate) restored: Option<Restored>,
+}
+
+impl Catalogue {
+    pub(crate) fn new(cluster: ClusterId, written_at: Timestamp, map: &Map, shards: Shards) -> Self {
+        Self {
+            cluster,
+            written_at,
+            map_index: map.index(),
+            map: codec::encode(map).into(),
+            shards,
+            restored: None,
+        }
+    }
+
+    /// The newest catalogue and its number, if there is any.
+    pub async fn newest(bucket: &dyn Bucket) -> Result<Option<(u64, Self)>, Error> {
+        let Some(&number) = numbers(bucket).await?.last() else { return Ok(None) };
+        Ok(Some((number, Self::read(bucket, number).await?)))
+    }
+
+    pub(crate) async fn read(bucket: &dyn Bucket, number: u64) -> Result<Self, Error> {
+        record::read(bucket, Name::Catalogue(number)).await
+    }
+
+    /// Its map.
+    pub fn map(&self) -> Result<Map, Error> {
+        codec::decode(&self.map)
+            .map_err(|_| Error::Failed("the catalogue is from another version of tidelog".into()))
+    }
+
+    /// Adds it to the chain after the catalogue `newest`, or fails with [`Error::Taken`].
+    pub async fn append(&self, bucket: &dyn Bucket, newest: u64) -> Result<u64, Error> {
+        let (number, name) = (newest + 1, Name::Catalogue(newest + 1));
+        bucket.create(&name.to_string(), record::encode(name, self)).await?;
+        // Old catalogues are deleted, so a name may be free because the chain has long since passed it.
+        if numbers(bucket).await?.last() != Some(&number) {
+            marks::reached("a catalogue was written behind the newest");
+            return Err(Error::Taken(name.to_string()));
+        }
+        Ok(number)
+    }
+}
+
+/// The numbers of the catalogues that there are, in order.
+pub(crate) async fn numbers(bucket: &dyn Bucket) -> Result<Vec<u64>, Error> {
+    let number = |name: &String| match Name::parse_finished(name)? {
+        Name::Catalogue(number) => Some(number),
+        _ => None,
+    };
+    Ok(bucket.list_all(CATALOGUES).await?.iter().filter_map(number).collect())
+}
+
+/// A cluster claims its store before it uses it, so this store is another one under the same URL.
+pub(crate) fn none_found() -> Error {
+    Error::Failed(
+        "it has no catalogue: either it has been emptied, or the URL means another store on this node".into(),
+    )
+}

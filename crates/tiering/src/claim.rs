@@ -1,0 +1,97 @@
+//! Checking that a store will do for a cluster, and taking it for that cluster.
+//!
+//! A claim is a catalogue. A new cluster's is the first of the chain. A restored cluster's follows the old one's
+//! newest, and has the restored map. So one conditional write both fences the old cluster and publishes the new
+//! offsets and ids, before any of them is used.
+
+use futures_util::future::join_all;
+use tidelog_control::Map;
+use tidelog_protocol::wire::{Bootstrap, Restored, StorePlan};
+use tidelog_protocol::{ClusterId, NodeId, Timestamp, marks};
+
+use crate::catalogue::{self, Shards};
+use crate::name::DATA;
+use crate::{Bucket, Catalogue, Error, salvage};
+
+/// How many writes race for one name. Some stores honour the condition only when they are not busy.
+const RACERS: usize = 8;
+/// A cluster that is still running adds a catalogue every few seconds, so a claim seldom loses twice.
+const CLAIM_TRIES: usize = 4;
+
+/// `racer` must differ from one call to the next.
+pub(crate) async fn prepare(
+    bucket: &dyn Bucket,
+    StorePlan { url, bootstrap, claim }: &StorePlan,
+    racer: (NodeId, Timestamp),
+) -> Result<Option<Restored>, Error> {
+    let is_restore = bootstrap.restore_from.as_ref() == Some(url);
+    for _ in 0..CLAIM_TRIES {
+        let (number, draft) = match Catalogue::newest(bucket).await? {
+            Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
+            Some((number, old)) if is_restore => (number, restore(bucket, old, bootstrap, racer.1).await?),
+            Some((_, other)) => return Err(belongs_to(other.cluster)),
+            None if is_restore => {
+                return Err(Error::Failed("it has no catalogue, so there is nothing to restore".into()));
+            }
+            None if !bucket.list(DATA, "", 1).await?.is_empty() => {
+                return Err(Error::Failed(format!(
+                    "it is not empty: `{DATA}/` has objects. Give another prefix"
+                )));
+            }
+            None => (0, Catalogue::new(bootstrap.cluster, racer.1, &Map::default(), Shards::new())),
+        };
+        if !claim {
+            return race(bucket, &format!("probe-{}-{}", racer.0, racer.1.0)).await.map(|()| None);
+        }
+        match draft.append(bucket, number).await {
+            Err(Error::Taken(_)) => marks::reached("a claim lost a race"),
+            appended => return appended.map(|_| draft.restored),
+        }
+    }
+    Err(Error::Failed("another cluster keeps writing to it: switch that cluster's nodes off".into()))
+}
+
+/// Whether this node sees the store that its cluster has claimed. It must not upload to any other.
+pub(crate) async fn probe(bucket: &dyn Bucket, cluster: ClusterId) -> Result<(), Error> {
+    let (_, newest) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
+    if newest.cluster == cluster { Ok(()) } else { Err(belongs_to(newest.cluster)) }
+}
+
+async fn restore(
+    bucket: &dyn Bucket,
+    old: Catalogue,
+    bootstrap: &Bootstrap,
+    now: Timestamp,
+) -> Result<Catalogue, Error> {
+    let lists = salvage::lists(bucket, old.cluster).await?;
+    let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
+    let (salvaged_nodes, catalogued) = (lists.len(), old.map()?);
+    let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
+    let map = newer.max_by_key(Map::index).unwrap_or(catalogued);
+
+    // The new cluster's shards start their logs afresh, and their first word must replace these.
+    let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
+    let commits = shards.values().flat_map(|(_, commits)| commits).cloned().collect();
+    let (map, losses) = map.restored(bootstrap, (commits, &folders), now);
+    let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
+    Ok(Catalogue { restored: Some(restored), ..Catalogue::new(bootstrap.cluster, now, &map, shards) })
+}
+
+/// Everything rests on the store's letting only one of several writers have a name.
+async fn race(bucket: &dyn Bucket, name: &str) -> Result<(), Error> {
+    let results = join_all((0..RACERS).map(|racer| bucket.create(name, racer.to_string().into()))).await;
+    let winners = results.iter().filter(|result| result.is_ok()).count();
+    let deleted = bucket.delete(vec![name.into()]).await;
+    if winners > 1 {
+        let lack = "it lacks conditional writes (If-None-Match), which keep two clusters from deleting each other's data";
+        return Err(Error::Failed(lack.into()));
+    }
+    let failure = results.into_iter().find(|result| matches!(result, Err(Error::Failed(_))));
+    failure.filter(|_| winners == 0).unwrap_or(deleted)
+}
+
+fn belongs_to(cluster: ClusterId) -> Error {
+    Error::Failed(format!(
+        "it belongs to cluster {cluster}: give another prefix, or take over from that cluster with --restore"
+    ))
+}

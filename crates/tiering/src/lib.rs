@@ -1,0 +1,40 @@
+//! History in an object store: putting it there, reading it there, and starting again from it.
+//!
+//! The map decides what is uploaded and when nodes let it go. This crate carries that out on one node:
+//!
+//! | part | does |
+//! |---|---|
+//! | `uploads` | writes the objects that the map asks this node for, and reads them back |
+//! | `reads` | serves readers and producers from objects, through a bounded cache |
+//! | `pages` | fetches the pages of the map that questions need |
+//! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
+//! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
+//! | [`salvage`] | uploads what a stopped node holds |
+//!
+//! Nothing here does I/O or reads a clock. Work that takes requests is a [`Job`]: a future over a [`Bucket`].
+//! The server runs it on a real store. The simulator runs the same one, and may fail, delay or drop it at any
+//! request. `docs/object-store.md` says why the protocol is safe.
+
+mod bad_objects;
+mod bucket;
+mod catalogue;
+mod cataloguer;
+mod claim;
+mod job;
+mod name;
+mod pages;
+mod reads;
+mod record;
+pub mod salvage;
+mod sweep;
+mod tiering;
+mod uploads;
+
+pub use bucket::{Bucket, Error, Parts};
+pub use catalogue::Catalogue;
+pub use job::{Done, Job};
+pub use name::Name;
+pub use pages::{Lookup, Pinned, read_page};
+pub use reads::Ask;
+pub use tiering::{Event, Options, Tiering};
+pub use uploads::verify;

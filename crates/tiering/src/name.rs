@@ -1,0 +1,65 @@
+//! The objects in a store. Anything else there is left alone.
+
+use std::fmt;
+
+use tidelog_control::Attempt;
+use tidelog_protocol::{ClusterId, NodeId, PartitionId};
+
+use crate::Error;
+
+pub(crate) const CATALOGUES: &str = "catalogue";
+pub(crate) const DATA: &str = "data";
+pub(crate) const PAGES: &str = "pages";
+pub(crate) const SALVAGE: &str = "salvage";
+
+/// The name of an object. Numbers are padded, so that a listing is in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Name {
+    /// The map and the groups' commits. The one with the highest number counts.
+    Catalogue(u64),
+    /// A partition's records.
+    Data(PartitionId, Attempt),
+    /// A page of the map.
+    Page(Attempt),
+    /// The list of what has been salvaged from one node's folder.
+    Salvage(ClusterId, NodeId),
+}
+
+impl Name {
+    /// The inverse of `to_string`. A store in a folder adds `#` and a number to an unfinished upload's name.
+    pub fn parse(text: &str) -> Option<Self> {
+        let text = text.split('#').next()?;
+        let (folder, rest) = text.split_once('/')?;
+        let hex = |digits| u64::from_str_radix(digits, 16).ok();
+        let name = match (folder, rest.split_once('-')) {
+            (CATALOGUES, None) => Self::Catalogue(rest.parse().ok()?),
+            (DATA, Some((id, attempt))) => {
+                Self::Data(PartitionId(id.parse().ok()?), Attempt(attempt.parse().ok()?))
+            }
+            (PAGES, None) => Self::Page(Attempt(rest.parse().ok()?)),
+            (SALVAGE, Some((cluster, node))) => Self::Salvage(ClusterId(hex(cluster)?), NodeId(hex(node)?)),
+            _ => return None,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+
+    /// The same, but only for an object that is whole.
+    pub(crate) fn parse_finished(text: &str) -> Option<Self> {
+        Self::parse(text).filter(|_| !text.contains('#'))
+    }
+
+    pub(crate) fn damaged(self) -> Error {
+        Error::Damaged(self.to_string())
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Catalogue(number) => write!(f, "{CATALOGUES}/{number:020}"),
+            Self::Data(id, attempt) => write!(f, "{DATA}/{:020}-{}", id.0, attempt.0),
+            Self::Page(attempt) => write!(f, "{PAGES}/{:020}", attempt.0),
+            Self::Salvage(cluster, node) => write!(f, "{SALVAGE}/{cluster}-{node}"),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Fetching the pages of the map that questions need, and keeping the latest few.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidelog_control::{Attempt, MapPage, Pages, Unloaded};
+use tidelog_storage::Cache;
+
+use crate::job::{Jobs, Outcome};
+use crate::{Bucket, Error, Name, record};
+
+/// About 25 MB.
+const CACHED_PARTITIONS: usize = 100_000;
+const MAX_LOADING: usize = 8;
+
+pub(crate) struct PageCache {
+    cache: Cache<Attempt, Arc<MapPage>>,
+    loading: BTreeSet<Attempt>,
+    /// Those that wait for their turn to be loaded, and for the end of the node's.
+    wanted: BTreeSet<Attempt>,
+    /// What has come in since the last turn. Whoever waited for it sees it in this one, even if it failed.
+    arrived: BTreeMap<Attempt, Result<Arc<MapPage>, Error>>,
+}
+
+/// The pages that one question has needed so far. It may need more of them than the cache holds.
+pub type Pinned = BTreeMap<Attempt, Arc<MapPage>>;
+
+/// The pages at hand for one try at a question. Asking for any other has it fetched.
+pub struct Lookup<'a> {
+    pub(crate) cache: &'a mut PageCache,
+    /// Those that the question has needed, in this try and in earlier ones.
+    pub pinned: Pinned,
+    /// Why the page that it gave up for has just failed to come.
+    pub error: Option<Error>,
+}
+
+impl PageCache {
+    pub fn new() -> Self {
+        let (loading, wanted, arrived) = Default::default();
+        Self { cache: Cache::new(CACHED_PARTITIONS), loading, wanted, arrived }
+    }
+
+    pub fn finish(&mut self, attempt: Attempt, result: Result<Arc<MapPage>, Error>) {
+        self.loading.remove(&attempt);
+        result.iter().for_each(|page| self.cache.insert(attempt, page.clone(), page.count()));
+        self.arrived.insert(attempt, result);
+    }
+
+    pub fn end_turn(&mut self, jobs: &mut Jobs) {
+        self.arrived.clear();
+        while self.loading.len() < MAX_LOADING
+            && let Some(attempt) = self.wanted.pop_first()
+        {
+            self.loading.insert(attempt);
+            jobs.spawn(async move |bucket| Outcome::PageLoaded(attempt, read_page(&*bucket, attempt).await));
+        }
+    }
+}
+
+impl Pages for Lookup<'_> {
+    fn get(&mut self, attempt: Attempt) -> Result<Arc<MapPage>, Unloaded> {
+        let PageCache { cache, loading, wanted, arrived } = &mut *self.cache;
+        let at_hand = Pinned::get(&self.pinned, &attempt).cloned().or_else(|| cache.get(attempt));
+        match at_hand.map(Ok).or_else(|| arrived.get(&attempt).cloned()) {
+            Some(Ok(page)) => return Ok(self.pinned.entry(attempt).or_insert(page).clone()),
+            Some(Err(error)) => self.error = Some(error),
+            None if loading.contains(&attempt) => {}
+            None => _ = wanted.insert(attempt),
+        }
+        Err(Unloaded(attempt))
+    }
+}
+
+/// The page of the map that `attempt` wrote.
+pub async fn read_page(bucket: &dyn Bucket, attempt: Attempt) -> Result<Arc<MapPage>, Error> {
+    record::read(bucket, Name::Page(attempt)).await.map(Arc::new)
+}

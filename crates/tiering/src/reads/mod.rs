@@ -1,0 +1,283 @@
+//! Answering readers and producers from objects.
+//!
+//! A question needs its object's footer, and then a [run](runs) or a piece of the producer table. It waits for
+//! whichever is not in memory, together with all others that need the same.
+
+mod runs;
+mod source;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_control::Object;
+use tidelog_protocol::{HashRange, Instant, Offset, Page, PageWriter, PartitionId, ProducerId};
+use tidelog_storage::Cache;
+
+use self::runs::Runs;
+pub(crate) use self::source::Source;
+use crate::job::{Jobs, Outcome};
+use crate::{Error, Event, Options};
+
+const MAX_FETCHES: usize = 64;
+/// How many chunks are fetched before their reader has got to them.
+const CHUNKS_AHEAD: usize = 3;
+/// Writes wait for the turn, so a turn sends only so much history.
+const BYTES_A_TURN: usize = 1 << 20;
+const QUESTIONS_A_TURN: usize = 64;
+
+/// A question about a partition that is in the store.
+#[derive(Clone, Copy, Debug)]
+pub enum Ask {
+    /// For the next records of a hash range from an offset on, up to the one that reaches so many bytes.
+    /// [`Event::Read`] answers.
+    Records(HashRange, Offset, usize),
+    /// For how many of a producer's numbers it decided. [`Event::Counted`] answers.
+    Count(ProducerId),
+}
+
+/// Something that is fetched of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Key {
+    Footer(PartitionId),
+    /// Of this chunk.
+    Run(PartitionId, usize, HashRange),
+    /// The piece of the producer table that begins here.
+    Producers(PartitionId, u64),
+}
+
+pub(crate) enum Part {
+    Footer(Arc<Source>),
+    Run(Vec<Page>),
+    Producers(Bytes),
+}
+
+struct Question {
+    ticket: u64,
+    partition: PartitionId,
+    object: Object,
+    ask: Ask,
+    source: Option<Arc<Source>>,
+}
+
+pub(crate) struct Reads {
+    options: Options,
+    sources: Cache<PartitionId, Arc<Source>>,
+    producers: Cache<Key, Bytes>,
+    runs: Runs,
+    /// What is being fetched, and who is waiting for it.
+    fetches: BTreeMap<Key, Vec<Question>>,
+    ready: VecDeque<Question>,
+    /// Those that found no room to fetch what they need, oldest first.
+    blocked: VecDeque<Question>,
+}
+
+/// Why a question has no answer yet.
+enum Wait {
+    For(Key),
+    /// There may be room at this time, or when something else has changed.
+    Room(Instant),
+}
+
+impl Reads {
+    pub fn new(options: &Options) -> Self {
+        Self {
+            options: *options,
+            sources: Cache::new(options.cache_bytes / 4),
+            producers: Cache::new(options.cache_bytes / 32),
+            runs: Runs::new(options.cache_bytes / 4 * 3),
+            fetches: BTreeMap::new(),
+            ready: VecDeque::new(),
+            blocked: VecDeque::new(),
+        }
+    }
+
+    pub fn ask(&mut self, ticket: u64, partition: PartitionId, object: Object, ask: Ask) {
+        self.ready.push_back(Question { ticket, partition, object, ask, source: None });
+    }
+
+    pub fn finish(
+        &mut self,
+        now: Instant,
+        key: Key,
+        result: Result<Part, Error>,
+        events: &mut VecDeque<Event>,
+    ) {
+        let mut waiting = self.fetches.remove(&key).unwrap_or_default();
+        match result {
+            Ok(Part::Footer(source)) => {
+                self.sources.insert(key.partition(), source.clone(), source.memory_bytes());
+                waiting.iter_mut().for_each(|question| question.source = Some(source.clone()));
+            }
+            Ok(Part::Run(pages)) => self.runs.fill(now, key, pages),
+            Ok(Part::Producers(piece)) => {
+                // The cache is small, and might not keep it until their turn.
+                events.extend(waiting.drain(..).map(|question| question.count_in(&piece)));
+                self.producers.insert(key, piece.clone(), piece.len());
+            }
+            Err(error) => {
+                // What is kept of the object may be the damaged part, and someone may put a good copy back.
+                self.sources.remove(&key.partition());
+                self.runs.remove(&key);
+                events.extend(waiting.drain(..).map(|question| question.fail(error.clone())));
+            }
+        }
+        self.ready.extend(waiting);
+    }
+
+    /// Answers some questions, starts the fetches that others need, and says when to be called again.
+    pub fn turn(&mut self, now: Instant, jobs: &mut Jobs, events: &mut VecDeque<Event>) -> Instant {
+        let (mut sent_bytes, mut room_at) = (0, None);
+        for _ in 0..QUESTIONS_A_TURN {
+            let unblocked = self.blocked.pop_front_if(|_| room_at.is_none());
+            let was_blocked = unblocked.is_some();
+            let Some(mut question) = unblocked.or_else(|| self.ready.pop_front()) else {
+                return room_at.unwrap_or(Instant::NEVER);
+            };
+            match self.answer(now, &mut question, jobs) {
+                Ok(event) => {
+                    sent_bytes += if let Event::Read(_, Ok(page)) = &event { page.bytes.len() } else { 0 };
+                    events.push_back(event);
+                }
+                Err(Wait::For(key)) => {
+                    self.fetches.get_mut(&key).expect("it is being fetched").push(question)
+                }
+                Err(Wait::Room(at)) => {
+                    room_at = Some(room_at.map_or(at, |earlier: Instant| earlier.min(at)));
+                    if was_blocked {
+                        self.blocked.push_front(question)
+                    } else {
+                        self.blocked.push_back(question)
+                    }
+                }
+            }
+            if sent_bytes >= BYTES_A_TURN {
+                break;
+            }
+        }
+        now
+    }
+
+    fn answer(&mut self, now: Instant, question: &mut Question, jobs: &mut Jobs) -> Result<Event, Wait> {
+        let Question { ticket, partition, object, .. } = *question;
+        let Some(source) = question.source.clone().or_else(|| self.sources.get(partition)) else {
+            let (key, small_bytes) = (Key::Footer(partition), self.options.small_bytes);
+            return Err(self.fetch((object, key), jobs, async move |bucket| {
+                Ok(Part::Footer(Arc::new(Source::open(&*bucket, partition, object, small_bytes).await?)))
+            }));
+        };
+        question.source = Some(source.clone());
+        match question.ask {
+            Ask::Records(range, from, max_bytes) => {
+                let page = self.read(now, (partition, &source), (range, from, max_bytes), jobs)?;
+                Ok(Event::Read(ticket, Ok(page)))
+            }
+            Ask::Count(producer) => {
+                let Some(span) = source.layout.producer_span(producer) else {
+                    return Ok(Event::Counted(ticket, Ok(0)));
+                };
+                let key = Key::Producers(partition, span.start);
+                self.producers.get(key).map(|piece| question.count_in(&piece)).ok_or_else(|| {
+                    self.fetch((object, key), jobs, async move |bucket| {
+                        let piece = Bytes::copy_from_slice(&source.get(&*bucket, span).await?);
+                        source.layout.count_saved(producer, &piece).map_err(|_| source.damaged())?;
+                        Ok(Part::Producers(piece))
+                    })
+                })
+            }
+        }
+    }
+
+    fn read(
+        &mut self,
+        now: Instant,
+        (partition, source): (PartitionId, &Arc<Source>),
+        (range, from, max_bytes): (HashRange, Offset, usize),
+        jobs: &mut Jobs,
+    ) -> Result<Page, Wait> {
+        let (mut chunks, layout) = (source.layout.chunks_from(from), &source.layout);
+        let Some((chunk, range)) = chunks.next().zip(range.intersection(layout.range())) else {
+            return Ok(PageWriter::new(from, 0).finish(from.max(layout.ending().offset)));
+        };
+        let key = Key::Run(partition, chunk, range);
+        if !self.runs.has(&key) {
+            self.fetch_run(now, (partition, source), (chunk, range), true, jobs)?;
+        }
+        // This comes first, because making room for the next chunks may push this one out.
+        let read = self.runs.read(now, &key, from, max_bytes);
+        for chunk in chunks.take(CHUNKS_AHEAD) {
+            let key = Key::Run(partition, chunk, range);
+            if self.runs.has(&key) {
+                self.runs.keep(now, &key);
+            } else if self.fetch_run(now, (partition, source), (chunk, range), false, jobs).is_err() {
+                break;
+            }
+        }
+        let (page, is_last) = read.ok_or(Wait::For(key))?;
+        // Another reader is likely to want the same run only if it has all of the chunk.
+        if is_last && (range != layout.range() || source.is_in_memory()) {
+            self.runs.remove(&key);
+        }
+        Ok(page)
+    }
+
+    fn fetch_run(
+        &mut self,
+        now: Instant,
+        (partition, source): (PartitionId, &Arc<Source>),
+        (chunk, range): (usize, HashRange),
+        is_wanted: bool,
+        jobs: &mut Jobs,
+    ) -> Result<(), Wait> {
+        if self.fetches.len() >= MAX_FETCHES {
+            return Err(Wait::Room(Instant::NEVER));
+        }
+        let (key, source, page_bytes) =
+            (Key::Run(partition, chunk, range), source.clone(), self.options.page_bytes);
+        self.runs.reserve(now, key, source.share(chunk, range), is_wanted).map_err(Wait::Room)?;
+        self.fetch((source.object, key), jobs, async move |bucket| {
+            source.pages(&*bucket, (chunk, range), page_bytes).await.map(Part::Run)
+        });
+        Ok(())
+    }
+
+    /// Starts a fetch, unless it is under way or too many others are.
+    fn fetch<F: Future<Output = Result<Part, Error>> + Send + 'static>(
+        &mut self,
+        (object, key): (Object, Key),
+        jobs: &mut Jobs,
+        work: impl FnOnce(Arc<dyn crate::Bucket>) -> F + Send + 'static,
+    ) -> Wait {
+        if !self.fetches.contains_key(&key) {
+            if self.fetches.len() >= MAX_FETCHES {
+                return Wait::Room(Instant::NEVER);
+            }
+            self.fetches.insert(key, Vec::new());
+            jobs.spawn(async move |bucket| Outcome::Fetched(object, key, work(bucket).await));
+        }
+        Wait::For(key)
+    }
+}
+
+impl Key {
+    pub fn partition(self) -> PartitionId {
+        let (Self::Footer(id) | Self::Run(id, ..) | Self::Producers(id, _)) = self;
+        id
+    }
+}
+
+impl Question {
+    fn count_in(&self, piece: &[u8]) -> Event {
+        let (Ask::Count(producer), Some(source)) = (self.ask, &self.source) else {
+            unreachable!("only a count that has its footer waits for a piece of the producer table");
+        };
+        Event::Counted(self.ticket, source.layout.count_saved(producer, piece).map_err(|_| source.damaged()))
+    }
+
+    fn fail(&self, error: Error) -> Event {
+        match self.ask {
+            Ask::Records(..) => Event::Read(self.ticket, Err(error)),
+            Ask::Count(_) => Event::Counted(self.ticket, Err(error)),
+        }
+    }
+}

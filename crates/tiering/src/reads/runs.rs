@@ -1,0 +1,87 @@
+//! Runs: the records that one hash range has in one chunk, kept as pages while a reader works through them.
+//!
+//! A run may be 16 MiB, and is sent in a hundred steps. If new ones pushed out the least recently used, a few
+//! more readers than fit would each fetch a whole run for every step. So a run that is being read stays, and a
+//! new one waits for room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{Instant, Offset, Page, marks};
+
+use super::Key;
+
+/// A reader that has taken nothing for this long has stalled or gone, and its run may make way.
+const KEPT_FOR: Duration = REQUEST_TIMEOUT;
+
+pub(super) struct Runs {
+    runs: BTreeMap<Key, Run>,
+    bytes: usize,
+    budget_bytes: usize,
+}
+
+struct Run {
+    /// None until it has been fetched.
+    pages: Vec<Page>,
+    bytes: usize,
+    kept_until: Instant,
+}
+
+impl Runs {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { runs: BTreeMap::new(), bytes: 0, budget_bytes }
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        self.runs.contains_key(key)
+    }
+
+    /// Makes room for a run that is about to be fetched, or says when there may be some. One that no reader is
+    /// waiting for yet leaves half of the budget alone.
+    pub fn reserve(&mut self, now: Instant, key: Key, bytes: usize, is_wanted: bool) -> Result<(), Instant> {
+        let budget_bytes = if is_wanted { self.budget_bytes } else { self.budget_bytes / 2 };
+        while self.bytes + bytes > budget_bytes
+            && let Some((oldest, run)) = self.runs.iter().min_by_key(|(_, run)| run.kept_until)
+        {
+            if run.kept_until > now {
+                marks::reached("a read of the object store waited for room");
+                return Err(run.kept_until);
+            }
+            self.remove(&oldest.clone());
+        }
+        self.bytes += bytes;
+        self.runs.insert(key, Run { pages: Vec::new(), bytes, kept_until: Instant::NEVER });
+        Ok(())
+    }
+
+    pub fn fill(&mut self, now: Instant, key: Key, pages: Vec<Page>) {
+        self.remove(&key);
+        let bytes = pages.iter().map(|page| size_of::<(Key, Run)>() + page.bytes.len()).sum();
+        self.bytes += bytes;
+        self.runs.insert(key, Run { pages, bytes, kept_until: now + KEPT_FOR });
+    }
+
+    /// Its reader is on its way to it.
+    pub fn keep(&mut self, now: Instant, key: &Key) {
+        self.runs.entry(*key).and_modify(|run| run.kept_until = run.kept_until.max(now + KEPT_FOR));
+    }
+
+    pub fn remove(&mut self, key: &Key) {
+        self.bytes -= self.runs.remove(key).map_or(0, |run| run.bytes);
+    }
+
+    /// The records from `from` on, up to the one that reaches `max_bytes`, and whether they are the run's last.
+    pub fn read(&mut self, now: Instant, key: &Key, from: Offset, max_bytes: usize) -> Option<(Page, bool)> {
+        let run = self.runs.get_mut(key)?;
+        let whole = run.pages.get(run.pages.partition_point(|page| page.next <= from))?;
+        let page = if whole.from == from && whole.bytes.len() <= max_bytes {
+            whole.clone()
+        } else {
+            whole.part(from, max_bytes)
+        };
+        let is_last = run.pages.last().is_some_and(|last| last.next == page.next);
+        run.kept_until = if is_last { now } else { now + KEPT_FOR };
+        Some((page, is_last))
+    }
+}

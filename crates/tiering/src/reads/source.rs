@@ -1,0 +1,99 @@
+//! The requests that reading one object takes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidelog_control::Object;
+use tidelog_protocol::{HashRange, Page, PartitionId};
+use tidelog_storage::Layout;
+
+use crate::{Bucket, Error, Name};
+
+/// An object whose footer has been read.
+pub(crate) struct Source {
+    name: Name,
+    pub object: Object,
+    pub layout: Layout,
+    small_bytes: u64,
+    /// All of it, if it is small.
+    whole: Option<Bytes>,
+}
+
+impl Source {
+    pub async fn open(
+        bucket: &dyn Bucket,
+        id: PartitionId,
+        object: Object,
+        small_bytes: u64,
+    ) -> Result<Self, Error> {
+        let (name, is_small) = (Name::Data(id, object.attempt), object.bytes <= small_bytes);
+        let from = if is_small { 0 } else { object.bytes.saturating_sub(object.footer_bytes.into()) };
+        let end = get(bucket, name, from..object.bytes).await?;
+        let layout = Layout::parse(id, &end).map_err(|_| name.damaged())?;
+        // A client's buffer may be far larger than what it has read into it.
+        Ok(Self { name, object, layout, small_bytes, whole: is_small.then(|| Bytes::copy_from_slice(&end)) })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.layout.memory_bytes() + self.whole.as_ref().map_or(0, Bytes::len)
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.whole.is_some()
+    }
+
+    pub async fn get(&self, bucket: &dyn Bucket, span: Range<u64>) -> Result<Bytes, Error> {
+        match &self.whole {
+            Some(whole) => self.cut(whole, 0, span),
+            None if span.is_empty() => Ok(Bytes::new()),
+            None => get(bucket, self.name, span).await,
+        }
+    }
+
+    /// About how many bytes of a chunk are records of `range`.
+    pub fn share(&self, chunk: usize, range: HashRange) -> usize {
+        let span = self.layout.chunk_span(chunk);
+        (u128::from(span.end - span.start) * range.width() / self.layout.range().width()) as usize
+    }
+
+    /// A chunk's records of `range`. A narrow reader fetches the index, and then only its own buckets.
+    pub async fn pages(
+        &self,
+        bucket: &dyn Bucket,
+        (chunk, range): (usize, HashRange),
+        page_bytes: usize,
+    ) -> Result<Vec<Page>, Error> {
+        let (all, index) = (self.layout.chunk_span(chunk), self.layout.index_span(chunk));
+        let is_wide = all.end - all.start - self.share(chunk, range) as u64 <= self.small_bytes;
+        let first = self.get(bucket, if is_wide { all.clone() } else { index.clone() }).await?;
+        let buckets = self.layout.buckets(chunk, &self.cut(&first, all.start, index)?, range);
+        let buckets = buckets.map_err(|_| self.name.damaged())?;
+        let bytes = match is_wide {
+            true => self.cut(&first, all.start, buckets.span.clone())?,
+            false => self.get(bucket, buckets.span.clone()).await?,
+        };
+        buckets.pages(&bytes, page_bytes).map_err(|_| self.name.damaged())
+    }
+
+    /// Checks every piece of the producer table.
+    pub async fn check_table(&self, bucket: &dyn Bucket) -> Result<(), Error> {
+        self.layout
+            .check_table(&self.get(bucket, self.layout.table_span()).await?)
+            .map_err(|_| self.damaged())
+    }
+
+    pub fn damaged(&self) -> Error {
+        self.name.damaged()
+    }
+
+    /// The bytes at `span`, out of some that were read from `at`.
+    fn cut(&self, bytes: &Bytes, at: u64, span: Range<u64>) -> Result<Bytes, Error> {
+        let within = bytes.get((span.start - at) as usize..(span.end - at) as usize);
+        within.map(|within| bytes.slice_ref(within)).ok_or(self.name.damaged())
+    }
+}
+
+async fn get(bucket: &dyn Bucket, name: Name, span: Range<u64>) -> Result<Bytes, Error> {
+    let bytes = bucket.get(&name.to_string(), Some(span.clone())).await?;
+    if bytes.len() as u64 == span.end - span.start { Ok(bytes) } else { Err(name.damaged()) }
+}

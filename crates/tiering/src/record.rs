@@ -1,0 +1,51 @@
+//! The objects that are read whole: catalogues, pages and salvage lists.
+//!
+//! ```text
+//! format version: 4 | a postcard value | CRC-32C of those, and of the object's name: 4
+//! ```
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidelog_protocol::codec;
+
+use crate::{Bucket, Error, Name};
+
+const FORMAT_VERSION: u32 = 1;
+
+pub(crate) fn encode(name: Name, value: &impl Serialize) -> Bytes {
+    let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();
+    codec::encode_into(value, &mut bytes);
+    bytes.extend(checksum(name, &bytes));
+    bytes.into()
+}
+
+pub(crate) async fn read<T: DeserializeOwned>(bucket: &dyn Bucket, name: Name) -> Result<T, Error> {
+    decode(name, &bucket.get(&name.to_string(), None).await?)
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(name: Name, bytes: &[u8]) -> Result<T, Error> {
+    let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(name, body) == **sum);
+    let (version, value) = checked.and_then(|(body, _)| body.split_first_chunk()).ok_or(name.damaged())?;
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => codec::decode(value).map_err(|_| name.damaged()),
+        other => {
+            Err(Error::Failed(format!("{name} has format version {other}: run the tidelog that wrote it")))
+        }
+    }
+}
+
+/// Writes an object, and makes sure that the store gives the same bytes back.
+pub(crate) async fn write(
+    bucket: &dyn Bucket,
+    name: Name,
+    value: &(impl Serialize + Sync),
+) -> Result<(), Error> {
+    let bytes = encode(name, value);
+    bucket.upload(&name.to_string(), &mut std::iter::once(Ok(bytes.clone()))).await?;
+    if bucket.get(&name.to_string(), None).await? == bytes { Ok(()) } else { Err(name.damaged()) }
+}
+
+fn checksum(name: Name, body: &[u8]) -> [u8; 4] {
+    (codec::checksum(body) ^ codec::checksum(name.to_string().as_bytes())).to_le_bytes()
+}

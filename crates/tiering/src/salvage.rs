@@ -1,0 +1,58 @@
+//! Uploading what a stopped node holds, so that a restore loses nothing that a majority had.
+//!
+//! Each folder is salvaged by itself, and nothing is decided here. The restore takes the newest of the nodes' maps,
+//! and [the best log](Map::restored) of each partition.
+
+use serde::{Deserialize, Serialize};
+use tidelog_control::{Attempt, Folder, JUMP, Map, Object};
+use tidelog_protocol::{ClusterId, Ending, PartitionId};
+use tidelog_storage::Export;
+
+use crate::name::SALVAGE;
+use crate::uploads::{self, Failure};
+use crate::{Bucket, Error, Name, record};
+
+/// What has been salvaged from one folder.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct List {
+    /// The node's copy of the map.
+    pub map: Map,
+    /// Its logs and files.
+    pub folder: Folder,
+}
+
+/// The attempt under which to upload, for any number drawn at random. The old cluster's sweeper takes it for one
+/// that has yet to begin, and the restored cluster's for one that has ended.
+pub fn attempt(map: &Map, draw: u64) -> Attempt {
+    Attempt(map.last_attempt().0 + JUMP / 2 + draw % (JUMP / 4))
+}
+
+/// Uploads one partition and reads it back. It gives `None` if the folder's own copy is damaged.
+pub async fn upload(
+    bucket: &dyn Bucket,
+    name: (PartitionId, Attempt),
+    ending: Ending,
+    export: Export,
+) -> Result<Option<Object>, Error> {
+    match uploads::write(bucket, name, ending, export).await {
+        Ok(object) => Ok(Some(object)),
+        Err(Failure::File) => Ok(None),
+        Err(Failure::Store(error)) => Err(error),
+    }
+}
+
+/// Makes a folder's uploads count, in place of any that were made from it before.
+pub async fn publish(bucket: &dyn Bucket, cluster: ClusterId, list: &List) -> Result<(), Error> {
+    record::write(bucket, Name::Salvage(cluster, list.folder.node), list).await
+}
+
+/// All that has been salvaged of a cluster.
+pub(crate) async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>, Error> {
+    let mut lists = Vec::new();
+    for name in bucket.list_all(SALVAGE).await?.iter().filter_map(|name| Name::parse_finished(name)) {
+        if matches!(name, Name::Salvage(of, _) if of == cluster) {
+            lists.push(record::read(bucket, name).await?);
+        }
+    }
+    Ok(lists)
+}

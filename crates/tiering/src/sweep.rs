@@ -1,0 +1,120 @@
+//! The only place that deletes. Expired partitions, deleted streams and failed uploads are all alike to it.
+//!
+//! It goes by a catalogue that its own leader has written, and deletes an object only if that shows the object's
+//! attempt as ended and does not name it. No later catalogue can name it either, so this needs no clock, and it
+//! is safe however late a request lands. An object that is written late is found by the next sweep.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use tidelog_control::{Attempt, Map, MapPage};
+use tidelog_protocol::marks;
+
+use crate::bucket::LISTING_LENGTH;
+use crate::name::{CATALOGUES, DATA, PAGES, SALVAGE};
+use crate::{Bucket, Error, Name, record};
+
+/// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
+const KEPT_CATALOGUES: u64 = 4;
+
+struct Sweep<'a> {
+    bucket: &'a dyn Bucket,
+    map: &'a Map,
+    number: u64,
+    /// Those that one listing has needed. `None` is one that cannot be read.
+    pages: BTreeMap<Attempt, Option<MapPage>>,
+}
+
+/// Sweeps some of the store from `cursor` on, by the catalogue `number`, which has `map`. Says where to go on.
+pub(crate) async fn sweep(
+    bucket: &dyn Bucket,
+    map: &Map,
+    number: u64,
+    mut cursor: String,
+) -> Result<String, Error> {
+    let mut sweep = Sweep { bucket, map, number, pages: BTreeMap::new() };
+    sweep.delete_garbage_among(&bucket.list_all(CATALOGUES).await?).await?;
+    loop {
+        let mut names = bucket.list(DATA, &cursor, LISTING_LENGTH).await?;
+        let has_deleted = sweep.delete_garbage_among(&names).await?;
+        if names.len() < LISTING_LENGTH {
+            break;
+        }
+        cursor = names.pop().unwrap_or_default();
+        // What expires together lies together, so there is likely to be more.
+        if !has_deleted {
+            return Ok(cursor);
+        }
+    }
+    for folder in [PAGES, SALVAGE] {
+        sweep.delete_garbage_among(&bucket.list_all(folder).await?).await?;
+    }
+    Ok(String::new())
+}
+
+impl Sweep<'_> {
+    async fn delete_garbage_among(&mut self, names: &[String]) -> Result<bool, Error> {
+        let mut garbage = Vec::new();
+        for text in names {
+            if let Some(name) = Name::parse(text)
+                && self.is_garbage(name).await?
+            {
+                garbage.push(text.clone());
+            }
+        }
+        self.pages.clear();
+        if garbage.is_empty() {
+            return Ok(false);
+        }
+        tracing::debug!(?garbage, "deleting objects");
+        self.bucket.delete(garbage).await.map(|()| true)
+    }
+
+    async fn is_garbage(&mut self, name: Name) -> Result<bool, Error> {
+        let map = self.map;
+        Ok(match name {
+            Name::Catalogue(number) => number + KEPT_CATALOGUES <= self.number,
+            Name::Salvage(cluster, _) => {
+                map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
+            }
+            Name::Data(_, attempt) | Name::Page(attempt) if attempt > map.last_attempt() => false,
+            Name::Page(attempt) => map.pending_page() != Some(attempt) && map.pages().all(|it| it != attempt),
+            Name::Data(id, attempt) if map.upload(id).is_some_and(|it| it.attempt == attempt) => false,
+            Name::Data(id, attempt) => {
+                let named = match map.page_of(id) {
+                    None => map.object(id),
+                    Some(page) => match self.page(page).await? {
+                        Some(page) => page.get(id).and_then(|paged| paged.object),
+                        None => return Ok(false),
+                    },
+                };
+                let is_garbage = named.is_none_or(|object| object.attempt != attempt);
+                if is_garbage && named.is_some() {
+                    marks::reached("the object of a failed upload was swept");
+                }
+                is_garbage
+            }
+        })
+    }
+
+    /// Whether a salvage list is of a cluster that came before this one, and not of one that has replaced it.
+    async fn is_older(&self, name: Name) -> Result<bool, Error> {
+        match record::read::<crate::salvage::List>(self.bucket, name).await {
+            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
+            list => Ok(list?.map.last_attempt() < self.map.last_attempt()),
+        }
+    }
+
+    async fn page(&mut self, attempt: Attempt) -> Result<Option<&MapPage>, Error> {
+        let page = match self.pages.entry(attempt) {
+            Entry::Occupied(page) => page.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(match record::read(self.bucket, Name::Page(attempt)).await {
+                    Err(Error::Missing(_) | Error::Damaged(_)) => None,
+                    page => Some(page?),
+                })
+            }
+        };
+        Ok(page.as_ref())
+    }
+}

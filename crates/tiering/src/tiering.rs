@@ -1,0 +1,254 @@
+//! One node's dealings with the store, and what it knows of the store's health.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_control::{Attempt, Change, Commits, Map, MapPage, Object};
+use tidelog_protocol::wire::{Bootstrap, Call, Refusal, Response, StorePlan};
+use tidelog_protocol::{Instant, NodeId, Now, Page, PartitionId};
+use tidelog_storage::Store;
+
+use crate::bad_objects::{BadObjects, Failed};
+use crate::cataloguer::Cataloguer;
+use crate::job::{Jobs, Outcome};
+use crate::pages::PageCache;
+use crate::reads::Reads;
+use crate::uploads::{Failure, Uploads};
+use crate::{Ask, Done, Error, Job, Lookup, Name, Pinned, claim};
+
+/// Sizes. The simulator shrinks them.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How many bytes of records an object's chunks have.
+    pub chunk_bytes: usize,
+    /// A request costs about as much as this many more bytes do. So an object up to this size is fetched whole, and
+    /// so is a chunk of which a reader wants all but this much.
+    pub small_bytes: u64,
+    /// How many bytes of records a reader is sent at once.
+    pub page_bytes: usize,
+    /// The most memory for what has been fetched.
+    pub cache_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { chunk_bytes: 16 << 20, small_bytes: 256 << 10, page_bytes: 128 << 10, cache_bytes: 4 << 30 }
+    }
+}
+
+/// News for the rest of the node.
+#[derive(Debug)]
+pub enum Event {
+    /// The answer to [`Ask::Records`], with its ticket.
+    Read(u64, Result<Page, Error>),
+    /// The answer to [`Ask::Count`], with its ticket.
+    Counted(u64, Result<u64, Error>),
+    /// A page of the map has come, or has failed to. Whatever waited for it should be tried again in this turn.
+    PageArrived(Attempt, Result<Arc<MapPage>, Error>),
+    /// For the metadata group, which this node leads.
+    Propose(Change),
+    /// The answer to [`Tiering::prepare`].
+    Reply(Call, Result<Response, Refusal>),
+    /// This node's own file of the partition could not be read.
+    Unreadable(PartitionId),
+}
+
+/// See the [crate's introduction](crate).
+pub struct Tiering {
+    options: Options,
+    period: Duration,
+    uploads: Uploads,
+    reads: Reads,
+    pages: PageCache,
+    cataloguer: Option<Cataloguer>,
+    health: Health,
+    bad_objects: BadObjects,
+    is_preparing: bool,
+    jobs: Jobs,
+    events: VecDeque<Event>,
+}
+
+enum Health {
+    /// The store is to be probed at this time, which is `NEVER` while it is. Until then nothing is uploaded.
+    Doubtful(Instant, Option<Error>),
+    Working,
+}
+
+impl Tiering {
+    /// `period` is how often the map is catalogued, and a store that has failed is probed.
+    pub fn new(options: Options, period: Duration) -> Self {
+        Self {
+            options,
+            period,
+            uploads: Uploads::default(),
+            reads: Reads::new(&options),
+            pages: PageCache::new(),
+            cataloguer: None,
+            health: Health::Doubtful(Instant(0), None),
+            bad_objects: BadObjects::default(),
+            is_preparing: false,
+            jobs: Jobs::default(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Tries a store for `tidelog init`, on the node `me`. A call that comes during another is to be repeated.
+    pub fn prepare(&mut self, now: Now, me: NodeId, call: Call, plan: StorePlan) {
+        if !std::mem::replace(&mut self.is_preparing, true) {
+            let url = plan.url.clone();
+            let job = self.jobs.spawn_blocking(async move |bucket| {
+                Outcome::Prepared(call, claim::prepare(&*bucket, &plan, (me, now.wall)).await)
+            });
+            job.aim_at(&url);
+        }
+    }
+
+    /// Asks about a partition that is in `object`. An event with `ticket` answers, in a later turn.
+    pub fn ask(&mut self, ticket: u64, partition: PartitionId, object: Object, ask: Ask) {
+        self.reads.ask(ticket, partition, object, ask);
+    }
+
+    /// The pages of the map that are at hand, for one question.
+    pub fn pages(&mut self) -> Lookup<'_> {
+        Lookup { cache: &mut self.pages, pinned: Pinned::new(), error: None }
+    }
+
+    /// Whether the last try to fetch a page found it missing or damaged.
+    pub fn is_bad(&self, page: Attempt) -> bool {
+        self.bad_objects.has(Name::Page(page))
+    }
+
+    /// Takes the commits of one shard of the consumer groups, as of `index` in its log, for the next catalogue.
+    pub fn on_commits(&mut self, shard: u32, index: u64, commits: Commits) {
+        if let Some(cataloguer) = &mut self.cataloguer {
+            cataloguer.on_commits([(shard, (index, commits))].into());
+        }
+    }
+
+    /// Takes in the result of a job.
+    pub fn finish(&mut self, now: Instant, Done(outcome): Done) {
+        match outcome {
+            Outcome::Probed(Ok(())) => {
+                tracing::info!(url = &*self.jobs.url, "the object store is working");
+                self.health = Health::Working;
+            }
+            Outcome::Probed(Err(error)) => self.health = Health::Doubtful(now + self.period, Some(error)),
+            Outcome::Uploaded(id, attempt, result) => {
+                self.uploads.finish(id, attempt, result.as_ref().ok().copied());
+                match result {
+                    Ok(object) => tracing::debug!(%id, object.bytes, "uploaded a partition"),
+                    Err(Failure::File) => self.events.push_back(Event::Unreadable(id)),
+                    Err(Failure::Store(error)) => self.doubt(now, error),
+                }
+            }
+            Outcome::Retried(name, is_good) => self.bad_objects.on_retried(name, is_good, now + self.period),
+            Outcome::Fetched(object, key, result) => {
+                result
+                    .as_ref()
+                    .err()
+                    .inspect(|error| self.on_read_failed(now, Failed::Part(object, key), error));
+                self.reads.finish(now, key, result, &mut self.events);
+            }
+            Outcome::PageLoaded(attempt, result) => {
+                result.as_ref().err().inspect(|error| self.on_read_failed(now, Failed::Page(attempt), error));
+                self.pages.finish(attempt, result.clone());
+                self.events.push_back(Event::PageArrived(attempt, result));
+            }
+            Outcome::Led(term, outcome) => {
+                let cataloguer = self.cataloguer.as_mut().filter(|it| it.term == term);
+                self.events.extend(
+                    cataloguer.and_then(|it| it.finish(now, outcome, &mut self.jobs)).map(Event::Propose),
+                );
+            }
+            Outcome::Prepared(call, result) => {
+                self.is_preparing = false;
+                let answer =
+                    result.map(Response::PrepareStore).map_err(|it| Refusal::Invalid(it.to_string()));
+                self.events.push_back(Event::Reply(call, answer));
+            }
+        }
+    }
+
+    /// Does what is due, and says when something next is. `leading` is the term in which this node leads the
+    /// metadata group, if it does.
+    pub fn turn(
+        &mut self,
+        now: Now,
+        map: &Map,
+        bootstrap: &Bootstrap,
+        leading: Option<u64>,
+        store: &Store,
+    ) -> Instant {
+        if let Some(url) = map.store_url().filter(|_| self.jobs.url.is_empty()) {
+            self.jobs.url = url.into();
+        }
+        if self.cataloguer.as_ref().map(|it| it.term) != leading {
+            self.cataloguer = leading.map(|term| Cataloguer::new(term, self.period, now.instant));
+        }
+        let cataloguer = self.cataloguer.as_mut();
+        let due = cataloguer.map_or(Instant::NEVER, |it| it.turn(now, map, bootstrap, &mut self.jobs));
+        let due = due.min(self.reads.turn(now.instant, &mut self.jobs, &mut self.events));
+        let due = due.min(self.bad_objects.turn(now.instant, map, &mut self.jobs));
+        match &mut self.health {
+            _ if !map.is_archiving() => due,
+            Health::Working => {
+                self.uploads.start(map, store, self.options.chunk_bytes, &mut self.jobs);
+                due
+            }
+            Health::Doubtful(probe_at, _) if *probe_at > now.instant => due.min(*probe_at),
+            Health::Doubtful(probe_at, _) => {
+                let cluster = bootstrap.cluster;
+                self.jobs.spawn(async move |bucket| Outcome::Probed(claim::probe(&*bucket, cluster).await));
+                *probe_at = Instant::NEVER;
+                due
+            }
+        }
+    }
+
+    /// Whether [`next_event`](Self::next_event) has something.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// The next piece of news.
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Adds to `jobs` all that can start now. This ends the node's turn.
+    pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
+        self.pages.end_turn(&mut self.jobs);
+        jobs.append(&mut self.jobs.ready);
+    }
+
+    /// Its uploads that are over, each with its object if it worked.
+    pub fn upload_outcomes(&self) -> Vec<(Attempt, Option<Object>)> {
+        self.uploads.outcomes()
+    }
+
+    /// Why it cannot use the store, if it cannot.
+    pub fn error(&self) -> Option<&Error> {
+        let own = if let Health::Doubtful(_, error) = &self.health { error.as_ref() } else { None };
+        own.or(self.cataloguer.as_ref().and_then(Cataloguer::error))
+    }
+
+    /// Some objects that it has found missing or damaged.
+    pub fn bad_objects(&self) -> impl Iterator<Item = Name> {
+        self.bad_objects.names()
+    }
+
+    fn on_read_failed(&mut self, now: Instant, failed: Failed, error: &Error) {
+        match error.bad_object() {
+            Some(_) => self.bad_objects.note(failed, now + self.period),
+            None => self.doubt(now, error.clone()),
+        }
+    }
+
+    fn doubt(&mut self, now: Instant, error: Error) {
+        if let Health::Working = self.health {
+            tracing::warn!(url = &*self.jobs.url, %error, "the object store is failing");
+            self.health = Health::Doubtful(now + self.period, Some(error));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Writing the objects that the map asks this node for.
+
+use std::collections::BTreeMap;
+
+use tidelog_control::{Attempt, Map, Object, Standing};
+use tidelog_protocol::{Digest, Ending, PartitionId};
+use tidelog_storage::{Export, Store, Unavailable};
+
+use crate::job::{Jobs, Outcome};
+use crate::reads::Source;
+use crate::{Bucket, Error, Name, Options};
+
+/// Small files wait for the store and not for the processor, so several go at once.
+const MAX_RUNNING: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    /// The memory that each one under way may need, counting a chunk once.
+    running: BTreeMap<Attempt, usize>,
+    /// Those that are over, until the map says so too.
+    ended: BTreeMap<Attempt, (PartitionId, Option<Object>)>,
+}
+
+pub(crate) enum Failure {
+    /// The node's own file is damaged.
+    File,
+    Store(Error),
+}
+
+impl Uploads {
+    /// Starts as many of this node's attempts as there is room for, oldest first.
+    pub fn start(&mut self, map: &Map, store: &Store, chunk_bytes: usize, jobs: &mut Jobs) {
+        self.ended.retain(|attempt, (id, _)| map.upload(*id).is_some_and(|it| it.attempt == *attempt));
+        for (id, upload) in map.uploads().filter(|(_, upload)| upload.boot == store.boot()) {
+            let attempt = upload.attempt;
+            if self.running.len() >= MAX_RUNNING || self.running.values().sum::<usize>() >= chunk_bytes {
+                return;
+            }
+            if !self.running.contains_key(&attempt)
+                && !self.ended.contains_key(&attempt)
+                && let Standing::Sealed(partition) = map.standing(id)
+                && let Some((ending, export)) = partition.ending.zip(store.export(id, chunk_bytes))
+            {
+                self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
+                jobs.spawn_blocking(async move |bucket| {
+                    let result = async { write(&*bucket, (id, attempt), ending, export()?).await };
+                    Outcome::Uploaded(id, attempt, result.await)
+                });
+            }
+        }
+    }
+
+    pub fn finish(&mut self, id: PartitionId, attempt: Attempt, object: Option<Object>) {
+        self.running.remove(&attempt);
+        self.ended.insert(attempt, (id, object));
+    }
+
+    pub fn outcomes(&self) -> Vec<(Attempt, Option<Object>)> {
+        self.ended.iter().map(|(attempt, (_, object))| (*attempt, *object)).collect()
+    }
+}
+
+/// Writes an object, and then reads it back as if there were no other copy.
+pub(crate) async fn write(
+    bucket: &dyn Bucket,
+    (id, attempt): (PartitionId, Attempt),
+    ending: Ending,
+    mut export: Export,
+) -> Result<Object, Failure> {
+    let (name, mut is_unreadable) = (Name::Data(id, attempt), false);
+    let parts = export.by_ref().inspect(|part| is_unreadable |= part.is_err());
+    let uploaded =
+        bucket.upload(&name.to_string(), &mut parts.map(|it| it.map_err(|_| name.damaged()))).await;
+    uploaded.map_err(|error| if is_unreadable { Failure::File } else { Failure::Store(error) })?;
+    let (bytes, footer_bytes) = export.sizes();
+    let object = Object { attempt, bytes, footer_bytes };
+    verify(bucket, id, object, ending).await.map(|()| object).map_err(Failure::Store)
+}
+
+/// Checks every piece of an object, and that its records are those that the partition ended with.
+pub async fn verify(
+    bucket: &dyn Bucket,
+    id: PartitionId,
+    object: Object,
+    ending: Ending,
+) -> Result<(), Error> {
+    let source = Source::open(bucket, id, object, Options::default().small_bytes).await?;
+    let (layout, mut digest) = (&source.layout, Digest::default());
+    for chunk in layout.chunks_from(0) {
+        let bytes = source.get(bucket, layout.chunk_span(chunk)).await?;
+        digest = layout.digest(chunk, &bytes, digest).map_err(|_| source.damaged())?;
+    }
+    source.check_table(bucket).await?;
+    let is_right = digest == ending.digest && layout.ending().offset == ending.offset;
+    if is_right { Ok(()) } else { Err(source.damaged()) }
+}
+
+impl From<Unavailable> for Failure {
+    fn from(_: Unavailable) -> Self {
+        Self::File
+    }
+}

@@ -1,0 +1,26 @@
+# Pages: a map that does not grow with history
+
+## The problem
+
+Every node holds the whole map, and a sealed partition costs it about 450 bytes (an earlier measurement). A month is 600,000 of them, and
+[a map over 128 MiB could not be sent at all](../spreading-the-map.md). Yet a released partition never changes, and is seldom asked about.
+
+## What we chose
+
+The oldest 4,096 released partitions of a stream move into one immutable object, a *page*. It is written under an attempt like any other
+object, so the sweeper needs no new rule. Whatever needs a page says so and is tried again, so the map still does no I/O.
+
+| what the map keeps of a page's ids | |
+|---|---|
+| The lowest and the highest, as planned | Pages overlap, since they are in the order of seals, and so do different streams' ids. "Is this id gone?" would take a GET for each candidate, on the path of every stale write. |
+| **The ids themselves, as a Roaring bitmap** | They are nearly consecutive, so a few hundred bytes. A paged id is told from an expired one at once, and exactly one page has it. |
+
+It also keeps each hash's last offset in the page. That tells which pages a reader needs, and is the floor once the page expires.
+
+Readers are given lineage in id order, and a partition that was open for long has a low id in a late page. So a listing merges pages by their
+lowest ids, and stops after three once it has found something.
+
+A page expires whole. For a slow stream, 4,096 partitions could span the whole retention and so double it. A page is therefore cut short at a
+quarter of the retention, which is what a partition may overshoot by already.
+
+`describe --lineage` used to be one answer from the controller. Now that has only what is in the map, and the client fetches the rest from any node.

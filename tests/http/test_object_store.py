@@ -1,0 +1,132 @@
+"""Archiving to a real S3 server. The same with a folder for a store is in the tests of real processes."""
+
+import http.server
+import subprocess
+import threading
+
+import pytest
+from nodes import Nodes
+from s3 import BUCKET, S3, free_ports
+from test_metrics import eventually, scrape
+
+from cluster import PROGRAM
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    with S3(tmp_path_factory.mktemp("s3")) as s3:
+        yield s3
+
+
+def cluster(folder, s3, *flags):
+    folder.mkdir()
+    nodes = Nodes(folder)
+    nodes.environment |= s3.variables
+    nodes.up_flags = flags
+    return nodes
+
+
+def refusal(folder, variables, *flags):
+    """What `cluster up` says when it fails."""
+    command = [PROGRAM, "cluster", "up", "--nodes", "1", "--dir", folder, *flags]
+    ran = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=60)
+    assert ran.returncode == 1, ran
+    return ran.stderr
+
+
+def sealed(nodes):
+    partitions = nodes.json("stream", "describe", "s", "--lineage")[0]["partitions"]
+    return [each for each in partitions if each["state"] == "sealed"]
+
+
+def roll(nodes):
+    for partition in nodes.json("stream", "describe", "s")[0]["partitions"]:
+        nodes.tidelog("partition", "roll", "s", partition["id"])
+
+
+def problems(nodes):
+    return " ".join(nodes.json("status")[0]["problems"])
+
+
+def read(nodes):
+    records = nodes.json("consume", "s", "--until-end")
+    return [(each["key"], each["value"]) for each in records if "key" in each]
+
+
+def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_path):
+    url = f"s3://{BUCKET}/a/prefix"
+    # Enough for several chunks, and for a multipart upload.
+    large = [(f"van-{n % 97}", f"{n:010}" * 100) for n in range(40_000)]
+    small = [(f"van-{n % 97}", str(n)) for n in range(1000)]
+    with cluster(tmp_path / "old", s3, "--object-store", url) as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1, "--local-retention", "1s")
+        nodes.produce("s", large)
+        roll(nodes)
+        eventually(lambda: all(each["archived"] for each in sealed(nodes)))
+
+        s3.pause()
+        try:
+            nodes.produce("s", small)
+            roll(nodes)
+            eventually(lambda: "the object store is failing" in problems(nodes))
+            assert 1 in scrape(nodes)["tidelog_object_store_failing"]
+            assert min(scrape(nodes)["tidelog_oldest_unarchived_seconds"]) > 0
+            assert len(sealed(nodes)[-1]["replicas"]) == 3
+        finally:
+            s3.resume()
+        eventually(lambda: not problems(nodes) and not any(each["replicas"] for each in sealed(nodes)))
+        assert read(nodes) == large + small
+        assert "belongs to cluster" in refusal(tmp_path / "other", s3.variables, "--object-store", url)
+        nodes.produce("s", [("van-1", "never archived")])
+
+    with cluster(tmp_path / "new", s3, "--restore", url) as nodes:
+        nodes.produce("s", [("van-1", "after the restore")])
+        assert read(nodes) == [*large, *small, ("van-1", "after the restore")]
+
+        kinesis = nodes.kinesis()
+        start = dict(StreamName="s", ShardId="shardId-000000000002", ShardIteratorType="TRIM_HORIZON")
+        got = kinesis.get_records(ShardIterator=kinesis.get_shard_iterator(**start)["ShardIterator"])
+        assert [(each["PartitionKey"], each["Data"].decode()) for each in got["Records"]] == small
+
+        nodes.tidelog("stream", "configure", "s", "--retention", "1s")
+        eventually(lambda: not s3.names("a/prefix/data/"))
+
+
+def test_a_store_that_will_not_do_is_refused_with_the_reason(s3, tmp_path):
+    url, nowhere = f"s3://{BUCKET}/refused", f"http://127.0.0.1:{free_ports(1)[0]}"
+    for n, (changed, flags, words) in enumerate(
+        [
+            ({"AWS_SECRET_ACCESS_KEY": "wrong"}, ["--object-store", url], "refuses the node's credentials"),
+            ({"AWS_ENDPOINT": nowhere}, ["--object-store", url], "cannot be reached"),
+            ({}, ["--object-store", "s3://no-such-bucket/prefix"], "the bucket does not exist"),
+            ({}, ["--restore", url], "nothing to restore"),
+        ]
+    ):
+        assert words in refusal(tmp_path / str(n), s3.variables | changed, *flags)
+    assert not s3.names("refused/")
+
+
+class IgnoresConditions(http.server.BaseHTTPRequestHandler):
+    """An empty bucket that takes any write."""
+
+    def answer(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        body = b"<Result></Result>"
+        self.send_response(200)
+        self.send_header("ETag", '"1"')
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_PUT = do_POST = do_DELETE = answer
+
+    def log_message(self, *_):
+        pass
+
+
+def test_a_store_without_conditional_writes_is_refused(s3, tmp_path):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), IgnoresConditions) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        variables = s3.variables | {"AWS_ENDPOINT": f"http://127.0.0.1:{server.server_port}"}
+        assert "lacks conditional writes" in refusal(tmp_path, variables, "--object-store", "s3://any/prefix")
+        server.shutdown()
