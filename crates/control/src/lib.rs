@@ -21,6 +21,4 @@ pub use map::{
 };
 pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;
-pub use report::{
-    MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report, STARVED_LATENESS,
-};
+pub use report::{MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report};

@@ -9,8 +9,6 @@ use crate::{Attempt, Object};
 
 /// The most partitions that [`Report::lacking`] lists.
 pub const MAX_LACKING: usize = 2048;
-/// A node that is usually later than this for its own timers is short of processor time.
-pub const STARVED_LATENESS: Duration = Duration::from_millis(100);
 /// A delay below this is not worth moving anything for.
 pub const NOTICEABLE_DELAY: Duration = Duration::from_millis(20);
 /// The most hashes that are of use in one [`PartitionReport::sample`].
@@ -38,7 +36,7 @@ pub struct Report {
     pub stopping: bool,
     /// Whether it is short of processor time, and is having producers hold back.
     pub overloaded: bool,
-    /// How late it usually is for its own timers.
+    /// How long it has lately been kept waiting for the processor, one time in ten.
     pub lateness: Duration,
     /// How long its last sync took, or the one under way if that is longer.
     pub sync_time: Duration,

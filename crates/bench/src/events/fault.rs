@@ -10,7 +10,7 @@ use tidelog_local::Signal;
 use tokio::task::block_in_place;
 
 use super::{Director, Happening, Scene, Victim};
-use crate::clock::micros;
+use crate::clock::{Micros, micros};
 use crate::nodes::{Impairment, folder};
 use crate::workload::{Action, Target};
 
@@ -49,7 +49,11 @@ impl Director {
         drop((turn, aiming));
         self.announce(&happening);
 
-        stage.clock.sleep_until(self.undoing(scene, happening.at)).await;
+        let undo_at = self.undoing(scene, happening.at);
+        if event.action == Action::Stutter {
+            self.stutter(scene, &nodes, undo_at).await?;
+        }
+        stage.clock.sleep_until(undo_at).await;
         happening.until = stage.clock.now();
         happening.healing_from = Some(if event.lasts.is_some() { happening.until } else { happening.at });
         let undone = self.undo(event.action, &nodes).await;
@@ -59,6 +63,20 @@ impl Director {
         undone?;
         stage.say(format_args!("    * {} is over: {}", event.action, happening.nodes.join(", ")));
         Ok(happening)
+    }
+
+    /// Stops the victims for a third of the time, as a busy neighbour on their host would.
+    async fn stutter(&self, scene: &mut Scene, victims: &[usize], until: Micros) -> Result<()> {
+        let (clock, slice_s) = (self.stage.clock, scene.event.ms.unwrap_or(0.0) / 1e3);
+        while clock.now() < until {
+            for (signal, slices) in [(Signal::STOP, 1.0), (Signal::CONT, 2.0)] {
+                self.stage.nodes.signal(victims, signal)?;
+                clock
+                    .sleep_until(clock.now() + micros(slices * slice_s * scene.random.random_range(0.5..1.5)))
+                    .await;
+            }
+        }
+        Ok(())
     }
 
     fn change_victims(&self, change: impl FnOnce(&mut Vec<Victim>)) {
@@ -93,6 +111,7 @@ impl Director {
         };
         match scene.event.action {
             Action::Pause => nodes.signal(victims, Signal::STOP)?,
+            Action::Stutter => {}
             Action::Isolate => {
                 nodes.impair(victims, Impairment { mute: true, deaf: true, ..Default::default() })?
             }
@@ -140,7 +159,7 @@ impl Director {
         let remove =
             |name| victims.iter().for_each(|&node| _ = fs::remove_file(nodes.spec(node).dir.join(name)));
         match action {
-            Action::Pause => nodes.signal(victims, Signal::CONT)?,
+            Action::Pause | Action::Stutter => nodes.signal(victims, Signal::CONT)?,
             Action::Isolate | Action::CutOneWay | Action::Slow => {
                 nodes.impair(victims, Impairment::default())?
             }

@@ -40,6 +40,7 @@ pub enum Action {
     Merge,
     Kill,
     Pause,
+    Stutter,
     Isolate,
     CutOneWay,
     Slow,
@@ -77,7 +78,7 @@ impl Action {
 
     /// Whether a victim stops counting towards its groups' majorities.
     pub fn disables(self) -> bool {
-        self.is_fault() && !matches!(self, Self::Slow | Self::SlowDisk | Self::Drain)
+        self.is_fault() && !matches!(self, Self::Stutter | Self::Slow | Self::SlowDisk | Self::Drain)
     }
 }
 

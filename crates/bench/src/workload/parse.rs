@@ -66,7 +66,7 @@ impl Workload {
         let fits = if event.action.is_reshard() { for_partitions } else { !for_partitions };
         ensure!(fits || event.target == Target::Any, "its target cannot be `{}`", event.target);
         match event.action {
-            Action::Slow | Action::SlowDisk => ensure!(event.ms.is_some(), "it needs `ms`"),
+            Action::Stutter | Action::Slow | Action::SlowDisk => ensure!(event.ms.is_some(), "it needs `ms`"),
             Action::OldDisk => ensure!(event.age.is_some(), "it needs `age`"),
             Action::AddNodes => ensure!(event.nodes.is_some(), "it needs `nodes`"),
             Action::RestartProducers => {

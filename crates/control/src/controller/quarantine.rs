@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_protocol::{Instant, NodeId};
 
-use crate::{Map, Policy, Report, STARVED_LATENESS};
+use crate::{Map, NOTICEABLE_DELAY, Policy, Report};
 
 /// Producers have a backlog after an overload, so it is remembered for this many times as long as it lasted.
 const OVERLOAD_MEMORY: u32 = 3;
@@ -26,7 +26,7 @@ pub(super) struct Quarantine {
 impl Quarantine {
     /// Takes the latest reports of the nodes that are `up`.
     pub fn tick(&mut self, now: Instant, since_last: Duration, up: &[&Report], map: &Map, policy: &Policy) {
-        let short = up.iter().filter(|it| it.overloaded || it.lateness > STARVED_LATENESS);
+        let short = up.iter().filter(|it| it.overloaded);
         self.overload = if 3 * short.count() > up.len() {
             LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
         } else {
@@ -99,11 +99,11 @@ fn accused(up: &[&Report]) -> Vec<NodeId> {
         .collect()
 }
 
-/// The nodes that say that they are much later for their own timers than the median.
+/// The nodes that say that they are kept waiting for the processor much longer than the median.
 fn starved(up: &[&Report]) -> impl Iterator<Item = NodeId> {
     let mut all: Vec<_> = up.iter().map(|it| it.lateness).collect();
     all.sort_unstable();
     let typical = all.get(all.len() / 2).copied().unwrap_or_default();
-    let limit = STARVED_LATENESS.max(typical.saturating_mul(STARVED_FACTOR));
+    let limit = (NOTICEABLE_DELAY / 2).max(typical.saturating_mul(STARVED_FACTOR));
     up.iter().filter(move |it| it.lateness > limit).map(|it| it.member.id)
 }

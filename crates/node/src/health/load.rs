@@ -4,17 +4,19 @@
 //! a millisecond or a second, by how small the records are and how much of a core the node gets. So how much a turn
 //! may read follows the clock, and what is left over waits in the sockets.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_control::STARVED_LATENESS;
 use tidelog_protocol::Instant;
-use tidelog_protocol::timing::BACKOFF;
+use tidelog_protocol::timing::{BACKOFF, RECENT};
 
 /// A turn that takes longer halves the read budget, and one that takes under half of this doubles it.
 pub const LONG_TURN: Duration = Duration::from_millis(50);
 const MOST_HALVINGS: u32 = 5;
-/// Most of this many ticks must be late, so a hiccup or a pause counts for nothing, however long it is.
-const TICKS: usize = 9;
+/// Most of this many ticks must be late for an overload, so a pause counts for nothing, however long it is.
+const LATEST_TICKS: usize = 9;
+/// So many are about a tenth of the ticks that a busy node remembers.
+const WORST_TICKS: usize = 7;
 
 /// How much the next turn may read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,15 +36,16 @@ pub(crate) struct Load {
     pub read_budget: ReadBudget,
     /// It outlasts the long turns a little: what queued up meanwhile has yet to be answered.
     overloaded_until: Instant,
-    late_by: [Duration; TICKS],
-    /// The median of those. Peers judge a node by its quickest answer, and one that gets the processor only in
-    /// snatches answers some things at once. So it has to tell on itself.
-    pub lateness: Duration,
+    turn_ended_at: Instant,
+    /// For the ticks of the last few seconds, newest first: when each came, and how long it was kept waiting.
+    ticks: VecDeque<(Instant, Duration)>,
+    is_starved: bool,
 }
 
 impl Load {
     /// The turn that began at `began` took this long. Returns whether the node is short of time.
     pub fn on_turn(&mut self, began: Instant, took: Duration) -> bool {
+        self.turn_ended_at = began + took;
         let halvings = &mut self.read_budget.halvings;
         if took >= LONG_TURN {
             *halvings = MOST_HALVINGS.min(*halvings + 1);
@@ -50,21 +53,31 @@ impl Load {
             *halvings = halvings.saturating_sub(1);
         }
         if *halvings > 0 {
-            self.overloaded_until = began + took + BACKOFF;
+            self.overloaded_until = self.turn_ended_at + BACKOFF;
         }
         *halvings > 0
     }
 
-    pub fn on_tick(&mut self, late_by: Duration) {
-        self.late_by.rotate_right(1);
-        self.late_by[0] = late_by;
-        let mut sorted = self.late_by;
-        sorted.sort_unstable();
-        self.lateness = sorted[TICKS / 2];
+    /// A tick that was `due` has come. What the node's own turn took of the wait does not count.
+    pub fn on_tick(&mut self, now: Instant, due: Instant) {
+        self.ticks.retain(|(at, _)| now - *at < RECENT * 2);
+        self.ticks.push_front((now, now - due.max(self.turn_ended_at)));
+        let late = self.ticks.iter().take(LATEST_TICKS).filter(|(_, late_by)| *late_by > LONG_TURN * 2);
+        self.is_starved = late.count() > LATEST_TICKS / 2;
+    }
+
+    /// How long it is kept waiting for the processor, one time in ten.
+    ///
+    /// Peers judge a node by its quickest answer, and one that runs in snatches answers some things at once. So it has
+    /// to tell on itself. The figure stays the same when its work is taken away, so the work does not come and go.
+    pub fn lateness(&self) -> Duration {
+        let mut waits: Vec<_> = self.ticks.iter().map(|(_, late_by)| *late_by).collect();
+        waits.sort_unstable();
+        waits.iter().rev().nth(WORST_TICKS - 1).copied().unwrap_or_default()
     }
 
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.overloaded_until || self.lateness > STARVED_LATENESS
+        now < self.overloaded_until || self.is_starved
     }
 }
 
@@ -87,9 +100,23 @@ mod tests {
     #[test]
     fn one_pause_is_no_overload_and_steady_lateness_is() {
         let mut load = Load::default();
-        load.on_tick(ms(60_000));
+        load.on_tick(at(60_000), at(0));
         assert!(!load.is_overloaded(at(0)));
-        (0..4).for_each(|_| load.on_tick(ms(200)));
+        (0..4).for_each(|_| load.on_tick(at(60_200), at(60_000)));
         assert!(load.is_overloaded(at(0)));
+    }
+
+    #[test]
+    fn a_stutter_shows_in_the_lateness_and_the_nodes_own_work_does_not() {
+        let lateness_with = |own_turn_ms| {
+            let mut load = Load::default();
+            for tick in 1..100 {
+                let (due, late_ms) = (tick * 75, if tick % 4 == 0 { 20 } else { 0 });
+                load.on_turn(at(due), ms(own_turn_ms));
+                load.on_tick(at(due + late_ms.max(own_turn_ms)), at(due));
+            }
+            load.lateness()
+        };
+        assert_eq!([0, 20].map(lateness_with), [ms(20), ms(0)]);
     }
 }

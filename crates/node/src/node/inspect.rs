@@ -71,7 +71,7 @@ impl Node {
             disk_filling: cx.store.is_filling(),
             stopping: cx.is_stopping,
             overloaded: cx.is_overloaded,
-            lateness: self.load.lateness,
+            lateness: self.load.lateness(),
             sync_time: cx.peers.sync_time(cx.me),
             led,
             lacking: self.partitions.lacking().take(MAX_LACKING).collect(),

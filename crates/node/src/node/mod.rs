@@ -162,7 +162,7 @@ impl Node {
     fn tick(&mut self, net: &mut dyn Network) {
         let now = self.cx.now.instant;
         let late_by = now - self.tick_at;
-        self.load.on_tick(late_by);
+        self.load.on_tick(now, self.tick_at);
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_EVERY;
             self.maintain(net);

@@ -211,3 +211,44 @@ fn a_node_has_a_hiccup_every_two_seconds() {
         s.expect(Promise::Overload, s.map().slow().is_empty(), "it is quarantined");
     });
 }
+
+/// For `duration`, each of `nodes` is stopped for a third of the time, in slices of about 30 ms. Returns how often the
+/// map's list of slow nodes changed.
+fn stutter(s: &mut Stage, nodes: &[usize], duration: Duration) -> usize {
+    let (end, mut slow, mut changes) = (s.now() + duration, s.map().slow().clone(), 0);
+    for (stopped_ms, running_ms) in [(21, 71), (38, 43), (27, 80), (34, 46)].into_iter().cycle() {
+        nodes.iter().for_each(|node| s.pause(Host::Node(*node)));
+        s.wait(ms(stopped_ms));
+        nodes.iter().for_each(|node| s.resume(Host::Node(*node)));
+        s.wait(ms(running_ms));
+        changes += usize::from(std::mem::replace(&mut slow, s.map().slow().clone()) != slow);
+        if s.now() >= end {
+            break;
+        }
+    }
+    changes
+}
+
+#[test]
+fn a_node_that_stutters_leads_nothing_for_as_long_as_it_does() {
+    Scenario::of(6, 6).with_nodes(|config| config.control.quarantine = secs(5)).play(|s| {
+        s.start_traffic();
+        let node = s.leader(P1);
+        let changes = stutter(s, &[node], secs(25));
+        s.expect(Promise::Sanity, changes == 1, format_args!("the verdict changed {changes} times"));
+        let leads = |world: &World| world.node(node).is_some_and(|it| it.metrics().leading > 0);
+        s.expect(Promise::Recovery, !leads(s), "it still leads");
+        let is_back = s.comes_true(secs(20), leads);
+        s.expect(Promise::Recovery, is_back, "it is given no work afterwards");
+    });
+}
+
+#[test]
+fn nothing_moves_when_every_node_stutters() {
+    Scenario::of(6, 6).play(|s| {
+        s.start_traffic();
+        let nodes: Vec<_> = s.nodes().collect();
+        let changes = stutter(s, &nodes, secs(10));
+        s.expect(Promise::Overload, changes == 0, "a node is quarantined");
+    });
+}
