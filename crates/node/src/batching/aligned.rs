@@ -84,6 +84,8 @@ impl Schedule for Aligned {
             Traffic::Request(Leg::BetweenCells) => self.step(0),
             Traffic::Request(Leg::WithinCell) => self.step(self.hops - 1),
             Traffic::Proposal => self.step(self.hops),
+            // One cell has so few links that the packets saved are not worth the wait.
+            Traffic::Ack(_) if self.hops == 1 => self.step(0),
             Traffic::Ack(Leg::BetweenCells) => self.next(0),
             Traffic::Ack(Leg::WithinCell) => self.next(self.hops - 1),
             Traffic::Answer => self.next(0).min(self.next(QUIET_STEP)),

@@ -404,7 +404,7 @@ impl Node {
         }
         let relay = caller.relay.filter(|relay| *relay != cx.me && cx.peers.health().is_reachable(*relay));
         let (to, message) = (relay.unwrap_or(caller.node), PeerMessage::Answer(caller, answer));
-        if is_saved && caller.relay.is_some() && cx.peers.health().is_reachable(to) {
+        if is_saved && cx.peers.health().is_reachable(to) {
             self.send(to, Traffic::Ack(self.leg_to(to)), message);
         } else {
             cx.post_or_detour(to, 0, message);

@@ -61,6 +61,8 @@ pub(crate) struct Net {
     pub weather: Weather,
     /// Sums up everything that was sent, and when. Two runs of a seed must agree on it.
     pub fingerprint: u64,
+    /// How many times a node has written to a connection to another.
+    pub packets_between_nodes: u64,
     /// What is added to the journey of all that a host sends.
     pub handicaps: BTreeMap<Host, Duration>,
     /// Where each node is.
@@ -81,11 +83,24 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(weather: Weather, random: Random) -> Self {
-        let (fingerprint, handicaps, zones, has_held_up, now, pipes, ports, cuts, snares, agenda, to_wake) =
-            Default::default();
+        let (
+            fingerprint,
+            packets_between_nodes,
+            handicaps,
+            zones,
+            has_held_up,
+            now,
+            pipes,
+            ports,
+            cuts,
+            snares,
+            agenda,
+            to_wake,
+        ) = Default::default();
         Self {
             weather,
             fingerprint,
+            packets_between_nodes,
             handicaps,
             zones,
             has_held_up,

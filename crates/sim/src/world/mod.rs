@@ -97,6 +97,11 @@ impl World {
         self.net.fingerprint
     }
 
+    /// How many times a node has written to a connection to another.
+    pub fn packets_between_nodes(&self) -> u64 {
+        self.net.packets_between_nodes
+    }
+
     /// Lets time pass.
     pub fn run_for(&mut self, duration: Duration) -> Checked {
         self.run_until(duration, |_| false).map(drop)
