@@ -90,3 +90,16 @@ tests:
           - { labels: '{alertname="TidelogObjectStoreIsFailing", severity="ticket"}', value: 1 }
           - { labels: '{alertname="TidelogArchivingIsLate", severity="page"}', value: 1 }
           - { labels: '{alertname="TidelogObjectIsMissingOrDamaged", severity="page"}', value: 1 }
+
+  - name: a group that has stopped is reported, and one that keeps up is not
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x20 }
+      - { series: 'tidelog_stream_records_per_second{instance="a", stream="s"}', values: 1000x20 }
+      - { series: 'tidelog_group_lag_records{instance="a", stream="s", group="stopped"}', values: 0+60000x20 }
+      - { series: 'tidelog_group_lag_records{instance="a", stream="s", group="live"}', values: 2000x20 }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TidelogGroupIsBehind", group="stopped"}', value: 1 }

@@ -46,6 +46,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up since it started, and does not vote."
 
+      # Five minutes of the stream's records. `max by` keeps the alert going when the metadata group's leader changes.
+      - alert: TidelogGroupIsBehind
+        expr: >
+          max by (stream, group) (tidelog_group_lag_records)
+          > on (stream) group_left 1000 + 300 * max by (stream) (tidelog_stream_records_per_second)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Group {{ $labels.group }} is over five minutes behind {{ $labels.stream }}. Check `tidelog group describe`."
+
       - alert: TidelogIsSlowingProducers
         expr: rate(tidelog_busy_refusals_total[5m]) > 0
         for: 10m

@@ -18,7 +18,7 @@ def scrape(nodes, which=range(3)):
     opener, values = urllib.request.build_opener(urllib.request.ProxyHandler({})), {}
     for node in which:
         page = opener.open(f"{nodes.url(node)}/metrics").read().decode()
-        for name, value in re.findall(r"^(tidelog_\w+) (\S+)$", page, re.MULTILINE):
+        for name, value in re.findall(r"^(tidelog_\w+(?:{.*})?) (\S+)$", page, re.MULTILINE):
             values.setdefault(name, []).append(float(value))
     return values
 
@@ -29,11 +29,24 @@ def eventually(holds):
 
 
 def test_every_metric_that_is_named_exists(nodes):
-    eventually(lambda: "tidelog_cluster_problems" in scrape(nodes))
-    served = {name.removesuffix("_count") for name in scrape(nodes)}
+    nodes.tidelog("stream", "create", "named", "--partitions", 1)
+    nodes.tidelog("group", "reset", "named", "g", "--from", "earliest")
+    eventually(lambda: 'tidelog_group_members{stream="named",group="g"}' in scrape(nodes))
+    served = {name.split("{")[0].removesuffix("_count") for name in scrape(nodes)}
     crates = {f"tidelog_{crate.name}" for crate in (TOP / "crates").iterdir()}
     for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").glob("*.md")]:
         assert set(re.findall(r"\btidelog_\w+", page.read_text())) - crates <= served, page
+
+
+def test_one_node_tells_of_a_groups_lag_and_a_streams_rate(nodes, kinesis):
+    kinesis.create_stream(StreamName="lagging", ShardCount=2)
+    nodes.tidelog("group", "reset", "lagging", 'a "b"', "--from", "earliest")
+    records, written = [{"PartitionKey": f"van-{n}", "Data": b"x"} for n in range(100)], 0
+    while not any(scrape(nodes).get('tidelog_stream_records_per_second{stream="lagging"}', [])):
+        assert kinesis.put_records(StreamName="lagging", Records=records)["FailedRecordCount"] == 0
+        written += len(records)
+    lag = r'tidelog_group_lag_records{stream="lagging",group="a \"b\""}'
+    eventually(lambda: scrape(nodes).get(lag) == [written])
 
 
 def test_they_follow_a_split_and_a_death(tmp_path):

@@ -10,6 +10,7 @@
 
 mod cluster;
 mod files;
+mod metrics;
 mod recent;
 mod stream;
 
@@ -28,6 +29,7 @@ use tidelog_protocol::Credential;
 use tidelog_protocol::wire::{Description, Refusal};
 use tidelog_security::NodeIdentity;
 
+pub use metrics::StreamMetrics;
 use recent::Recent;
 
 /// Old figures are of little use, so it is better to say that there are none.

@@ -1,10 +1,11 @@
-//! `/metrics`. The node keeps plain numbers, which are copied when someone asks. The only labels are a
-//! histogram's buckets, so the number of series does not grow with streams, partitions or clients.
+//! `/metrics`. The node keeps plain numbers, which are copied when someone asks. Their only labels are a
+//! histogram's buckets. One node, the metadata group's leader, adds series for each stream and group.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
@@ -15,7 +16,9 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidelog_node::Metrics;
+use tidelog_protocol::Credential;
 
+use super::ClusterMetrics;
 use super::health::SILENT;
 use crate::NodeHandle;
 use crate::net::Traffic;
@@ -33,7 +36,10 @@ struct Figures {
     busy: Duration,
 }
 
-pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
+pub(super) async fn serve(
+    State((node, cluster_metrics)): State<(NodeHandle, Option<ClusterMetrics>)>,
+    credential: Option<Extension<Credential>>,
+) -> Response {
     let figures = node.look_at_loop(|node_loop| Figures {
         commit_waits: Waits(node_loop.node().commit_waits()),
         metrics: node_loop.node().metrics(),
@@ -42,10 +48,12 @@ pub(super) async fn serve(State(node): State<NodeHandle>) -> Response {
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
     });
-    match figures.await {
-        Some(figures) => ([(header::CONTENT_TYPE, CONTENT_TYPE)], figures.to_text()).into_response(),
-        None => SILENT.into_response(),
+    let Some(figures) = figures.await else { return SILENT.into_response() };
+    let mut text = String::new();
+    if let Some(cluster_metrics) = cluster_metrics.filter(|_| figures.metrics.is_controller) {
+        text = cluster_metrics(credential.map(|credential| credential.id)).await;
     }
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text + &figures.to_text()).into_response()
 }
 
 impl Figures {

@@ -6,11 +6,15 @@ mod health;
 mod listener;
 mod metrics;
 
+use std::pin::Pin;
+use std::sync::Arc;
+
 use anyhow::Result;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
+use tidelog_protocol::CredentialId;
 use tidelog_security::NodeIdentity;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -25,13 +29,25 @@ pub(crate) const THREAD_NAME: &str = "http";
 const MAX_THREADS: usize = 4;
 
 /// What is served beside health checks and metrics. Pages of other websites can reach none of it.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Routes {
     /// Under [`Security::Tls`](crate::Security::Tls) a request reaches these only with a valid credential,
     /// which it carries as an extension of type [`tidelog_protocol::Credential`].
     pub guarded: Router,
     /// These find out for themselves who is asking.
     pub self_guarding: Router,
+    /// What the metadata group's leader adds to its `/metrics`.
+    pub cluster_metrics: Option<ClusterMetrics>,
+}
+
+/// Gives Prometheus text for a caller, whose credential has been checked.
+pub type ClusterMetrics =
+    Arc<dyn Fn(Option<CredentialId>) -> Pin<Box<dyn Future<Output = String> + Send>> + Send + Sync>;
+
+impl std::fmt::Debug for Routes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Routes").finish_non_exhaustive()
+    }
 }
 
 /// Serves on threads of its own, for as long as their runtime is kept.
@@ -42,8 +58,10 @@ pub(crate) fn start(
     extra: Routes,
     node: NodeHandle,
 ) -> Result<Runtime> {
-    let mut routes =
-        Router::new().route("/metrics", get(metrics::serve)).with_state(node.clone()).merge(extra.guarded);
+    let mut routes = Router::new()
+        .route("/metrics", get(metrics::serve))
+        .with_state((node.clone(), extra.cluster_metrics))
+        .merge(extra.guarded);
     if let Some(identity) = identity {
         let state = (node.clone(), identity.cluster_key().clone());
         routes = routes.layer(from_fn_with_state(state, guard::require_credential));

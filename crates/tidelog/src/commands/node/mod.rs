@@ -104,7 +104,9 @@ pub fn run(mut args: Args) -> Result<()> {
 fn routes(options: &Options) -> Result<Routes> {
     let client = Client::new(options.listen.as_str())?;
     let identity = options.security.identity();
+    let metrics = tidelog_dashboard::StreamMetrics::new(&client, identity);
     Ok(Routes {
+        cluster_metrics: Some(std::sync::Arc::new(move |caller| Box::pin(metrics.clone().text(caller)))),
         guarded: tidelog_dashboard::routes(&client, identity),
         self_guarding: tidelog_kinesis::routes(&client, identity),
     })
