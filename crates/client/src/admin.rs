@@ -80,6 +80,14 @@ impl Admin {
         Ok(all)
     }
 
+    /// The stream with this name, from a node's own map. It spares the metadata group, and may be a moment behind.
+    pub async fn stream(&self, name: &str) -> Result<Stream, Error> {
+        let Response::Resolve(stream, _) = self.call(Request::Resolve(name.into())).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(stream)
+    }
+
     /// A stream and its open partitions, and with `lineage` its sealed ones too.
     pub async fn describe(&self, stream: &str, lineage: bool) -> Result<Description, Error> {
         loop {

@@ -20,6 +20,7 @@ mod member;
 mod pool;
 mod producer;
 mod reader;
+mod seek;
 mod tally;
 mod write;
 

@@ -86,6 +86,8 @@ pub struct Autoscale {
 }
 
 impl Autoscale {
+    /// The target of a stream that autoscales and names none.
+    pub const DEFAULT_RECORDS_PER_S: f64 = 10_000.0;
     /// Long enough that bursts which come every few minutes find their partitions still there.
     pub const DEFAULT_MERGE_DELAY: Duration = Duration::from_secs(600);
     /// It takes this long to tell a fall in load from a stall.

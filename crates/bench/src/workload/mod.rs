@@ -182,7 +182,9 @@ pub enum Mode {
 #[serde(rename_all = "kebab-case")]
 pub enum Origin {
     #[default]
+    #[serde(alias = "earliest")]
     Start,
+    #[serde(alias = "latest")]
     End,
 }
 

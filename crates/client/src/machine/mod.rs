@@ -15,3 +15,4 @@ pub use endpoints::{Answer, Endpoints, Score};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Reader, ReaderOptions, Records, Start, Waiting};
+pub(crate) use read::{Search, Seeker};

@@ -67,7 +67,9 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             }
         }
         Action::Reset { stream, group, place } => {
-            admin.reset_group(&stream, &group, place.start()?).await?;
+            admin
+                .reset_group(&stream, &group, place.start(&session.client()?, &stream, HashRange::ALL).await?)
+                .await?;
             session.answer(json!({"outcome": "done"}), format_args!("Moved {group}."))
         }
         Action::Delete { stream, group } => {

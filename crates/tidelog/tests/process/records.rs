@@ -93,6 +93,43 @@ fn checkpoints_come_in_the_middle_of_a_page() {
 }
 
 #[test]
+fn one_key_is_read_a_few_records_at_a_time() {
+    let cluster = TestCluster::with_stream(1, 2);
+    let input: String = (0..30).map(|n| format!("van-{} {n}\n", n % 3)).collect();
+    cluster.tidelog("produce s").input(input).succeeds();
+    let first = cluster.tidelog("consume s --json --key van-1 -n 4").lines();
+    assert_eq!(numbers(&first), [1, 4, 7, 10]);
+    let rest = format!("consume s --json --key van-1 --until-end --checkpoint {}", last_checkpoint(&first));
+    assert_eq!(numbers(&cluster.tidelog(&rest).lines()), [13, 16, 19, 22, 25, 28]);
+}
+
+#[test]
+fn reading_from_a_time_gives_just_the_records_saved_since() {
+    let cluster = TestCluster::with_stream(1, 2);
+    for round in 0..12 {
+        produce_numbers(&cluster, round * 100..(round + 1) * 100);
+        let ids: Vec<_> = cluster.open().iter().map(|open| open["id"].clone()).collect();
+        match round % 4 {
+            1 => _ = cluster.tidelog(&format!("partition split s {}", ids[0])).succeeds(),
+            3 => _ = cluster.tidelog(&format!("partition merge s {} {}", ids[1], ids[2])).succeeds(),
+            _ => {}
+        }
+    }
+    let all = cluster.tidelog("consume s --json --until-end").lines();
+    let times: BTreeSet<_> = all.iter().filter_map(|line| line["saved_at_ms"].as_u64()).collect();
+    for time in times.iter().copied().chain([1000, times.last().unwrap() + 1]) {
+        let since: Vec<_> =
+            all.iter().filter(|line| line["saved_at_ms"].as_u64() >= Some(time)).cloned().collect();
+        let time =
+            humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + std::time::Duration::from_millis(time));
+        let read = cluster.tidelog(&format!("consume s --json --until-end --from {time}")).lines();
+        assert_eq!(numbers(&read), numbers(&since), "from {time}");
+    }
+    cluster.tidelog("group reset s g --from 1h").succeeds();
+    assert_eq!(numbers(&cluster.tidelog("consume s --json --group g --until-end").lines()).len(), 1200);
+}
+
+#[test]
 fn a_tail_starts_at_the_end_and_leaves_a_checkpoint_on_sigterm() {
     let cluster = TestCluster::with_stream(3, 2);
     produce_numbers(&cluster, 0..10);

@@ -13,6 +13,7 @@ mod opening;
 mod options;
 mod position;
 mod records;
+mod seek;
 mod subscriptions;
 mod walk;
 
@@ -24,6 +25,7 @@ use tidelog_protocol::{Checkpoint, Instant, Now, Stream};
 pub(crate) use opening::{Bounds, Opening};
 pub use options::{ReaderOptions, Start, Waiting};
 pub use records::Records;
+pub(crate) use seek::{Search, Seeker};
 pub(crate) use walk::Walk;
 
 use super::Endpoints;

@@ -14,14 +14,30 @@ use crate::output;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(400);
 
 pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Interrupt) -> Result<()> {
-    let (range, until_end, eager) = (args.range.unwrap_or(HashRange::ALL), args.until_end, args.eager);
-    let options = ReaderOptions { range, start: args.place.start()?, until_end, eager, ..Default::default() };
-    let Some(mut reader) = open(client.reader(&args.stream, options), client, interrupt).await? else {
+    let opening = async {
+        let range = match &args.key {
+            Some(key) => {
+                HashRange::only(client.admin().stream(&args.stream).await?.hash.hash(key.as_bytes()))
+            }
+            None => args.range.unwrap_or(HashRange::ALL),
+        };
+        let start = args.place.start(client, &args.stream, range).await?;
+        let options = ReaderOptions {
+            range,
+            start,
+            until_end: args.until_end,
+            eager: args.eager,
+            ..Default::default()
+        };
+        Ok(client.reader(&args.stream, options).await?)
+    };
+    let Some(mut reader) = open(opening, client, interrupt).await? else {
         return Ok(());
     };
     let (mut checkpoints, mut excuses) = (every(CHECKPOINT_INTERVAL), every(EXCUSE_INTERVAL));
     lines.progress(reader.checkpoint());
-    loop {
+    let mut left = args.max_records.unwrap_or(u64::MAX);
+    while left > 0 {
         lines.flush().await?;
         let before = reader.checkpoint();
         tokio::select! {
@@ -31,7 +47,16 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
             _ = excuses.tick() => reader.waiting_for().into_iter().for_each(output::note),
             records = reader.next() => match records? {
                 Some(records) => {
-                    lines.records_with_progress(&records, |offset| before.towards(&reader.checkpoint(), offset));
+                    let place_of = |offset| before.towards(&reader.checkpoint(), offset);
+                    // Another key may have the same hash.
+                    let wanted = records.iter().filter(|it| args.key.as_ref().is_none_or(|key| it.record.key == key.as_bytes()));
+                    for saved in wanted {
+                        if left == 0 {
+                            return Ok(lines.finish(place_of(saved.offset)).await?);
+                        }
+                        lines.record_with_progress(records.partition(), saved, place_of);
+                        left -= 1;
+                    }
                 }
                 None => break,
             },

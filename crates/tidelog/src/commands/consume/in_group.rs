@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use tidelog_client::{Client, GroupEvent, GroupOptions};
+use tidelog_protocol::HashRange;
 
 use super::lines::Lines;
 use super::{Args, EXCUSE_INTERVAL, every, open};
@@ -17,8 +18,12 @@ pub async fn run(
 ) -> Result<()> {
     let (until_end, eager) = (args.until_end, args.eager);
     let label = format!("tidelog consume, pid {}", std::process::id());
-    let options = GroupOptions { start: args.place.start()?, until_end, eager, label, ..Default::default() };
-    let Some(mut member) = open(client.join(&args.stream, group, options), client, interrupt).await? else {
+    let joining = async {
+        let start = args.place.start(client, &args.stream, HashRange::ALL).await?;
+        let options = GroupOptions { start, until_end, eager, label, ..Default::default() };
+        Ok(client.join(&args.stream, group, options).await?)
+    };
+    let Some(mut member) = open(joining, client, interrupt).await? else {
         return Ok(());
     };
     let mut excuses = every(EXCUSE_INTERVAL);

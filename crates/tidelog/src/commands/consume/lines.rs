@@ -36,16 +36,19 @@ impl Lines {
         records.iter().for_each(|saved| self.record(records.partition(), saved));
     }
 
-    /// The same with checkpoints among them. `place_of` gives the one that is just before an offset.
-    pub fn records_with_progress(&mut self, records: &Records, place_of: impl Fn(Offset) -> Checkpoint) {
-        for saved in records.iter() {
-            let bytes = LINE_OVERHEAD_BYTES + saved.record.key.len() + saved.record.value.len();
-            if self.json && self.uncovered_bytes + bytes > MOST_UNCOVERED_BYTES {
-                self.progress(place_of(saved.offset));
-            }
-            self.uncovered_bytes += bytes;
-            self.record(records.partition(), saved);
+    /// One record, and now and then a checkpoint first. `place_of` gives the one that is just before an offset.
+    pub fn record_with_progress(
+        &mut self,
+        partition: PartitionId,
+        saved: SavedRecord<'_>,
+        place_of: impl Fn(Offset) -> Checkpoint,
+    ) {
+        let bytes = LINE_OVERHEAD_BYTES + saved.record.key.len() + saved.record.value.len();
+        if self.json && self.uncovered_bytes + bytes > MOST_UNCOVERED_BYTES {
+            self.progress(place_of(saved.offset));
         }
+        self.uncovered_bytes += bytes;
+        self.record(partition, saved);
     }
 
     fn record(&mut self, partition: PartitionId, saved: SavedRecord<'_>) {

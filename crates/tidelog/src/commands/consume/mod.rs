@@ -7,7 +7,7 @@ mod lines;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::{Client, Error};
+use tidelog_client::Client;
 use tidelog_protocol::HashRange;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
@@ -29,8 +29,14 @@ pub struct Args {
     /// Read only the keys whose hashes are in this range, in hex
     #[arg(long, value_name = "FIRST..LAST")]
     range: Option<HashRange>,
+    /// Read only this key's records
+    #[arg(long, conflicts_with = "range")]
+    key: Option<String>,
+    /// Exit after printing this many records
+    #[arg(short = 'n', long, value_name = "N")]
+    max_records: Option<u64>,
     /// Share the stream with this group's other members, and commit what is printed
-    #[arg(long, conflicts_with_all = ["range", "checkpoint"])]
+    #[arg(long, conflicts_with_all = ["range", "key", "checkpoint", "max_records"])]
     group: Option<String>,
     /// Exit once all that was saved before this command began has been printed
     #[arg(long)]
@@ -54,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Waits for a reader or member to open, however long that takes. `None` if it is interrupted.
 async fn open<T>(
-    opening: impl Future<Output = Result<T, Error>>,
+    opening: impl Future<Output = Result<T>>,
     client: &Client,
     interrupt: &Interrupt,
 ) -> Result<Option<T>> {

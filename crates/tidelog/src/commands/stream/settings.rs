@@ -9,9 +9,6 @@ use tidelog_protocol::{Autoscale, HashFunction, Stream, StreamSettings};
 use crate::usage::Usage;
 use crate::{output, units};
 
-/// The target of a stream that autoscales and names none.
-const DEFAULT_RECORDS_PER_S: f64 = 10_000.0;
-
 pub const HEADER: &str = "STREAM\tREPLICAS\tAUTOSCALE\tKEEPS\tCREATED";
 
 /// A setting that may be switched `off`.
@@ -82,7 +79,8 @@ impl Settings {
         let bytes_per_s =
             self.partition_byte_rate.map(|rate| rate as f64).or(present.and_then(|at| at.bytes_per_s));
         let records_per_s = self.partition_rate.or(present.and_then(|at| at.records_per_s));
-        let records_per_s = records_per_s.or(bytes_per_s.is_none().then_some(DEFAULT_RECORDS_PER_S));
+        let records_per_s =
+            records_per_s.or(bytes_per_s.is_none().then_some(Autoscale::DEFAULT_RECORDS_PER_S));
         let merge_delay = self.merge_delay.or(present.map(|at| at.merge_delay));
         let merge_delay = merge_delay.unwrap_or(Autoscale::DEFAULT_MERGE_DELAY);
         Ok(Some(Autoscale { min, max, records_per_s, bytes_per_s, merge_delay }))
