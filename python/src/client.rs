@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidelog_client::protocol::{HashRange, KeyHash, StreamSettings};
+use tidelog_client::protocol::{HashRange, KeyHash, Timestamp};
 use tidelog_client::{ClientOptions, Credentials, Error, GroupOptions, PoolOptions, ReaderOptions, Start};
 
+use crate::admin::Admin;
 use crate::call::Call;
 use crate::errors::{self, raise};
 use crate::producer::Producer;
@@ -27,21 +28,8 @@ impl Client {
         tidelog_client::Client::with_options(cluster, options).map(Self).map_err(raise)
     }
 
-    fn create_stream(&self, name: String, partitions: u32, replicas: u8) -> Call {
-        let (client, settings) = (self.0.clone(), StreamSettings { replicas, ..StreamSettings::default() });
-        Call::new(async move {
-            client.admin().create_stream(&name, partitions, Default::default(), settings).await.map_err(raise)
-        })
-    }
-
-    fn delete_stream(&self, name: String) -> Call {
-        let client = self.0.clone();
-        Call::new(async move { client.admin().delete_stream(&name).await.map_err(raise) })
-    }
-
-    fn last_key_seq(&self, stream: String, key: &[u8]) -> Call {
-        let (client, key) = (self.0.clone(), key.to_vec());
-        Call::new(async move { client.admin().last_key_seq(&stream, key).await.map_err(raise) })
+    fn admin(&self) -> Admin {
+        Admin(self.0.clone())
     }
 
     fn producer(&self, stream: String) -> Call {
@@ -49,39 +37,58 @@ impl Client {
         Call::new(async move { client.producer(&stream).await.map(Producer::new).map_err(raise) })
     }
 
-    fn reader(&self, stream: String, start: &str, hashes: (u64, u64), until_end: bool) -> PyResult<Call> {
+    fn reader(&self, stream: String, start: Place, hashes: (u64, u64), until_end: bool) -> PyResult<Call> {
         let range = HashRange::try_from((KeyHash(hashes.0), KeyHash(hashes.1)));
-        let range = range.map_err(|bad| PyValueError::new_err(bad.to_string()))?;
-        let options = ReaderOptions { range, start: parse_start(start)?, until_end, ..Default::default() };
-        let client = self.0.clone();
-        Ok(Call::new(async move { in_time(&client, client.reader(&stream, options)).await.map(Reader::new) }))
+        let (range, client) = (range.map_err(|bad| PyValueError::new_err(bad.to_string()))?, self.0.clone());
+        Ok(Call::new(async move {
+            let start = start.find(&client, &stream, range).await?;
+            let options = ReaderOptions { range, start, until_end, ..Default::default() };
+            in_time(&client, client.reader(&stream, options)).await.map(Reader::new)
+        }))
     }
 
-    fn join(
-        &self,
-        stream: String,
-        group: String,
-        start: &str,
-        until_end: bool,
-        auto_commit: bool,
-    ) -> PyResult<Call> {
-        let label = format!("python {}", std::process::id());
-        let options =
-            GroupOptions { start: parse_start(start)?, until_end, auto_commit, label, ..Default::default() };
-        let client = self.0.clone();
-        Ok(Call::new(async move {
+    fn join(&self, stream: String, group: String, start: Place, until_end: bool, auto_commit: bool) -> Call {
+        let (label, client) = (format!("python {}", std::process::id()), self.0.clone());
+        Call::new(async move {
+            let start = start.find(&client, &stream, HashRange::ALL).await?;
+            let options = GroupOptions { start, until_end, auto_commit, label, ..Default::default() };
             in_time(&client, client.join(&stream, &group, options)).await.map(Member::new)
-        }))
+        })
     }
 }
 
-fn parse_start(start: &str) -> PyResult<Start> {
-    match start {
-        "earliest" => Ok(Start::Earliest),
-        "latest" => Ok(Start::Latest),
-        token => token.parse().map(Start::Checkpoint).map_err(|_| {
-            errors::BadCheckpoint::new_err(r#"`start` is "earliest", "latest" or a whole checkpoint"#)
-        }),
+/// Where to start.
+#[derive(FromPyObject)]
+pub enum Place {
+    Named(String),
+    /// In milliseconds since the epoch.
+    Time(u64),
+}
+
+impl Place {
+    pub async fn find(
+        self,
+        client: &tidelog_client::Client,
+        stream: &str,
+        range: HashRange,
+    ) -> PyResult<Start> {
+        match self {
+            Self::Time(time) => client
+                .admin()
+                .checkpoint_at(stream, range, Timestamp(time))
+                .await
+                .map(Start::Checkpoint)
+                .map_err(raise),
+            Self::Named(name) => match &*name {
+                "earliest" | "start" => Ok(Start::Earliest),
+                "latest" | "end" => Ok(Start::Latest),
+                token => token.parse().map(Start::Checkpoint).map_err(|_| {
+                    errors::BadCheckpoint::new_err(
+                        r#"`start` is "earliest", "latest", a datetime or a whole checkpoint"#,
+                    )
+                }),
+            },
+        }
     }
 }
 

@@ -20,6 +20,7 @@ import_exception!(tidelog.errors, OutcomeUnknown);
 import_exception!(tidelog.errors, BadCheckpoint);
 import_exception!(tidelog.errors, CheckpointExpired);
 import_exception!(tidelog.errors, Replaced);
+import_exception!(tidelog.errors, RolledBack);
 
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();

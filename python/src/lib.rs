@@ -4,6 +4,7 @@
 
 #![cfg(feature = "extension")]
 
+mod admin;
 mod call;
 mod client;
 mod doorbell;
@@ -15,6 +16,7 @@ mod reader;
 mod _native {
     #[pymodule_export]
     use crate::{
+        admin::Admin,
         call::Call,
         client::Client,
         doorbell::Doorbell,

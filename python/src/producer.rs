@@ -84,12 +84,12 @@ impl Producer {
         Call::new(self.clone().settle())
     }
 
-    fn close(&self) -> Call {
+    /// Takes no more records. The next flush to finish closes it.
+    fn begin_closing(&self) {
         let mut state = self.state();
         if let State::Open(producer) = &*state {
             *state = State::Closing(producer.clone());
         }
-        self.flush()
     }
 
     fn abandon(&self) {

@@ -186,7 +186,7 @@ fn rows(records: &Records) -> Vec<Row> {
     rows.collect()
 }
 
-fn hashes(range: HashRange) -> Hashes {
+pub fn hashes(range: HashRange) -> Hashes {
     (range.first().0, range.last().0)
 }
 

@@ -1,5 +1,7 @@
 import asyncio
+import collections
 import contextlib
+import itertools
 
 import pytest
 
@@ -65,5 +67,36 @@ def test_members_share_a_stream_without_repeats(stream):
                 await producer.send(f"van-{n}", str(n))
         await asyncio.gather(*(consume(client, seen) for _ in range(3)))
         assert sorted(seen) == list(range(1000))
+
+    asyncio.run(main())
+
+
+def test_a_loop_of_sends_lets_other_tasks_run(stream):
+    async def main():
+        sent, sent_at_each_turn = [], [0]
+
+        async def watch():
+            while True:
+                await asyncio.sleep(0)
+                sent_at_each_turn.append(len(sent))
+
+        async with await aio.Client().producer(stream) as producer:
+            watcher = asyncio.create_task(watch())
+            for _ in range(5000):
+                sent.append(await producer.send("van", "x"))
+        watcher.cancel()
+        assert max(later - earlier for earlier, later in itertools.pairwise(sent_at_each_turn)) < 500
+
+    asyncio.run(main())
+
+
+def test_callbacks_have_run_by_the_end_of_the_block(stream):
+    async def main():
+        outcomes = []
+        async with await aio.Client().producer(stream) as producer:
+            for key in ["van", bytes(2000)] * 200:
+                await producer.send(key, "x", on_delivery=outcomes.append)
+        assert collections.Counter(map(type, outcomes)) == {tidelog.Saved: 200, tidelog.RecordRefused: 200}
+        assert len((await aio.Client().describe_stream(stream)).partitions) == 2
 
     asyncio.run(main())

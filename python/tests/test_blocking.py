@@ -64,6 +64,15 @@ def test_keys_stay_in_order_through_reshards_and_a_dead_node(cluster, client, st
         assert numbers_by_van(reader) == expected(range(5000))
 
 
+def test_callbacks_run_in_order_and_take_their_failures_from_flush(client, stream):
+    outcomes = []
+    with client.producer(stream) as producer:
+        producer.send("van", "x", on_delivery=lambda _: 1 / 0)
+        for key in ["van", bytes(2000)] * 200:
+            producer.send(key, "x", on_delivery=outcomes.append)
+    assert list(map(type, outcomes)) == [tidelog.Saved, tidelog.RecordRefused] * 200
+
+
 def test_a_checkpoint_resumes_exactly(cluster, client, stream):
     send_all(client, stream, range(100))
     with client.reader(stream) as reader:

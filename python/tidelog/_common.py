@@ -2,13 +2,28 @@
 
 import asyncio
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext, suppress
-from typing import Any
+from datetime import datetime
+from typing import Any, TypeAlias
 
 from . import _native
 from .errors import OutcomeUnknown, RecordRefused
-from .values import Event, Expelled, Gained, HashRange, Lost, Record
+from .values import (
+    Event,
+    Expelled,
+    Gained,
+    Group,
+    HashRange,
+    Lost,
+    MemberShare,
+    Partition,
+    Record,
+    Saved,
+    Stream,
+)
+
+OnDelivery: TypeAlias = Callable[[Saved | RecordRefused | OutcomeUnknown], object]
 
 
 class ClientBase:
@@ -31,6 +46,7 @@ class ClientBase:
             raise ValueError('name a node, as in Client("127.0.0.1:7450"), or set TIDELOG_CLUSTER')
         credentials = credentials or os.environ.get("TIDELOG_CREDENTIALS")
         self._native = _native.Client(cluster, timeout, buffer_bytes, credentials)
+        self._admin = self._native.admin()
 
 
 class ProducerBase:
@@ -96,6 +112,27 @@ def as_bytes(data: bytes | str) -> bytes:
         return data if isinstance(data, bytes) else bytes(memoryview(data))
     except TypeError:
         raise TypeError(f"a key or value is bytes or str, not {type(data).__name__}") from None
+
+
+def as_place(start: str | datetime) -> str | int:
+    if isinstance(start, datetime):
+        return max(0, round(start.timestamp() * 1000))
+    if not isinstance(start, str):
+        raise TypeError(f"`start` is a str or a datetime, not {type(start).__name__}")
+    return start
+
+
+def as_stream(native: tuple[Any, ...]) -> Stream:
+    name, settings, rows = native
+    partitions = [Partition(id, HashRange(*hashes), *rest) for id, hashes, *rest in rows]
+    return Stream(name, settings, sorted(partitions, key=lambda it: (it.hashes.first, it.id)))
+
+
+def as_group(native: tuple[Any, ...]) -> Group:
+    checkpoint, lag, rows = native
+    return Group(
+        checkpoint, lag, [MemberShare(label, HashRange(*hashes), lag) for label, hashes, lag in rows]
+    )
 
 
 def as_records(rows: Iterable[Iterable[Any]]) -> list[Record]:

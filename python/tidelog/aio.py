@@ -6,60 +6,119 @@ For a timeout use `asyncio.timeout`. A cancelled read loses no record, and a can
 from __future__ import annotations
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator, Generator
+from datetime import datetime
 from typing import Any
 
 from . import _native
+from ._callbacks import run_logged
 from ._common import (
     ClientBase,
     MemberBase,
+    OnDelivery,
     ProducerBase,
     ReaderBase,
     as_bytes,
     as_event,
+    as_group,
+    as_place,
     as_records,
+    as_stream,
     unless_raising,
 )
 from ._waiting import finish
-from .values import ALL_HASHES, Event, HashRange, Record, Saved
+from .errors import OutcomeUnknown, RecordRefused
+from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream
+
+CALLS_A_TURN = 128
+"""Calls that need not wait would never yield to the event loop. So one in this many does."""
+_awaited = itertools.count(1)
 
 
 class Client(ClientBase):
     """A way into one cluster. It holds no connection itself, so there is nothing to close."""
 
-    async def create_stream(self, name: str, partitions: int = 1, *, replicas: int = 3) -> None:
-        """Make a stream, or raise `StreamExists`."""
-        await finish(self._native.create_stream(name, partitions, replicas))
+    async def problems(self) -> list[str]:
+        """What keeps some data from having all its replicas. Empty when the cluster is healthy."""
+        return await finish(self._admin.problems())
+
+    async def create_stream(self, name: str, partitions: int = 1, **settings: Any) -> None:
+        """Make a stream, or raise `StreamExists`. `configure_stream` lists the settings."""
+        await finish(self._admin.create_stream(name, partitions, settings))
+
+    async def configure_stream(self, name: str, **settings: Any) -> None:
+        """Change the settings that are named, and keep the rest."""
+        await finish(self._admin.configure_stream(name, settings))
 
     async def delete_stream(self, name: str) -> None:
         """Delete a stream and all its records."""
-        await finish(self._native.delete_stream(name))
+        await finish(self._admin.delete_stream(name))
+
+    async def streams(self) -> list[str]:
+        """Every stream's name."""
+        return await finish(self._admin.streams())
+
+    async def describe_stream(self, name: str, *, lineage: bool = False) -> Stream:
+        """A stream's settings and open partitions, and with `lineage` its sealed ones too."""
+        return as_stream(await finish(self._admin.describe_stream(name, lineage)))
+
+    async def split(self, stream: str, partition: int, *, at: int | None = None) -> list[int]:
+        """Split a partition and give its children, or raise `RolledBack`. `at` begins the right one."""
+        return await finish(self._admin.split(stream, partition, at))
+
+    async def merge(self, stream: str, left: int, right: int) -> list[int]:
+        """Merge two neighbours and give their child, or raise `RolledBack`."""
+        return await finish(self._admin.merge(stream, left, right))
 
     async def last_key_seq(self, stream: str, key: bytes | str) -> int | None:
         """The last `key_seq` saved for `key`, or None if there is none."""
-        return await finish(self._native.last_key_seq(stream, as_bytes(key)))
+        return await finish(self._admin.last_key_seq(stream, as_bytes(key)))
+
+    async def groups(self, stream: str) -> list[str]:
+        """The names of a stream's consumer groups."""
+        return await finish(self._admin.groups(stream))
+
+    async def describe_group(self, stream: str, group: str) -> Group:
+        """A group's place, lag and members."""
+        return as_group(await finish(self._admin.describe_group(stream, group)))
+
+    async def reset_group(self, stream: str, group: str, start: str | datetime) -> None:
+        """Move a group that has no members to where a reader would `start`, or make it there."""
+        await finish(self._admin.reset_group(stream, group, as_place(start)))
+
+    async def delete_group(self, stream: str, group: str) -> None:
+        """Forget a group that has no members."""
+        await finish(self._admin.delete_group(stream, group))
 
     async def producer(self, stream: str) -> Producer:
         """Start writing to a stream, or raise `StreamNotFound`."""
         return Producer(await finish(self._native.producer(stream)))
 
     async def reader(
-        self, stream: str, *, start: str = "earliest", hashes: HashRange = ALL_HASHES, until_end: bool = False
+        self,
+        stream: str,
+        *,
+        start: str | datetime = "earliest",
+        hashes: HashRange = ALL_HASHES,
+        until_end: bool = False,
     ) -> Reader:
-        """Start reading the keys in `hashes`, at "earliest", "latest" or a checkpoint of the same hashes."""
-        return Reader(await finish(self._native.reader(stream, start, hashes, until_end)))
+        """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those."""
+        return Reader(await finish(self._native.reader(stream, as_place(start), hashes, until_end)))
 
     async def join(
         self,
         stream: str,
         group: str,
         *,
-        start: str = "earliest",
+        start: str | datetime = "earliest",
         until_end: bool = False,
         auto_commit: bool = True,
     ) -> GroupMember:
         """Share a stream with the other members of `group`. `start` applies only if the group is new."""
-        return GroupMember(await finish(self._native.join(stream, group, start, until_end, auto_commit)))
+        return GroupMember(
+            await finish(self._native.join(stream, group, as_place(start), until_end, auto_commit))
+        )
 
 
 class Delivery:
@@ -69,7 +128,17 @@ class Delivery:
         self._native = native
 
     def __await__(self) -> Generator[Any, None, Saved]:
+        if next(_awaited) % CALLS_A_TURN == 0:
+            yield from _let_others_run().__await__()
         return Saved(*(yield from finish(self._native.result()).__await__()))
+
+    async def _report(self, on_delivery: OnDelivery) -> None:
+        outcome: Saved | RecordRefused | OutcomeUnknown
+        try:
+            outcome = await self
+        except (RecordRefused, OutcomeUnknown) as failure:
+            outcome = failure
+        run_logged(lambda: on_delivery(outcome))
 
 
 class Producer(ProducerBase):
@@ -77,6 +146,11 @@ class Producer(ProducerBase):
 
     An `async with` block closes it, or abandons it on cancellation or Ctrl-C.
     """
+
+    def __init__(self, native: _native.Producer) -> None:
+        super().__init__(native)
+        self._calls, self._yielding = itertools.count(1), 0
+        self._callbacks: set[asyncio.Task[None]] = set()
 
     async def send(
         self,
@@ -86,19 +160,42 @@ class Producer(ProducerBase):
         key_seq: int | None = None,
         hash: int | None = None,
         deadline: float | None = None,
+        on_delivery: OnDelivery | None = None,
     ) -> Delivery:
-        """Hand over a record, waiting only while the buffer is full."""
-        return Delivery(
-            await finish(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline))
-        )
+        """Hand over a record, waiting only while the buffer is full. `on_delivery` runs on the loop."""
+        send = self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline)
+        await self._take_turn()
+        delivery = Delivery(await finish(send))
+        if on_delivery is not None:
+            callback = asyncio.create_task(delivery._report(on_delivery))
+            self._callbacks.add(callback)
+            callback.add_done_callback(self._callbacks.discard)
+        return delivery
 
     async def flush(self) -> None:
         """Wait until every record sent so far has its outcome, and raise a failure that nobody has seen."""
-        await finish(self._native.flush())
+        await self._take_turn()
+        await self._flush()
 
     async def close(self) -> None:
         """Take no more records, and flush. If it is cancelled they are still on their way: call it again."""
-        await finish(self._native.close())
+        await self._take_turn()
+        self._native.begin_closing()
+        await self._flush()
+
+    async def _flush(self) -> None:
+        if self._callbacks:
+            await asyncio.wait(self._callbacks)
+        await finish(self._native.flush())
+
+    async def _take_turn(self) -> None:
+        """Yields now and then. While one call is yielding, later ones do too, so that none overtakes it."""
+        if self._yielding or next(self._calls) % CALLS_A_TURN == 0:
+            self._yielding += 1
+            try:
+                await _let_others_run()
+            finally:
+                self._yielding -= 1
 
     async def __aenter__(self) -> Producer:
         return self
@@ -178,5 +275,5 @@ class GroupMember(MemberBase):
 
 
 async def _let_others_run() -> None:
-    """A reader that is far behind always has records ready, and would never yield to the loop."""
+    """A reader that is far behind, or a producer with room, would otherwise never yield to the loop."""
     await asyncio.sleep(0)

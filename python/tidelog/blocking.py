@@ -2,56 +2,114 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterator
+from datetime import datetime
+from typing import Any
 
 from . import _native
+from ._callbacks import Callbacks
 from ._common import (
     ClientBase,
     MemberBase,
+    OnDelivery,
     ProducerBase,
     ReaderBase,
     as_bytes,
     as_event,
+    as_group,
+    as_place,
     as_records,
+    as_stream,
     unless_raising,
 )
-from .values import ALL_HASHES, Event, HashRange, Record, Saved
+from .errors import OutcomeUnknown, RecordRefused
+from .values import ALL_HASHES, Event, Group, HashRange, Record, Saved, Stream
 
 
 class Client(ClientBase):
     """A way into one cluster. It holds no connection itself, so there is nothing to close."""
 
-    def create_stream(self, name: str, partitions: int = 1, *, replicas: int = 3) -> None:
-        """Make a stream, or raise `StreamExists`."""
-        self._native.create_stream(name, partitions, replicas).wait()
+    def problems(self) -> list[str]:
+        """What keeps some data from having all its replicas. Empty when the cluster is healthy."""
+        return self._admin.problems().wait()
+
+    def create_stream(self, name: str, partitions: int = 1, **settings: Any) -> None:
+        """Make a stream, or raise `StreamExists`. `configure_stream` lists the settings."""
+        self._admin.create_stream(name, partitions, settings).wait()
+
+    def configure_stream(self, name: str, **settings: Any) -> None:
+        """Change the named settings, and keep the rest. None switches one off. Times are in seconds.
+
+        They are `replicas`, `autoscale=(min, max)`, `partition_rate`, `partition_byte_rate`, `merge_delay`,
+        `retention`, `retention_bytes`, `roll_bytes`, `roll_age`, `local_retention` and `key_expiry`.
+        """
+        self._admin.configure_stream(name, settings).wait()
 
     def delete_stream(self, name: str) -> None:
         """Delete a stream and all its records."""
-        self._native.delete_stream(name).wait()
+        self._admin.delete_stream(name).wait()
+
+    def streams(self) -> list[str]:
+        """Every stream's name."""
+        return self._admin.streams().wait()
+
+    def describe_stream(self, name: str, *, lineage: bool = False) -> Stream:
+        """A stream's settings and open partitions, and with `lineage` its sealed ones too."""
+        return as_stream(self._admin.describe_stream(name, lineage).wait())
+
+    def split(self, stream: str, partition: int, *, at: int | None = None) -> list[int]:
+        """Split a partition and give its children, or raise `RolledBack`. `at` begins the right one."""
+        return self._admin.split(stream, partition, at).wait()
+
+    def merge(self, stream: str, left: int, right: int) -> list[int]:
+        """Merge two neighbours and give their child, or raise `RolledBack`."""
+        return self._admin.merge(stream, left, right).wait()
 
     def last_key_seq(self, stream: str, key: bytes | str) -> int | None:
         """The last `key_seq` saved for `key`, or None if there is none."""
-        return self._native.last_key_seq(stream, as_bytes(key)).wait()
+        return self._admin.last_key_seq(stream, as_bytes(key)).wait()
+
+    def groups(self, stream: str) -> list[str]:
+        """The names of a stream's consumer groups."""
+        return self._admin.groups(stream).wait()
+
+    def describe_group(self, stream: str, group: str) -> Group:
+        """A group's place, lag and members."""
+        return as_group(self._admin.describe_group(stream, group).wait())
+
+    def reset_group(self, stream: str, group: str, start: str | datetime) -> None:
+        """Move a group that has no members to where a reader would `start`, or make it there."""
+        self._admin.reset_group(stream, group, as_place(start)).wait()
+
+    def delete_group(self, stream: str, group: str) -> None:
+        """Forget a group that has no members."""
+        self._admin.delete_group(stream, group).wait()
 
     def producer(self, stream: str) -> Producer:
         """Start writing to a stream, or raise `StreamNotFound`."""
         return Producer(self._native.producer(stream).wait())
 
     def reader(
-        self, stream: str, *, start: str = "earliest", hashes: HashRange = ALL_HASHES, until_end: bool = False
+        self,
+        stream: str,
+        *,
+        start: str | datetime = "earliest",
+        hashes: HashRange = ALL_HASHES,
+        until_end: bool = False,
     ) -> Reader:
-        """Start reading the keys in `hashes`, at "earliest", "latest" or a checkpoint of the same hashes.
+        """Start reading the keys in `hashes`, at "earliest", "latest", a time or a checkpoint of those.
 
         With `until_end`, the reader stops once it has handed out all that was saved before this call.
         """
-        return Reader(self._native.reader(stream, start, hashes, until_end).wait())
+        return Reader(self._native.reader(stream, as_place(start), hashes, until_end).wait())
 
     def join(
         self,
         stream: str,
         group: str,
         *,
-        start: str = "earliest",
+        start: str | datetime = "earliest",
         until_end: bool = False,
         auto_commit: bool = True,
     ) -> GroupMember:
@@ -60,7 +118,7 @@ class Client(ClientBase):
         With `auto_commit`, each read says that all earlier records are processed and may be committed.
         Without it, nothing but `commit` does.
         """
-        return GroupMember(self._native.join(stream, group, start, until_end, auto_commit).wait())
+        return GroupMember(self._native.join(stream, group, as_place(start), until_end, auto_commit).wait())
 
 
 class Delivery:
@@ -76,12 +134,22 @@ class Delivery:
         """
         return Saved(*self._native.result().wait(timeout))
 
+    def _outcome(self) -> Saved | RecordRefused | OutcomeUnknown:
+        try:
+            return self.result()
+        except (RecordRefused, OutcomeUnknown) as failure:
+            return failure
+
 
 class Producer(ProducerBase):
     """Saves records exactly once, each key's in the order sent. Threads may share it.
 
     A `with` block closes it, or abandons it on Ctrl-C.
     """
+
+    def __init__(self, native: _native.Producer) -> None:
+        super().__init__(native)
+        self._callbacks = Callbacks()
 
     def send(
         self,
@@ -91,25 +159,35 @@ class Producer(ProducerBase):
         key_seq: int | None = None,
         hash: int | None = None,
         deadline: float | None = None,
+        on_delivery: OnDelivery | None = None,
     ) -> Delivery:
         """Hand over a record, waiting only while the buffer is full. Text is encoded as UTF-8.
 
         With `key_seq`, the key's own sequence number, the record is stored once whoever sends it again.
         `hash` places one whose key is empty. After `deadline` seconds the producer gives up on it.
+        `on_delivery` is called with `Saved` or the exception, on another thread, in the order sent.
         """
-        return Delivery(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline).wait())
+        if on_delivery is not None:
+            self._callbacks.wait_for_room()
+        delivery = Delivery(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline).wait())
+        if on_delivery is not None:
+            self._callbacks.add(lambda: on_delivery(delivery._outcome()))
+        return delivery
 
     def flush(self, timeout: float | None = None) -> None:
-        """Wait until every record sent so far has its outcome.
+        """Wait until every record sent so far has its outcome, and its callback has run.
 
-        If any has failed, raise `RecordRefused` or `OutcomeUnknown`, unless its `result` or an earlier
-        flush has raised that already.
+        If any has failed, raise `RecordRefused` or `OutcomeUnknown`, unless its `result`, its callback or an
+        earlier flush has been told.
         """
-        self._native.flush().wait(timeout)
+        began = time.monotonic()
+        self._callbacks.wait(timeout)
+        self._native.flush().wait(None if timeout is None else max(0, timeout - (time.monotonic() - began)))
 
     def close(self, timeout: float | None = None) -> None:
         """Take no more records, and flush. After a `Timeout` they are still on their way: call it again."""
-        self._native.close().wait(timeout)
+        self._native.begin_closing()
+        self.flush(timeout)
 
     def __enter__(self) -> Producer:
         return self

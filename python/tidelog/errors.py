@@ -54,3 +54,7 @@ class CheckpointExpired(TidelogError):
 
 class Replaced(TidelogError):
     """The group took this member for dead and refused its commit. It joins again when it next reads."""
+
+
+class RolledBack(TidelogError):
+    """The split or merge did not happen, and the stream goes on as before."""

@@ -1,7 +1,7 @@
-"""What producers and readers hand back."""
+"""What the client hands back."""
 
 from dataclasses import dataclass
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 
 class Saved(NamedTuple):
@@ -62,3 +62,44 @@ class Expelled:
 
 
 Event: TypeAlias = list[Record] | Gained | Lost | Expelled
+
+
+class Partition(NamedTuple):
+    """One partition of a stream."""
+
+    id: int
+    hashes: HashRange
+    parents: list[int]
+    children: list[int]
+    start_offset: int
+    end_offset: int | None
+    """One past its last record, or None while it is open."""
+    records_per_s: float
+
+
+class Stream(NamedTuple):
+    """A stream at one moment."""
+
+    name: str
+    settings: dict[str, Any]
+    """As `configure_stream` takes them."""
+    partitions: list[Partition]
+    """In the order of their hashes."""
+
+
+class MemberShare(NamedTuple):
+    """One member of a group, and about how many of its records are not committed."""
+
+    label: str
+    hashes: HashRange
+    lag: int
+
+
+class Group(NamedTuple):
+    """A consumer group at one moment."""
+
+    checkpoint: str
+    """What it has committed."""
+    lag: int
+    """About how many records are saved and not committed."""
+    members: list[MemberShare]
