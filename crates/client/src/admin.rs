@@ -215,6 +215,11 @@ impl Admin {
         self.change(AdminChange::Undrain(node)).await.map(drop)
     }
 
+    /// Takes a node that has been drained and stopped out of the cluster.
+    pub async fn remove_node(&self, node: Address) -> Result<(), Error> {
+        self.change(AdminChange::RemoveNode(node)).await.map(drop)
+    }
+
     /// Issues a credential, and gives its proof. The cluster will never tell the secret to anyone else.
     pub async fn issue_credential(&self, name: &str, grants: Vec<Grant>) -> Result<Proof, Error> {
         let ticket = Secret::random();

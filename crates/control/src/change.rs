@@ -63,6 +63,8 @@ pub enum Change {
     Archive(Archival),
     /// Begins the cluster with a [restored](Map::restored) map, unless it has begun.
     Restore(Box<Map>),
+    /// The load calls for this many nodes.
+    WantedNodes(usize),
 }
 
 /// A step of archiving.
@@ -126,6 +128,8 @@ pub enum Edit {
     Revoke(CredentialId),
     /// Names the object store.
     UseStore(String),
+    /// Drops a node that has stopped, if nothing names it.
+    RemoveNode(NodeId),
 }
 
 /// A stream that is about to be made.

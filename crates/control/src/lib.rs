@@ -21,4 +21,4 @@ pub use map::{
 };
 pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;
-pub use report::{MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report};
+pub use report::{Capacity, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report};

@@ -40,6 +40,8 @@ pub struct Report {
     pub lateness: Duration,
     /// How long its last sync took, or the one under way if that is longer.
     pub sync_time: Duration,
+    /// How much it can take.
+    pub capacity: Capacity,
     /// The open partitions that it leads.
     pub led: Vec<PartitionReport>,
     /// Sealed files that it should hold and does not, or has damaged.
@@ -68,6 +70,17 @@ pub struct Report {
     pub store_error: Option<String>,
     /// Some objects that the map names, and that it has found missing or damaged.
     pub bad_objects: Vec<String>,
+}
+
+/// What a node adds to the size of its cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// The part of the cluster's records that it is meant for.
+    pub records_per_s: f64,
+    /// How much of its memory for keys is in use. At 1 it refuses new ones.
+    pub key_table_share: f32,
+    /// The room on its disk.
+    pub free_bytes: u64,
 }
 
 /// All that one replica's log holds, committed or not. The replica has stopped for good, and both the log

@@ -22,6 +22,8 @@ pub struct Config {
     pub suspect_disk: bool,
     /// The memory that it should stay within, by slowing producers down.
     pub memory_bytes: usize,
+    /// The records a second that the cluster should have one such node for.
+    pub records_per_s: f64,
     /// The longest that writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
     pub batch_interval: Duration,
     /// So many busy connections call for the whole of that. Half as many get half, and under a quarter get none.
@@ -56,6 +58,7 @@ impl Config {
             strict_recovery: false,
             suspect_disk: false,
             memory_bytes: 512 << 20,
+            records_per_s: 20_000.0,
             batch_interval: Duration::from_millis(16),
             connections_for_batching: 160,
             hop_cost: 12,

@@ -56,6 +56,8 @@ pub struct Metrics {
     pub batch_interval: Duration,
     /// How far its map has got.
     pub map_index: u64,
+    /// How many nodes the load calls for, by that map.
+    pub wanted_nodes: usize,
     /// The open partitions in its map.
     pub open_partitions: usize,
     /// The reshards that its map shows to have begun, since the cluster was bootstrapped.

@@ -6,7 +6,7 @@ use tidelog_protocol::{Address, Autoscale, Stream, StreamSettings};
 use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
-use crate::{Edit, Map, NewStream};
+use crate::{Edit, Map, NewStream, NodeInfo};
 
 const MAX_PARTITIONS: u32 = 16_384;
 const MAX_REPLICAS: u8 = 9;
@@ -47,17 +47,32 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         AdminChange::ForceSeal(name, id) => force_seal::assess(survey, &name, id).map(|_| Edit::Condemn(id)),
         AdminChange::Drain(address) => set_draining(map, &address, true),
         AdminChange::Undrain(address) => set_draining(map, &address, false),
+        AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
     }
 }
 
+fn node_at<'a>(map: &'a Map, address: &Address) -> Result<&'a NodeInfo, Refusal> {
+    map.node_at(address).ok_or_else(|| {
+        Refusal::NotFound(format!("no node advertises {address}: `tidelog status` shows those there are"))
+    })
+}
+
+fn remove_node(&Survey { now, map, liveness, .. }: &Survey, address: &Address) -> Result<Edit, Refusal> {
+    let id = node_at(map, address)?.member.id;
+    require(liveness.is_idle(now, map, id), || {
+        format!("{address} still holds replicas or votes: run `tidelog node drain {address}` first")
+    })?;
+    require(!liveness.is_up(now, map, id), || {
+        format!("{address} is running, and would join again: stop it first")
+    })?;
+    Ok(Edit::RemoveNode(id))
+}
+
 fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Refusal> {
-    let node =
-        map.nodes().find(|node| node.member.address == *address && !node.superseded).ok_or_else(|| {
-            Refusal::NotFound(format!("no node advertises {address}: `tidelog status` shows those there are"))
-        })?;
+    let node = node_at(map, address)?;
     if draining && !node.draining {
         let replicas = map.streams().map(|stream| usize::from(stream.settings.replicas)).max().unwrap_or(0);
         let needed = replicas.max(map.voters().len().min(3));

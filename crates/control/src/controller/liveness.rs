@@ -11,7 +11,7 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 use super::clock::Clock;
 use super::quarantine::Quarantine;
 use crate::map::Entry;
-use crate::{Change, Map, Policy, Registration, Report};
+use crate::{Change, Edit, Map, Policy, Registration, Report};
 
 /// How much a node should be given, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +75,9 @@ impl Liveness {
     pub fn on_applied(&mut self, map: &Map, change: &Change) {
         match change {
             Change::MoveFiles { add, .. } if !add.is_empty() => self.holder_added_at = Some(map.index()),
-            Change::Forget(node) => _ = self.heard.remove(node),
+            Change::Forget(node) | Change::Asked(_, Ok(Edit::RemoveNode(node)), ..) => {
+                _ = self.heard.remove(node)
+            }
             _ => {}
         }
     }

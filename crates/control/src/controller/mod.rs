@@ -16,6 +16,7 @@
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
 //! | [`archiving`] | sealed files in the object store, and in time only there |
 //! | [`retention`] | old history deleted |
+//! | [`sizing`] | as many nodes as the load asks for |
 //! | [`force_seal`] | forced seals finished |
 
 mod agenda;
@@ -35,9 +36,12 @@ mod questions;
 mod requests;
 mod retention;
 mod rolls;
+mod sizing;
 mod status;
 mod survey;
 mod voters;
+
+use std::time::Duration;
 
 use tidelog_protocol::wire::{Call, Refusal, Response};
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, TimeOfDay};
@@ -52,6 +56,7 @@ use loads::Loads;
 use placement::Placer;
 pub use questions::answer_from_map;
 use requests::Requests;
+use sizing::Sizer;
 use survey::Survey;
 
 /// Something for the controller's host to do.
@@ -86,6 +91,7 @@ pub struct Controller {
     autoscaler: Autoscaler,
     balancer: Balancer,
     copier: Copier,
+    sizer: Sizer,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
     last_tick: Instant,
@@ -102,6 +108,7 @@ impl Controller {
             autoscaler: Autoscaler::default(),
             balancer: Balancer::default(),
             copier: Copier::default(),
+            sizer: Sizer::default(),
             placer: None,
             last_tick: now.instant,
             policy,
@@ -119,7 +126,9 @@ impl Controller {
                 boot: *boot,
                 map_index: *map_index,
             };
-            if map.is_news(&claim) && !self.liveness.is_contested(now.instant, map, &claim) {
+            // One that is removed while it stops would otherwise join again with its last breath.
+            let is_leaving = report.stopping && map.node(member.id).is_none();
+            if map.is_news(&claim) && !is_leaving && !self.liveness.is_contested(now.instant, map, &claim) {
                 self.agenda.propose(now.instant, Change::Register(claim), orders);
                 self.liveness.record(now.instant, report);
             }
@@ -186,7 +195,7 @@ impl Controller {
             if self.liveness.is_warm(now.instant, map) {
                 self.autoscaler.observe(now.instant, map, &mut self.loads, elapsed);
                 self.reshard(now, map, orders);
-                self.keep_house(now, map, orders);
+                self.keep_house(now, map, elapsed, orders);
             }
         }
         self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
@@ -243,7 +252,7 @@ impl Controller {
         }
     }
 
-    fn keep_house(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
+    fn keep_house(&mut self, now: Now, map: &Map, elapsed: Duration, orders: &mut Vec<Order>) {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         let mut changes = voters::changes(&survey);
         changes.extend(self.copier.change(&survey));
@@ -254,6 +263,8 @@ impl Controller {
             changes.extend(archiving::changes(&survey));
         }
         changes.extend(self.liveness.forgettable(now.instant, map).map(Change::Forget));
+        let wanted_nodes = self.sizer.wanted(&survey, elapsed);
+        changes.extend((wanted_nodes != map.wanted_nodes()).then_some(Change::WantedNodes(wanted_nodes)));
         for change in changes {
             self.agenda.propose(now.instant, change, orders);
         }

@@ -21,7 +21,7 @@ use crate::{Change, Edit, Plan};
 /// Below this many records a second, a partition's load is too little to steer by.
 const TRICKLE_PER_S: f64 = 500.0;
 /// This many bytes cost a node about as much as one more record.
-const BYTES_PER_RECORD: f64 = 1000.0;
+pub(super) const BYTES_PER_RECORD: f64 = 1000.0;
 /// What a replica weighs before it has any load. One with the mean load weighs twice this.
 pub(super) const IDLE_WEIGHT: f64 = 1.0;
 /// Up to this many nodes are all each other's peers anyway, and mixing them spreads the work of a repair.

@@ -109,7 +109,7 @@ impl Controller {
             AdminRequest::Change(nonce, change, by) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),
-                None if !is_ready_for(&survey, change) => None,
+                None if !is_ready_for(&survey, change, held.asked_at) => None,
                 None => {
                     let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
                     let edit = edits::edit(&survey, placer, change.clone());
@@ -126,7 +126,11 @@ impl Controller {
 }
 
 /// Whether the controller knows the nodes well enough to place what `change` needs.
-fn is_ready_for(&Survey { now, map, liveness, .. }: &Survey, change: &AdminChange) -> bool {
+fn is_ready_for(
+    &Survey { now, map, liveness, .. }: &Survey,
+    change: &AdminChange,
+    asked_at: Instant,
+) -> bool {
     match change {
         // Just after `init`, nodes are still joining.
         AdminChange::CreateStream { settings, .. } => {
@@ -136,6 +140,11 @@ fn is_ready_for(&Survey { now, map, liveness, .. }: &Survey, change: &AdminChang
                 || liveness.age(now) >= liveness.patience(map)
         }
         AdminChange::Reshard(..) => liveness.is_warm(now, map),
+        // A node that has just been stopped still counts as up. Its next report, or the lack of one, settles it.
+        AdminChange::RemoveNode(address) => {
+            let heard = map.node_at(address).and_then(|node| liveness.latest(now, map, node.member.id));
+            liveness.is_warm(now, map) && heard.is_none_or(|it| it.at > asked_at && !it.report.stopping)
+        }
         _ => true,
     }
 }

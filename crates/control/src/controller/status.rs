@@ -7,6 +7,7 @@ use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 
 use super::archiving;
 use super::liveness::Fitness;
+use super::sizing;
 use super::survey::Survey;
 use crate::{Map, NodeInfo};
 
@@ -37,10 +38,12 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
     let leads = tally(map.all_open().filter_map(|open| survey.fresh_load(open.partition.id)?.leader));
+    let surplus: BTreeSet<_> = sizing::surplus(survey).into_iter().collect();
     for node in &mut status.nodes {
         let (id, heard) = (node.member.id, liveness.latest(now, map, node.member.id));
         node.up = heard.is_some();
         node.drained = node.draining && liveness.is_idle(now, map, id);
+        node.surplus = surplus.contains(&id);
         node.leads = leads.get(&id).copied().unwrap_or(0);
         node.commit_waits = heard.map(|it| it.report.commit_waits.clone()).unwrap_or_default();
         node.repairing =
@@ -62,6 +65,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
             up: false,
             draining: node.draining,
             drained: false,
+            surplus: false,
             open_replicas: count(&open),
             leads: 0,
             sealed_replicas: node.placed.len() as u32 - count(&open) - count(&reserved),
@@ -76,6 +80,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
         problems: Vec::new(),
         leader: None,
         voters: map.voters().iter().filter_map(|id| address(map, *id)).collect(),
+        wanted_nodes: map.wanted_nodes(),
         nodes,
         store: map.store_url().map(|url| StoreStatus { url: url.into(), unarchived: map.unarchived().len() }),
     }

@@ -14,7 +14,7 @@ use super::survey::Survey;
 use crate::Change;
 
 /// A group grows to this many voters once there are that many nodes.
-const FEWEST_VOTERS: usize = 3;
+pub(super) const FEWEST_VOTERS: usize = 3;
 /// A group that was bootstrapped with more shrinks to this many. One that has lost voters since grows back.
 const MOST_VOTERS: usize = 5;
 /// How long a silent zone keeps votes that could only go to a zone that would then be needed. A group has little

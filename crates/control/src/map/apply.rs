@@ -18,7 +18,7 @@ impl Map {
             Change::Bootstrap(bootstrap) => self.apply_bootstrap(bootstrap),
             Change::Register(claim) => self.roster.register(index, claim),
             Change::Forget(node) if self.needs(*node) => {}
-            Change::Forget(node) => self.roster.forget(*node),
+            Change::Forget(node) => self.roster.forget(index, *node),
             Change::Asked(nonce, _, Some(by)) if self.is_revoked(*by) => {
                 self.grant(*nonce, &Err(Refusal::revoked()), &mut applied)
             }
@@ -40,6 +40,7 @@ impl Map {
             Change::Silent(nodes) => self.silent.clone_from(nodes),
             Change::Archive(archival) => self.archive(archival, &mut applied),
             Change::Restore(restored) => self.restore(restored, &mut applied),
+            Change::WantedNodes(count) => self.wanted_nodes = Some(*count),
         }
         applied
     }
@@ -95,6 +96,9 @@ impl Map {
             Ok(Edit::Reshard(plan)) => self.begin(plan, Some(nonce), applied),
             Ok(Edit::SetDraining(id, draining)) => {
                 self.roster.get_mut(*id).ok_or_else(nodes_changed).map(|node| node.draining = *draining)
+            }
+            Ok(Edit::RemoveNode(id)) => {
+                (!self.needs(*id)).then(|| self.roster.forget(self.index, *id)).ok_or_else(nodes_changed)
             }
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),

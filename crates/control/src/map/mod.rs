@@ -25,8 +25,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce};
 use tidelog_protocol::{
-    Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Partition, PartitionId, Stream, StreamId,
-    Timestamp,
+    Address, Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Partition, PartitionId, Stream,
+    StreamId, Timestamp,
 };
 
 pub(crate) use answers::Answer;
@@ -50,6 +50,7 @@ pub struct Map {
     roster: Roster,
     slow: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
+    wanted_nodes: Option<usize>,
     voters: Vec<NodeId>,
     coordinator_shards: Vec<Vec<NodeId>>,
     streams: BTreeMap<StreamId, Lineage>,
@@ -147,6 +148,16 @@ impl Map {
     /// The nodes that could take a replica, now or when they are back.
     pub(crate) fn staying(&self) -> impl Iterator<Item = &NodeInfo> {
         self.nodes().filter(|node| !node.superseded && !node.draining)
+    }
+
+    /// How many nodes the load calls for. Until the controller has said, it is as many as there are.
+    pub fn wanted_nodes(&self) -> usize {
+        self.wanted_nodes.unwrap_or_else(|| self.staying().count())
+    }
+
+    /// The node that advertises `address`.
+    pub(crate) fn node_at(&self, address: &Address) -> Option<&NodeInfo> {
+        self.nodes().find(|node| node.member.address == *address && !node.superseded)
     }
 
     /// Where a node is.

@@ -44,7 +44,7 @@ impl NodeInfo {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     nodes: BTreeMap<NodeId, NodeInfo>,
-    /// Incarnations that were superseded, and at which index, oldest first. This outlasts their entries.
+    /// Incarnations that were superseded or removed, and at which index, oldest first. This outlasts their entries.
     retired: VecDeque<(NodeId, u64)>,
 }
 
@@ -108,8 +108,10 @@ impl Roster {
         (node.boot, node.boot_since, node.superseded) = (claim.boot, index, false);
     }
 
-    pub fn forget(&mut self, id: NodeId) {
-        self.nodes.remove(&id);
+    pub fn forget(&mut self, index: u64, id: NodeId) {
+        if self.nodes.remove(&id).is_some_and(|node| !node.superseded) {
+            self.retire(index, id);
+        }
     }
 
     /// Whether `nodes` could be a Raft group: known, distinct, and not none.

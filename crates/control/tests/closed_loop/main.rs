@@ -8,4 +8,5 @@ mod cluster;
 mod repair;
 mod requests;
 mod retention;
+mod sizing;
 mod traffic;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_consensus::{Group, Peers};
-use tidelog_control::{MAX_LACKING, Map, Report};
+use tidelog_control::{Capacity, MAX_LACKING, Map, Report};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{BootId, Member, NodeId, PartitionId};
 
@@ -73,6 +73,12 @@ impl Node {
             overloaded: cx.is_overloaded,
             lateness: self.load.lateness(),
             sync_time: cx.peers.sync_time(cx.me),
+            capacity: Capacity {
+                records_per_s: self.config.records_per_s,
+                key_table_share: self.partitions.tables().key_bytes as f32
+                    / self.admission.budget().for_keys() as f32,
+                free_bytes: cx.store.free_bytes(),
+            },
             led,
             lacking: self.partitions.lacking().take(MAX_LACKING).collect(),
             lacking_count: self.partitions.lacking().count(),
@@ -104,6 +110,7 @@ impl Node {
             is_overloaded: self.load.is_overloaded(cx.now.instant),
             batch_interval: self.batcher.interval(),
             map_index: map.index(),
+            wanted_nodes: map.wanted_nodes(),
             open_partitions: map.count_open(),
             reshards_begun: map.intents_begun(),
             pending_reshards: map.intents().len(),

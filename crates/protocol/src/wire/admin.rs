@@ -69,6 +69,8 @@ pub enum AdminChange {
     Revoke(CredentialId),
     /// Begins to archive to the object store at this URL, which a node has [claimed](super::StorePlan).
     UseStore(String),
+    /// Forgets the node at this address, which must have stopped and hold nothing.
+    RemoveNode(Address),
 }
 
 /// A way to seal partitions and open others.
@@ -138,6 +140,8 @@ pub struct ClusterStatus {
     pub leader: Option<Address>,
     /// The voters of the metadata group.
     pub voters: Vec<Address>,
+    /// How many nodes the load calls for.
+    pub wanted_nodes: usize,
     /// Every node.
     pub nodes: Vec<NodeStatus>,
     /// Its object store, if it has one.
@@ -157,6 +161,8 @@ pub struct NodeStatus {
     pub draining: bool,
     /// Whether it is draining and holds nothing any more, so that it is safe to stop.
     pub drained: bool,
+    /// Whether it is one of those to drain, since the cluster has more nodes than it wants.
+    pub surplus: bool,
     /// How many open partitions it has a replica of.
     pub open_replicas: u32,
     /// How many of them it leads.

@@ -120,6 +120,7 @@ impl Figures {
             ("overloaded", "Whether it is short of processor time", metrics.is_overloaded.into()),
             ("map_index", "How far its copy of the cluster map has got", metrics.map_index as usize),
             ("open_partitions", "The whole cluster's open partitions, by that map", metrics.open_partitions),
+            ("wanted_nodes", "How many nodes the whole cluster should have", metrics.wanted_nodes),
             ("pending_reshards", "The whole cluster's unfinished reshards", metrics.pending_reshards),
             ("open_replicas", "Its replicas of partitions that are not files yet", metrics.replicas),
             ("sealed_files", "The sealed partitions that it holds", metrics.sealed_files),

@@ -15,6 +15,7 @@ pub struct Room {
     /// So has a write to the write-ahead log.
     pub wal_refused: bool,
     pub total_bytes: u64,
+    free_bytes: u64,
     measuring: bool,
     /// Measure again when this much has been written, so that the reserve cannot be used up unseen.
     measure_at_bytes: u64,
@@ -52,6 +53,11 @@ impl Store {
     /// Whether files that are safe elsewhere should go, before the disk [is full](Self::is_full).
     pub fn is_filling(&self) -> bool {
         self.room.is_filling || self.is_full()
+    }
+
+    /// The room that was left for records when it last looked.
+    pub fn free_bytes(&self) -> u64 {
+        self.room.free_bytes
     }
 
     /// Call this about once a second. It looks at the free space, and retries writes that found none.
@@ -94,6 +100,7 @@ impl Store {
         }
         (self.room.low, self.room.total_bytes) = (low, space.total_bytes);
         self.room.is_filling = space.free_bytes < (2 * reserve).max(space.total_bytes / 10);
+        self.room.free_bytes = space.free_bytes.saturating_sub(reserve);
         self.room.measure_at_bytes =
             self.written_bytes() + (reserve / 8).max(self.shared.options.wal_bytes / 512);
     }

@@ -28,6 +28,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
             "zone": node.zone,
             "draining": node.draining,
             "drained": node.drained,
+            "surplus": node.surplus,
             "leads": node.leads,
             "open_replicas": node.open_replicas,
             "sealed_replicas": node.sealed_replicas,
@@ -40,6 +41,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
         "id": status.cluster.to_string(),
         "metadata": {"leader": status.leader, "voters": status.voters},
         "object_store": status.store,
+        "wanted_nodes": status.wanted_nodes,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),
     })
 }
@@ -64,6 +66,7 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> String {
         NodeStatus { up: false, .. } => "down",
         NodeStatus { drained: true, .. } => "drained",
         NodeStatus { draining: true, .. } => "draining",
+        NodeStatus { surplus: true, .. } => "up, surplus",
         _ => "up",
     };
     let zone = if node.zone.is_empty() { "-" } else { &node.zone };

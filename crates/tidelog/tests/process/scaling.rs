@@ -1,6 +1,8 @@
 //! Partitions come, go and move by themselves: with the load, with the nodes, and with age.
 
-use crate::support::{TestCluster, eventually};
+use serde_json::json;
+
+use crate::support::{TestCluster, eventually, http_get};
 
 fn until(what: &str, mut holds: impl FnMut() -> bool) {
     eventually(what, || holds().then_some(()));
@@ -43,6 +45,31 @@ fn new_nodes_take_load_and_the_data_outlives_every_bootstrap_node() {
     cluster.expect_healthy();
     cluster.save_numbers(3000..3100);
     assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..3100));
+}
+
+#[test]
+fn a_surplus_node_is_named_and_leaves_the_status_once_it_is_drained_stopped_and_removed() {
+    let mut cluster = TestCluster::with_stream(4, 4);
+    cluster.save_numbers(0..1000);
+    let address = cluster.nodes()[3].listen.clone();
+    until("the idle cluster has a surplus", || {
+        cluster.tidelog("node surplus --json").json()["surplus"] == json!([address])
+    });
+    until("every node has the gauge", || {
+        cluster
+            .nodes()
+            .iter()
+            .all(|node| http_get(&node.http, "/metrics").contains("\ntidelog_wanted_nodes 3\n"))
+    });
+    let remove = format!("node remove {address}");
+    cluster.tidelog(&remove).fails(1, "node drain");
+    cluster.tidelog(&format!("node drain {address}")).succeeds();
+    cluster.tidelog(&remove).fails(1, "stop it first");
+    cluster.stop(3).unwrap();
+    cluster.tidelog(&remove).succeeds();
+    cluster.expect_healthy();
+    assert_eq!(cluster.status().unwrap()["nodes"].as_array().unwrap().len(), 3);
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..1000));
 }
 
 #[test]

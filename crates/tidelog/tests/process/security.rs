@@ -74,6 +74,7 @@ fn a_credential_gives_its_rights_and_no_others_until_it_is_revoked() {
         ("owner", "stream delete other"),
         ("owner", "credential list"),
         ("owner", "node drain 127.0.0.1:1"),
+        ("owner", "node remove 127.0.0.1:1"),
     ] {
         run_as(&cluster, name, args).input("van 2\n").fails(1, "lacks the right");
     }

@@ -36,6 +36,7 @@ pub struct Node {
     pub zone: String,
     pub up: bool,
     pub disk_full: bool,
+    pub free_bytes: u64,
     /// It is not full, and yet no sealed file fits.
     pub is_cramped: bool,
     pub slow: bool,
@@ -110,6 +111,7 @@ impl Cluster {
             zone: format!("zone{}", n % 3),
             up: true,
             disk_full: false,
+            free_bytes: 1 << 40,
             is_cramped: false,
             slow: false,
             overloaded: false,

@@ -1,6 +1,6 @@
 //! Nodes that do what the map says, one step later, whenever a majority of them is up.
 
-use tidelog_control::{Change, MAX_LACKING, Order, PartitionReport, Report, Standing};
+use tidelog_control::{Capacity, Change, MAX_LACKING, Order, PartitionReport, Report, Standing};
 use tidelog_protocol::*;
 
 use super::{Cluster, Group, Node};
@@ -136,6 +136,7 @@ impl Cluster {
             overloaded: node.overloaded,
             lateness: Default::default(),
             sync_time: Default::default(),
+            capacity: Capacity { records_per_s: 20_000.0, key_table_share: 0.0, free_bytes: node.free_bytes },
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
             lacking_count: node.lacking.len(),

@@ -1,6 +1,6 @@
 //! `tidelog node`
 
-mod drain;
+mod membership;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -20,7 +20,7 @@ use crate::{logging, session, units};
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
     #[command(subcommand)]
-    action: Option<drain::Action>,
+    action: Option<membership::Action>,
     /// The folder that holds all of this node's data
     #[arg(long, env = "TIDELOG_DIR", required = true)]
     dir: Option<PathBuf>,
@@ -44,6 +44,9 @@ pub struct Args {
     /// The memory to stay under. At the limit, producers are slowed down [default: 512MiB]
     #[arg(long, env = "TIDELOG_MEMORY", value_name = "SIZE", value_parser = units::memory)]
     memory: Option<u64>,
+    /// The records a second that the cluster should have one such node for. It sets `tidelog_wanted_nodes` [default: 20000]
+    #[arg(long, env = "TIDELOG_NODE_RATE", value_name = "RECORDS", value_parser = units::rate)]
+    node_rate: Option<f64>,
     /// The longest that a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "16ms")]
@@ -80,7 +83,7 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> Result<()> {
     if let Some(action) = args.action.take() {
-        return session::block_on(drain::run(action));
+        return session::block_on(membership::run(action));
     }
     logging::start(&args.log, args.log_format);
     if args.exit_with_stdin {
@@ -124,6 +127,7 @@ impl Args {
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
         config.batch_interval = self.batch_interval;
         (config.columns, config.rounds) = (self.columns, self.rounds);
+        config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         config.strict_recovery = self.strict_recovery;
         config.suspect_disk = self.restored;
         Ok(config)

@@ -1,4 +1,4 @@
-//! `tidelog node drain | undrain`
+//! `tidelog node drain | undrain | remove | surplus`
 
 use std::time::Duration;
 
@@ -24,6 +24,13 @@ pub enum Action {
     },
     /// Let a draining node take load again
     Undrain(Target),
+    /// Take a node that is drained and stopped out of the cluster
+    Remove(Target),
+    /// List the nodes to drain and stop, if there are more than the load calls for
+    Surplus {
+        #[command(flatten)]
+        session: Session,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -53,6 +60,20 @@ pub async fn run(action: Action) -> Result<()> {
         Action::Undrain(Target { address, session }) => {
             session.admin()?.undrain(address.clone()).await?;
             session.answer(json!({"outcome": "done"}), format_args!("{address} takes load again."))
+        }
+        Action::Remove(Target { address, session }) => {
+            session.admin()?.remove_node(address.clone()).await?;
+            session.answer(json!({"outcome": "removed"}), format_args!("{address} has left the cluster."))
+        }
+        Action::Surplus { session } => {
+            let status = session.admin()?.status().await?;
+            let surplus = status.nodes.iter().filter(|node| node.surplus).map(|node| &node.member.address);
+            let surplus: Vec<_> = surplus.collect();
+            if session.json {
+                return output::line(json!({"wanted_nodes": status.wanted_nodes, "surplus": surplus}));
+            }
+            output::note(format_args!("The load calls for {} nodes.", status.wanted_nodes));
+            surplus.into_iter().try_for_each(output::line)
         }
     }
 }

@@ -1,0 +1,118 @@
+//! How many nodes the cluster should have, and which it could do without. Someone else starts and stops them.
+//!
+//! The count rises as soon as the load does, and falls only to the most that was lately needed. It goes by records and
+//! not by processor time, since a node that batches is nearly as busy with half the load as with all of it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
+use tidelog_protocol::{Instant, NodeId};
+
+use super::placement::BYTES_PER_RECORD;
+use super::survey::Survey;
+use super::voters::FEWEST_VOTERS;
+use crate::{NodeInfo, Report};
+
+/// Disks and key tables are filled no further, so that two zones can hold what three did.
+const FULLEST: f64 = 2.0 / 3.0;
+/// A node's rate is its share of the records of streams that have this many replicas.
+const USUAL_REPLICAS: f64 = 3.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Sizer {
+    /// Averaged over a few seconds, so that the backlog after a stall calls for no machine.
+    records_per_s: f64,
+    /// The counts that have lately been needed and that no later one has matched, so the first is the highest.
+    peaks: VecDeque<(Instant, usize)>,
+}
+
+impl Sizer {
+    /// How many nodes there should be, now that `elapsed` has passed since it was last asked.
+    pub fn wanted(&mut self, survey: &Survey, elapsed: Duration) -> usize {
+        let weight = elapsed.div_duration_f64(elapsed + RECENT);
+        self.records_per_s += weight * (records_per_s(survey) - self.records_per_s);
+        if self.peaks.is_empty() {
+            // A new controller has yet to see the load.
+            self.peaks.push_back((survey.now, survey.map.wanted_nodes()));
+        }
+        let needed = self.needed(survey);
+        self.peaks.retain(|&(at, count)| count > needed && survey.now - at < IDLE_TIMEOUT);
+        self.peaks.push_back((survey.now, needed));
+        self.peaks[0].1
+    }
+
+    fn needed(&self, survey: &Survey) -> usize {
+        let map = survey.map;
+        let reports: Vec<_> = working(survey).map(|(_, report)| report).collect();
+        let sum = |figure: fn(&Report) -> f64| reports.iter().copied().map(figure).sum::<f64>();
+        // Each is the part of what the working nodes can take that is called for.
+        let stored_bytes = stored_bytes(survey);
+        let shares = [
+            self.records_per_s / sum(|it| it.capacity.records_per_s),
+            sum(|it| it.capacity.key_table_share.into()) / reports.len() as f64 / FULLEST,
+            stored_bytes / (stored_bytes + sum(|it| it.capacity.free_bytes as f64)) / FULLEST,
+        ];
+        let by_load = (shares.into_iter().fold(0.0, f64::max) * reports.len() as f64).ceil() as usize;
+
+        // What is saved then says little of what is offered.
+        let is_held_back = 2.0 * sum(|it| u8::from(it.overloaded).into()) > reports.len() as f64;
+        let is_stalled = map.all_open().any(|open| !survey.has_majority(&open.partition.replicas));
+        let by_trouble = match (is_held_back, is_stalled) {
+            (true, _) => reports.len() + 1,
+            (false, true) => map.wanted_nodes(),
+            (false, false) => 0,
+        };
+        let replicas = map.streams().map(|stream| stream.settings.replicas.into()).max().unwrap_or(0);
+        let voters = map.voters().len().min(FEWEST_VOTERS);
+        let count = by_load.max(by_trouble).max(replicas).max(voters);
+
+        // If every zone holds a replica of everything, the smallest zone is the limit.
+        let zones = map.staying().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
+        if (1..=replicas).contains(&zones) { count.next_multiple_of(zones) } else { count }
+    }
+}
+
+/// The working nodes beyond the wanted count. Zones stay even, voters stay, and otherwise the last addresses go.
+pub(super) fn surplus<'a>(survey: &Survey<'a>) -> Vec<NodeId> {
+    let rank = |node: &&'a NodeInfo| {
+        let votes = survey.map.groups().filter(|(_, voters)| voters.contains(&node.member.id)).count();
+        // By length first, so that node-10 comes after node-9.
+        (Reverse(votes), node.member.address.as_str().len(), node.member.address.as_str())
+    };
+    let mut nodes: Vec<_> = working(survey).map(|(node, _)| node).collect();
+    nodes.sort_by_cached_key(rank);
+    // Each zone's first, then each zone's second, and so on.
+    let mut counts = BTreeMap::new();
+    let mut place_in_zone =
+        |node: &'a NodeInfo| *counts.entry(&node.zone).and_modify(|it| *it += 1).or_insert(0);
+    let mut places: Vec<_> = nodes.into_iter().map(|node| (place_in_zone(node), node.member.id)).collect();
+    places.sort_by_key(|(place, _)| *place);
+    places.into_iter().skip(survey.map.wanted_nodes()).map(|(_, id)| id).collect()
+}
+
+/// The nodes that are up and not on their way out.
+fn working<'a>(survey: &Survey<'a>) -> impl Iterator<Item = (&'a NodeInfo, &'a Report)> {
+    let Survey { now, map, liveness, .. } = *survey;
+    let heard = map
+        .staying()
+        .filter_map(move |node| Some((node, &liveness.latest(now, map, node.member.id)?.report)));
+    heard.filter(|(_, report)| !report.stopping)
+}
+
+/// Large records count as several.
+fn records_per_s(survey: &Survey) -> f64 {
+    let rates = survey.map.all_open().filter_map(|open| {
+        let load = survey.loads.get(open.partition.id)?;
+        let replicas = open.partition.replicas.len() as f64;
+        Some(load.records_per_s.max(load.bytes_per_s / BYTES_PER_RECORD) * replicas / USUAL_REPLICAS)
+    });
+    rates.sum()
+}
+
+/// The history that only the nodes have, with all its copies.
+fn stored_bytes(survey: &Survey) -> f64 {
+    let lineages = survey.map.lineages().filter(|_| !survey.map.is_archiving());
+    lineages.map(|it| it.sealed_bytes as f64 * f64::from(it.stream.settings.replicas)).sum()
+}
