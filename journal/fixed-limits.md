@@ -26,6 +26,9 @@ Both allowances are gone. The coordinator now waits for as long as either parent
 writes outrun reaches none, so it still ends. The review's script, cut to 1.3 million keys, now saves 1,027,349 and refuses the rest, and the roll of that
 1 GiB takes 23 s in an unoptimized build.
 
+The doubling had been doing a second job, which the random search found within minutes. Where the controller's patience was shorter than an ordinary reshard, every
+attempt was aborted, for ever. A coordinator whose attempt is under way now ignores the controller's demand, since it has a time limit of its own.
+
 ## What else was checked
 
 | limit | reached at | done |

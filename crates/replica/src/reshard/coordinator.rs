@@ -36,7 +36,7 @@ struct Attempt {
     prepared: Vec<PartitionId>,
     roll_call: RollCall,
     /// When either parent's state transfer last made progress.
-    progressed_at: Option<Instant>,
+    progressed_at: Instant,
     frozen_participant: Option<(Ending, Piece)>,
     opened: Vec<PartitionId>,
 }
@@ -70,7 +70,7 @@ impl AsCoordinator {
 
     pub fn on_progress(&mut self, now: Instant, intent: IntentId) {
         if let Some(attempt) = self.attempt_at(intent).filter(|attempt| attempt.step == Step::Preparing) {
-            attempt.progressed_at = Some(now);
+            attempt.progressed_at = now;
         }
     }
 
@@ -93,8 +93,8 @@ impl AsCoordinator {
     }
 
     pub fn on_overdue(&mut self, intent: Intent, turn: &mut Turn<'_>) {
-        let alive_at = self.attempt_at(intent.id).and_then(|it| it.alive_at());
-        if alive_at.is_some_and(|at| turn.now - at < PREPARING_TIME) {
+        // An attempt that is under way gives up by itself, and knows better than the controller when to.
+        if turn.state.decision(intent.id).is_none() && self.attempt_at(intent.id).is_some() {
             marks::reached("coordinator waited for slow participants");
         } else {
             self.on_demand(intent, turn);
@@ -145,7 +145,7 @@ impl Attempt {
             repeat_at: turn.now,
             prepared: Vec::new(),
             roll_call: RollCall::default(),
-            progressed_at: None,
+            progressed_at: turn.now,
             frozen_participant: None,
             opened: Vec::new(),
         };
@@ -168,7 +168,8 @@ impl Attempt {
         if turn.now >= self.repeat_at {
             self.repeat_at = turn.now + self.send_signals(decision, state_transfer, turn);
         }
-        let waiting_since = self.alive_at().unwrap_or(self.began);
+        let waiting_since =
+            self.roll_call.all_present_at(&self.intent).unwrap_or(self.began).max(self.progressed_at);
         match step {
             Step::Sealing => Some(Command::Seal(self.intent.clone(), self.frozen_participant.clone())),
             Step::Preparing | Step::Freezing if turn.now - waiting_since >= PREPARING_TIME => {
@@ -177,11 +178,6 @@ impl Attempt {
             }
             _ => None,
         }
-    }
-
-    /// The last sign that waiting may be worth it.
-    fn alive_at(&self) -> Option<Instant> {
-        self.roll_call.all_present_at(&self.intent).max(self.progressed_at)
     }
 
     fn step_for(&self, decision: Option<&Decision>, has_transferred_state: bool) -> Step {

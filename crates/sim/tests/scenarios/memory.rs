@@ -103,6 +103,17 @@ fn a_key_table_takes_half_a_minute_to_hand_on() {
 }
 
 #[test]
+fn the_controller_demands_a_decision_sooner_than_a_reshard_can_reach_one() {
+    Scenario::of(3, 1)
+        .with_nodes(|node| (node.control.tick, node.control.demand_after) = (ms(20), ms(100)))
+        .play(|s| {
+            s.slow_all_disks(ms(80));
+            let roll = s.roll(P1);
+            s.succeeds(&roll);
+        });
+}
+
+#[test]
 fn an_aborted_reshard_stays_in_the_map_while_writes_go_on() {
     Scenario::of(3, 1).play(|s| {
         let leader = s.leader(P1);
