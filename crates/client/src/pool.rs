@@ -1,5 +1,9 @@
 //! Many producers and very many records, with no future for each.
 
+use std::task::Poll;
+
+use tidelog_protocol::Now;
+
 use crate::machine::{Full, Pool, PoolStats, ProducerHandle};
 use crate::{Client, Driver, Error, Outcome, Write};
 
@@ -63,7 +67,7 @@ impl<T> ProducerPool<T> {
             }
             false
         };
-        while !self.driver.wait(|pool, now| (!pool.is_full()).then(|| fill(pool, now.instant))).await {}
+        while !self.wait(|pool, now| (!pool.is_full()).then(|| fill(pool, now.instant))).await {}
     }
 
     /// Submits one record, unless the buffer is full.
@@ -78,7 +82,12 @@ impl<T> ProducerPool<T> {
             outcomes.extend(std::iter::from_fn(|| pool.next_outcome()));
             Some(())
         };
-        self.driver.wait(take_all).await;
+        self.wait(take_all).await;
+    }
+
+    async fn wait<U>(&self, mut take: impl FnMut(&mut Pool<T>, Now) -> Option<U>) -> U {
+        let poll = |pool: &mut Pool<T>, now| take(pool, now).map_or(Poll::Pending, Poll::Ready);
+        self.driver.poll(poll, |pool, _| pool.wants_turn()).await
     }
 
     /// Waits until every record has an outcome, taken or not.

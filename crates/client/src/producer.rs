@@ -96,7 +96,10 @@ impl Producer {
     pub async fn send(&self, write: Write<'_>) -> Delivery {
         let _first_in_line = self.shared.wait_in_line().await;
         consume_budget().await;
-        self.shared.driver.wait(|Dispatcher(pool), now| self.submit(pool, now, write)).await
+        let submit = |Dispatcher(pool): &mut Dispatcher, now| {
+            self.submit(pool, now, write).map_or(Poll::Pending, Poll::Ready)
+        };
+        self.shared.driver.poll(submit, |Dispatcher(pool), _| pool.wants_turn()).await
     }
 
     /// Takes records in order, with no other sender's between them, and all in one moment if the buffer has room.

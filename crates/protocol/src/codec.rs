@@ -42,6 +42,37 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed
     Ok(value)
 }
 
+/// Appends what [`encode_into`] would for an integer. This and [`take_varint`] are for what is done for every record.
+#[inline]
+pub(crate) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+/// The same as [`take`], for an integer.
+#[inline(always)]
+pub(crate) fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let number;
+    (number, *bytes) = match **bytes {
+        [low @ ..0x80, ref rest @ ..] => (u64::from(low), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+        _ => return take(bytes),
+    };
+    Ok(number)
+}
+
+/// Takes a byte string, which its length comes before.
+#[inline(always)]
+pub(crate) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let length = usize::try_from(take_varint(bytes)?).map_err(|_| Malformed)?;
+    let field;
+    (field, *bytes) = bytes.split_at_checked(length).ok_or(Malformed)?;
+    Ok(field)
+}
+
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)

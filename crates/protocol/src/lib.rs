@@ -19,6 +19,7 @@ mod ids;
 mod lineage;
 mod pace;
 mod page;
+mod prefetch;
 mod range_map;
 mod record;
 mod stream;
@@ -36,6 +37,7 @@ pub use ids::{
 pub use lineage::{Child, Decision, Digest, Ending, Intent, Located, LogPosition, Partition};
 pub use pace::Pace;
 pub use page::{Page, PageWriter, SavedRecord};
+pub use prefetch::prefetch;
 pub use range_map::RangeMap;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};

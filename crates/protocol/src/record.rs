@@ -5,7 +5,7 @@
 //! ```
 
 use crate::KeyHash;
-use crate::codec::{self, Malformed};
+use crate::codec::{self, Malformed, take_field};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -52,14 +52,20 @@ impl<'a> Record<'a> {
             | flag(EXPLICIT_HASH, self.explicit_hash)
             | flag(FILLER, self.filler)
             | flag(MAY_BE_STORED, self.may_be_stored);
-        codec::encode_into(&(self.hash, flags), out);
+        out.extend_from_slice(&self.hash.0.to_le_bytes());
+        out.push(flags);
         if let Some(key_seq) = self.key_seq {
-            codec::encode_into(&key_seq, out);
+            codec::put_varint(key_seq, out);
         }
         for field in [self.key, self.value] {
-            codec::encode_into(&field.len(), out);
+            codec::put_varint(field.len() as u64, out);
             out.extend_from_slice(field);
         }
+    }
+
+    /// Changes the hash of a record that is already encoded.
+    pub fn set_hash(encoded: &mut [u8], hash: KeyHash) {
+        encoded[..size_of::<KeyHash>()].copy_from_slice(&hash.0.to_le_bytes());
     }
 
     /// Decodes the record at the front of `bytes` and steps past it. Its encoding is returned too,
@@ -87,19 +93,6 @@ impl<'a> Record<'a> {
         };
         Ok((record, &start[..start.len() - rest.len()]))
     }
-}
-
-/// Every record is walked several times on each node, so the usual lengths skip the general decoder.
-#[inline]
-fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-    let (length, rest) = match **bytes {
-        [low @ ..0x80, ref rest @ ..] => (usize::from(low), rest),
-        [low, high @ ..0x80, ref rest @ ..] => (usize::from(low & 0x7f) | usize::from(high) << 7, rest),
-        _ => return codec::take(bytes),
-    };
-    let field;
-    (field, *bytes) = rest.split_at_checked(length).ok_or(Malformed)?;
-    Ok(field)
 }
 
 /// Walks records laid end to end, giving each with its encoding. It ends after the first error.

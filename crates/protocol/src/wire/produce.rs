@@ -5,9 +5,9 @@
 //! partition, and a leader takes each of those whole.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::codec::{self, Malformed};
+use crate::codec::{Malformed, put_varint, take_field, take_varint};
 use crate::net::ConnId;
 use crate::{PartitionId, ProducerId, StreamId};
 
@@ -19,7 +19,11 @@ pub struct Tag(pub u32, pub u32);
 ///
 /// A batch with no records is a *probe*: it asks whether all the numbers below `first_seq` are decided,
 /// and costs far less than sending them again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// ```text
+/// producer: 16 bytes | the other numbers, in order: varints | fresh: 1 byte | records: length, bytes
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
     /// The client's name for it.
     pub tag: Tag,
@@ -39,15 +43,44 @@ pub struct Batch<'a> {
     /// Every lower number is known to be decided, and these records have never been sent before.
     pub fresh: bool,
     /// The encoded records, end to end.
-    #[serde(serialize_with = "in_one_piece")]
     pub records: &'a [u8],
 }
 
-fn in_one_piece<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
-}
+impl<'a> Batch<'a> {
+    /// Appends the batch to `out`.
+    #[inline]
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        let Self { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, records } = *self;
+        out.extend_from_slice(&producer.0.to_le_bytes());
+        for number in [tag.0.into(), tag.1.into(), stream.0, partition.0, epoch, first_seq, unsettled.into()]
+        {
+            put_varint(number, out);
+        }
+        out.push(fresh.into());
+        put_varint(records.len() as u64, out);
+        out.extend_from_slice(records);
+    }
 
-impl Batch<'_> {
+    /// Decodes the batch at the front of `bytes`, and steps past it.
+    #[inline]
+    fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let (producer, mut rest) = bytes.split_first_chunk().ok_or(Malformed)?;
+        let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
+        let batch = Self {
+            producer: ProducerId(u128::from_le_bytes(*producer)),
+            tag: Tag(narrow(take_varint(&mut rest)?)?, narrow(take_varint(&mut rest)?)?),
+            stream: StreamId(take_varint(&mut rest)?),
+            partition: PartitionId(take_varint(&mut rest)?),
+            epoch: take_varint(&mut rest)?,
+            first_seq: take_varint(&mut rest)?,
+            unsettled: narrow(take_varint(&mut rest)?)?,
+            fresh: take_varint(&mut rest)? != 0,
+            records: take_field(&mut rest)?,
+        };
+        *bytes = rest;
+        Ok(batch)
+    }
+
     /// The number that a partition should append next, if it has got the producer's up to `next_seq`.
     pub fn expected_seq(&self, next_seq: u64) -> u64 {
         next_seq.max(self.first_seq.saturating_sub(self.unsettled.into()))
@@ -74,7 +107,7 @@ impl Batches {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
             let start = rest;
-            let batch = (!rest.is_empty()).then(|| codec::take(&mut rest).inspect_err(|_| rest = &[]))?;
+            let batch = (!rest.is_empty()).then(|| Batch::take(&mut rest).inspect_err(|_| rest = &[]))?;
             Some(batch.map(|batch| (batch, &start[..start.len() - rest.len()])))
         })
     }
@@ -83,7 +116,7 @@ impl Batches {
 impl<'a> FromIterator<Batch<'a>> for Batches {
     fn from_iter<I: IntoIterator<Item = Batch<'a>>>(batches: I) -> Self {
         let mut bytes = Vec::new();
-        batches.into_iter().for_each(|batch| codec::encode_into(&batch, &mut bytes));
+        batches.into_iter().for_each(|batch| batch.encode_into(&mut bytes));
         Self(bytes.into())
     }
 }
@@ -100,20 +133,23 @@ pub struct Writes {
 impl Writes {
     /// Just this batch.
     pub fn one(conn: ConnId, batch: &Batch<'_>) -> Self {
-        Self { partition: batch.partition, encoded: codec::encode(&(conn, batch)).into() }
+        let mut encoded = Vec::new();
+        put_varint(conn.0, &mut encoded);
+        batch.encode_into(&mut encoded);
+        Self { partition: batch.partition, encoded: encoded.into() }
     }
 
     /// Adds a batch, still encoded, to what will be [`encoded`](Self::encoded).
     #[inline]
     pub fn append(conn: ConnId, batch: &[u8], encoded: &mut Vec<u8>) {
-        codec::encode_into(&conn, encoded);
+        put_varint(conn.0, encoded);
         encoded.extend_from_slice(batch);
     }
 
     /// Each batch, with its client's connection. The entry node has checked that they decode.
     pub fn iter(&self) -> impl Iterator<Item = (ConnId, Batch<'_>)> {
         let mut rest = &self.encoded[..];
-        std::iter::from_fn(move || codec::take(&mut rest).ok())
+        std::iter::from_fn(move || Some((ConnId(take_varint(&mut rest).ok()?), Batch::take(&mut rest).ok()?)))
     }
 
     /// Whether it only asks what became of earlier batches.

@@ -6,6 +6,7 @@ mod sending;
 mod vans;
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ struct State {
     vans: Vans,
     random: Random,
     arrivals: Option<std::iter::Peekable<Arrivals>>,
+    /// The keys of the next few arrivals, drawn early so that they can be prefetched, and the phase that they are for.
+    upcoming: (Option<usize>, VecDeque<usize>),
     history_to_write: u64,
     in_flight: u64,
     /// Lateness up to here is the cluster's doing and not the generator's.
@@ -177,6 +180,7 @@ impl State {
             vans,
             random,
             arrivals,
+            upcoming: Default::default(),
             history_to_write,
             in_flight,
             pushed_back_at,

@@ -17,6 +17,7 @@ use crate::fleet::{Arrivals, KEY_BYTES, random_for};
 
 /// So many records are submitted before the sockets get a turn.
 const STRIDE: usize = 2048;
+const KEYS_AHEAD: usize = 16;
 /// A client is given its records in lots of about this size, so that few are made in vain when it is full.
 const LOT_BYTES: usize = 64 << 10;
 
@@ -101,9 +102,24 @@ impl Producers {
             Some((phase, intended)) => (Some(phase), intended),
             None => (None, self.worker.clock.now()),
         };
-        let (key, burst) = (self.mix.draw(phase, &mut state.random), self.worker.workload.fleet.burst);
+        let (key, burst) = (self.next_key(state, phase), self.worker.workload.fleet.burst);
         state.history_to_write = state.history_to_write.saturating_sub(burst.into());
         (0..burst).for_each(|_| offered(state.vans.offer(key, intended, &mut state.random)));
+    }
+
+    fn next_key(&self, state: &mut State, phase: Option<usize>) -> usize {
+        let (drawn_for, keys) = &mut state.upcoming;
+        if std::mem::replace(drawn_for, phase) != phase {
+            keys.clear();
+        }
+        loop {
+            let key = self.mix.draw(phase, &mut state.random);
+            state.vans.prefetch(key);
+            keys.push_back(key);
+            if keys.len() > KEYS_AHEAD {
+                return keys.pop_front().unwrap_or(key);
+            }
+        }
     }
 
     /// Gives one client its records, and says how many it took.

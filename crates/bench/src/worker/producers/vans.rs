@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
-use tidelog_protocol::{FastMap, Random};
+use tidelog_protocol::{FastMap, Random, prefetch};
 
 use crate::clock::Micros;
 use crate::fleet::{Key, Lane, Reading, Shard};
@@ -69,6 +69,11 @@ impl Vans {
             held,
             due,
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: usize) {
+        prefetch(&self.keys[key]);
     }
 
     /// The key has a new reading. Says when it is to be sent, which a silence puts off.

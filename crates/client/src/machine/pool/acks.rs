@@ -2,11 +2,11 @@
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Ack, AckStatus, Acks, Refusal, Routes};
-use tidelog_protocol::{Instant, marks};
+use tidelog_protocol::{Instant, marks, prefetch};
 
 use super::producer::StreamLookup;
 use super::queue::{Placement, Queue, Slot};
-use super::{Pool, ProducerHandle};
+use super::{LOOKAHEAD, Pool, ProducerHandle};
 use crate::Reason;
 
 impl<T> Pool<T> {
@@ -15,11 +15,28 @@ impl<T> Pool<T> {
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, is_overloaded);
         }
-        for Ack { tag, status } in acks {
-            if let Some(slot) = self.queues.find(tag) {
-                self.on_ack(now, (conn, is_overloaded), slot, status, net);
+        let mut acks = acks.into_iter();
+        while acks.len() > 0 {
+            self.prefetch_for(&acks.as_slice()[..acks.len().min(LOOKAHEAD)]);
+            for Ack { tag, status } in acks.by_ref().take(LOOKAHEAD) {
+                if let Some(slot) = self.queues.find(tag) {
+                    self.on_ack(now, (conn, is_overloaded), slot, status, net);
+                }
             }
         }
+    }
+
+    /// Each step needs what the one before has fetched.
+    fn prefetch_for(&self, acks: &[Ack]) {
+        acks.iter().for_each(|ack| self.queues.prefetch(ack.tag));
+        let queues = || acks.iter().filter_map(|ack| Some(&self.queues[self.queues.find(ack.tag)?]));
+        for queue in queues() {
+            self.producers.prefetch(queue.owner);
+            queue.records().take(1).for_each(prefetch);
+        }
+        queues()
+            .flat_map(|queue| queue.records().take(1))
+            .for_each(|record| prefetch(&record.encoded()[..1]));
     }
 
     fn on_ack(
@@ -145,6 +162,7 @@ impl<T> Pool<T> {
 
     /// Fails all of a producer's records. Its next one starts from the stream's name.
     pub(super) fn abandon(&mut self, owner: ProducerHandle, reason: &Reason, refusal: Refusal) {
+        self.place_incoming();
         let producer = &mut self.producers[owner];
         producer.abandon(reason, &mut self.queues, &mut self.buffer, self.endpoints.random());
         producer.lookup = StreamLookup::Unresolved(refusal);

@@ -10,6 +10,7 @@
 mod acks;
 mod breakers;
 mod flow;
+mod incoming;
 mod pending;
 mod producer;
 mod producers;
@@ -29,12 +30,15 @@ use tidelog_protocol::{HashFunction, Instant, Now};
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
 use flow::Flow;
-use pending::Buffer;
+use pending::{Buffer, Pending};
 use producer::StreamLookup;
 pub use producers::ProducerHandle;
 use producers::Producers;
 use queues::Queues;
 use routes::{RouteMap, Target};
+
+/// So many records or acks are prefetched at a time. More would push each other out of the nearest cache.
+const LOOKAHEAD: usize = 32;
 
 /// How a pool of producers behaves.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +80,8 @@ pub struct Pool<T = u64> {
     send_at: Instant,
     /// Nor before this, while anything is in flight.
     paced_at: Instant,
+    wants_turn: bool,
+    incoming: Vec<(ProducerHandle, Pending<T>)>,
     producers: Producers<T>,
     queues: Queues<T>,
     buffer: Buffer<T>,
@@ -96,6 +102,8 @@ impl<T> Pool<T> {
             linger: options.linger,
             send_at: Instant(0),
             paced_at: Instant(0),
+            wants_turn: false,
+            incoming: Vec::new(),
             producers: Producers::new(),
             queues: Queues::new(),
             buffer: Buffer::new(options.buffer_bytes),
@@ -139,22 +147,25 @@ impl<T> Pool<T> {
         }
         if let Err(reason) = write.check() {
             self.buffer.turn_away(token, reason);
+            self.wants_turn = true;
             return Ok(());
         }
-        if let StreamLookup::Unresolved(_) = self.producers[producer].lookup {
-            self.producers.look_up(producer, &mut self.endpoints);
-        }
-        let producer = &mut self.producers[producer];
-        let function = producer.target().map(|target| target.hash).unwrap_or_default();
-        let record = self.buffer.admit(now, token, write, function);
+        let record = self.buffer.admit(now, token, write);
+        self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
         self.next_deadline = self.next_deadline.min(record.deadline);
-        producer.place(now, record, &mut self.queues);
+        self.incoming.push((producer, record));
         Ok(())
     }
 
     /// The oldest outcome that has not been taken.
     pub fn next_outcome(&mut self) -> Option<(T, Outcome)> {
+        self.wants_turn |= self.buffer.is_full() && self.buffer.has_outcomes();
         self.buffer.next_outcome()
+    }
+
+    /// Whether submitting records or taking outcomes has given it a reason for a turn before the one that it asked for.
+    pub fn wants_turn(&self) -> bool {
+        self.wants_turn
     }
 
     /// Whether [`submit`](Self::submit) would turn a record away.
@@ -170,6 +181,7 @@ impl<T> Pool<T> {
     /// Makes the producer lose all that it knows, as a restart would. Its records are answered with
     /// [`Reason::Stopped`], and those in doubt are in no order with its later ones.
     pub fn reset(&mut self, producer: ProducerHandle) {
+        self.place_incoming();
         self.producers[producer].abandon(
             &Reason::Stopped,
             &mut self.queues,
@@ -183,6 +195,7 @@ impl<T> Pool<T> {
 
     /// Lets the producer go, once its records are settled. The handle must not be used again.
     pub fn close(&mut self, producer: ProducerHandle) {
+        self.place_incoming();
         self.producers[producer].closed = true;
         self.producers.remove_if_finished(producer);
     }
@@ -198,6 +211,7 @@ impl<T> Pool<T> {
     }
 
     fn on_resolved(&mut self, waiting: Vec<ProducerHandle>, answer: Answer) {
+        self.place_incoming();
         let target = answer.and_then(|response| match response {
             Response::Resolve(stream, routes) => Ok(Target::new(&stream, &routes, &mut self.latest_routes)),
             _ => Err(Refusal::Invalid(crate::Error::Protocol.to_string())),
@@ -217,6 +231,7 @@ impl<T> Pool<T> {
 
     /// No other node would let the pool in either, so its records would wait for ever.
     fn on_denied(&mut self, why: &str) {
+        self.place_incoming();
         let refusal = Refusal::Denied(why.into());
         let reason = Reason::Cluster(Box::new(refusal.clone()));
         for producer in self.producers.with_records() {
@@ -241,6 +256,7 @@ impl<T> Pool<T> {
     }
 
     fn expire(&mut self, now: Instant) {
+        self.place_incoming();
         let mut next = Instant::NEVER;
         for handle in self.producers.with_records() {
             let producer = &mut self.producers[handle];
@@ -278,9 +294,13 @@ impl<T> Endpoint for Pool<T> {
             self.sweep(now, net);
         }
         while let Some(producer) = self.producers.next_to_reroute() {
-            self.producers[producer].reroute(now, &mut self.queues);
+            self.producers[producer].reroute(&mut self.queues);
             self.producers.remove_if_finished(producer);
         }
+        if now >= self.next_send() {
+            self.place_incoming();
+        }
+        self.wants_turn = false;
         // While records only linger, the entry node owes nothing, and pinging it would cost more than lingering saves.
         let only_lingers = now < self.send_at && self.queues.flowing_bytes() == 0;
         let is_waiting = !self.queues.is_empty() && !only_lingers;
@@ -291,6 +311,9 @@ impl<T> Endpoint for Pool<T> {
                 self.hurry(now);
             }
             wake = wake.min(self.send_when_due(now, conn, net));
+        }
+        if !self.incoming.is_empty() {
+            wake = wake.min(self.next_send());
         }
         wake.min(self.sweep_due())
     }

@@ -42,14 +42,12 @@ impl<T> Pending<T> {
         self.token.is_none()
     }
 
-    /// For a record that was submitted before its stream's hash function was known.
-    pub fn rehash(&mut self, function: HashFunction) {
+    /// Call this once its stream's hash function is known, and before it is placed.
+    pub fn set_hash(&mut self, function: HashFunction) {
         let record = self.record();
-        let hash = if record.explicit_hash { record.hash } else { function.hash(record.key) };
-        if hash != record.hash {
-            let mut encoded = Vec::with_capacity(self.encoded.len());
-            Record { hash, ..record }.encode_into(&mut encoded);
-            (self.hash, self.encoded) = (hash, encoded);
+        if !record.explicit_hash {
+            self.hash = function.hash(record.key);
+            Record::set_hash(&mut self.encoded, self.hash);
         }
     }
 
@@ -85,13 +83,17 @@ impl<T> Buffer<T> {
         self.pending_bytes + self.outcomes.len() * size_of::<(T, Outcome)>() >= self.limit_bytes.max(1)
     }
 
+    pub fn has_outcomes(&self) -> bool {
+        !self.outcomes.is_empty()
+    }
+
     pub fn all_answered(&self) -> bool {
         self.pending_bytes == 0
     }
 
-    pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>, function: HashFunction) -> Pending<T> {
+    pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>) -> Pending<T> {
         let Write { key, value, key_seq, hash, deadline, .. } = write;
-        let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or_else(|| function.hash(key)));
+        let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = Vec::with_capacity(ENCODING_BYTES + key.len() + value.len());
         Record { key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
         let weight = OVERHEAD_BYTES + key.len() + value.len();

@@ -69,8 +69,16 @@ impl<T> Producer<T> {
         !self.held.is_empty() || self.sessions.slots().next().is_some()
     }
 
+    /// Hashes a new record's key, if the stream is known, and brings its route into the cache.
+    pub fn prepare(&self, record: &mut Pending<T>) {
+        if let Some(target) = self.target() {
+            record.set_hash(target.hash);
+            std::hint::black_box(target.route(record.hash));
+        }
+    }
+
     /// Gives `record` to the queue for its hash, or holds it.
-    pub fn place(&mut self, now: Instant, record: Pending<T>, queues: &mut Queues<T>) {
+    pub fn place(&mut self, record: Pending<T>, queues: &mut Queues<T>) {
         let Some(target) = self.target().filter(|_| !self.needs_reroute) else {
             return self.held.push(record);
         };
@@ -79,14 +87,14 @@ impl<T> Producer<T> {
             return self.held.push(record);
         }
         let (owner, partition) = (self.handle, target.route(record.hash));
-        let open = |id, first_seq| queues.insert(Queue::new(now, owner, partition, id, first_seq));
+        let open = |id, first_seq| queues.insert(Queue::new(owner, partition, id, first_seq));
         let slot = self.sessions.get_or_open(partition, open);
         queues[slot].push(record);
         queues.schedule(slot);
     }
 
     pub fn resolve(&mut self, target: Target) {
-        self.held.iter_mut().for_each(|record| record.rehash(target.hash));
+        self.held.iter_mut().for_each(|record| record.set_hash(target.hash));
         self.lookup = StreamLookup::Resolved(target);
     }
 
@@ -115,7 +123,7 @@ impl<T> Producer<T> {
     }
 
     /// Works out anew which keys are in doubt, and lets the others' held records go on.
-    pub fn reroute(&mut self, now: Instant, queues: &mut Queues<T>) {
+    pub fn reroute(&mut self, queues: &mut Queues<T>) {
         self.needs_reroute = false;
         let superseded = self.sessions.slots().filter(|slot| queues[*slot].superseded);
         let (superseded, unsent): (Vec<Slot>, Vec<Slot>) =
@@ -130,7 +138,7 @@ impl<T> Producer<T> {
         let mut held = std::mem::take(&mut self.held);
         held.sort_by_key(|record| record.serial);
         for record in held {
-            self.place(now, record, queues);
+            self.place(record, queues);
         }
     }
 

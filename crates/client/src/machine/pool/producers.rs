@@ -2,6 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use tidelog_protocol::prefetch;
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::producer::{Producer, StreamLookup};
@@ -67,6 +68,10 @@ impl<T> Producers<T> {
     pub fn end_lookup(&mut self, call: CallId) -> Option<Vec<ProducerHandle>> {
         let at = self.lookups.iter().position(|lookup| lookup.call == call)?;
         Some(self.lookups.swap_remove(at).waiting)
+    }
+
+    pub fn prefetch(&self, handle: ProducerHandle) {
+        prefetch(&self.slots[handle.0 as usize]);
     }
 
     pub fn mark_for_reroute(&mut self, handle: ProducerHandle) {

@@ -95,13 +95,7 @@ impl Placement<'_> {
 }
 
 impl<T> Queue<T> {
-    pub fn new(
-        now: Instant,
-        owner: ProducerHandle,
-        partition: PartitionId,
-        id: ProducerId,
-        next_seq: u64,
-    ) -> Self {
+    pub fn new(owner: ProducerHandle, partition: PartitionId, id: ProducerId, next_seq: u64) -> Self {
         Self {
             owner,
             partition,
@@ -119,8 +113,8 @@ impl<T> Queue<T> {
             state: State::Flowing,
             backoff: Backoff::default(),
             due: Instant::NEVER,
-            progress_at: now,
-            waiting_since: now,
+            progress_at: Instant(0),
+            waiting_since: Instant(0),
         }
     }
 

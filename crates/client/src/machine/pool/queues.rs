@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use tidelog_protocol::wire::Tag;
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{Instant, PartitionId, prefetch};
 
 use super::breakers::Breakers;
 use super::queue::{Queue, Slot};
@@ -96,6 +96,15 @@ impl<T> Queues<T> {
     pub fn find(&self, Tag(slot, generation): Tag) -> Option<Slot> {
         let entry = self.entries.get(slot as usize)?;
         (entry.generation == generation && entry.queue.is_some()).then_some(slot)
+    }
+
+    pub fn prefetch(&self, Tag(slot, _): Tag) {
+        self.entries.get(slot as usize).into_iter().for_each(prefetch);
+    }
+
+    /// Prefetches the slots that the next so many queues will get.
+    pub fn prefetch_free(&self, count: usize) {
+        self.free.iter().rev().take(count).for_each(|slot| prefetch(&self.entries[*slot as usize]));
     }
 
     /// Call this after changing a queue, so that it gets its turn to send and its timeout.

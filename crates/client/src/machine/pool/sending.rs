@@ -1,9 +1,9 @@
 //! Putting what is waiting on the wire: one frame for all the producers of a pool.
 
+use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{POLL, RETRY};
 use tidelog_protocol::wire::{Batch, Batches, ClientFrame};
-use tidelog_protocol::{Instant, codec};
 
 use super::Pool;
 use super::queue::{Numbering, Slot};
@@ -35,11 +35,8 @@ impl<T> Pool<T> {
         if !self.queues.any_ready() {
             return Instant::NEVER;
         }
-        // With nothing in flight there is nothing to pace.
-        let send_at =
-            if self.queues.flowing_bytes() > 0 { self.send_at.max(self.paced_at) } else { self.send_at };
-        if now < send_at {
-            return send_at;
+        if now < self.next_send() {
+            return self.next_send();
         }
         if !self.send_ready(now, entry, net) {
             return now + POLL;
@@ -49,6 +46,11 @@ impl<T> Pool<T> {
             (self.send_at, self.paced_at) = (now + self.linger, now + self.flow.pacing());
         }
         Instant::NEVER
+    }
+
+    /// With nothing in flight there is nothing to pace.
+    pub(super) fn next_send(&self) -> Instant {
+        if self.queues.flowing_bytes() > 0 { self.send_at.max(self.paced_at) } else { self.send_at }
     }
 
     /// What is ready has waited once already, so it goes without lingering or pacing.
@@ -68,7 +70,7 @@ impl<T> Pool<T> {
                 frames.len() - 1
             });
             let frame = &mut frames[at];
-            codec::encode_into(&batch, &mut frame.encoded);
+            batch.encode_into(&mut frame.encoded);
             frame.count += 1;
             if frame.encoded.len() >= FRAME_BYTES {
                 frame.send(net);

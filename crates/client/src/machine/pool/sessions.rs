@@ -15,7 +15,7 @@ pub(super) struct Sessions {
     /// Where the next session's numbers start.
     next_seq: u64,
     /// In order of partition.
-    open: SmallVec<[(PartitionId, Slot); 4]>,
+    open: SmallVec<[(PartitionId, Slot); 6]>,
 }
 
 impl Sessions {
@@ -49,6 +49,10 @@ impl Sessions {
         self.next_seq = self.next_seq.max(end_seq);
         if let Ok(at) = self.find(partition) {
             self.open.remove(at);
+        }
+        if self.open.is_empty() {
+            // After a backlog, the list goes back beside the rest of the producer.
+            self.open.shrink_to_fit();
         }
     }
 

@@ -1,0 +1,28 @@
+//! Asking for memory before it is needed.
+//!
+//! Each of a fleet's records belongs to another producer and another key, so nearly every lookup misses the cache, and
+//! a miss costs more than all else that is done for a small record. With a batch in hand, the misses can overlap.
+
+const CACHE_LINE_BYTES: usize = 64;
+/// Beyond this, the processor sees a sequence by itself.
+const MOST_BYTES: usize = 6 * CACHE_LINE_BYTES;
+
+/// Starts loading `value` into the cache, without waiting for it.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(MOST_BYTES));
+    let offsets = (0..bytes).step_by(CACHE_LINE_BYTES).chain(bytes.checked_sub(1));
+    offsets.for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+}
+
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code, reason = "the standard library has no safe form of this instruction")]
+#[inline]
+fn prefetch_line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch reads nothing and cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const u8) {}
