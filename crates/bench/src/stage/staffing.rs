@@ -8,8 +8,8 @@ use crate::link::Role;
 use crate::workload::{Action, Mode, Workload};
 
 /// Well under what one worker can do at one record a frame, which leaves it room to catch up after a stall.
-const SENDS_PER_WORKER: f64 = 20_000.0;
-const DELIVERIES_PER_WORKER: f64 = 40_000.0;
+const SENDS_PER_WORKER: f64 = 40_000.0;
+const DELIVERIES_PER_WORKER: f64 = 100_000.0;
 /// Among this many, no two records share a send or an ack's read, and every socket is out of the cache.
 const MANY_CLIENTS: u32 = 10_000;
 /// A process may have 20,000 files open, and a connection that is being replaced takes two.
@@ -31,7 +31,7 @@ impl Need {
         let clients = fleet.clients.min(fleet.producers);
         // A key that has two producers, or moves between them, needs both in one worker.
         let pairs = fleet.shared_keys > 0 || events.iter().any(|e| e.action == Action::RestartProducers);
-        let effort = if clients >= MANY_CLIENTS { 2.0 } else { 1.0 };
+        let effort = if clients >= MANY_CLIENTS { 3.0 } else { 1.0 };
         Self {
             wanted: effort * heaviest_rate(workload) / SENDS_PER_WORKER,
             least: clients.div_ceil(CONNECTIONS_PER_WORKER),
@@ -65,8 +65,8 @@ pub(super) fn places(workload: &Workload, options: &Options) -> Result<Vec<(Role
     ];
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let wanted: f64 = needs.iter().map(|(_, need)| need.wanted.ceil()).sum();
-    let eighths = if workload.fleet.clients >= MANY_CLIENTS { 5 } else { 4 };
-    let total = options.workers.unwrap_or((wanted as u32).min(cores as u32 * eighths / 8));
+    // Work comes in bursts, to the nodes and the workers in turn, so they can share some cores.
+    let total = options.workers.unwrap_or((wanted as u32).min(cores as u32 * 3 / 4));
 
     let mut places = Vec::new();
     for (at, (role, need)) in needs.iter().enumerate() {

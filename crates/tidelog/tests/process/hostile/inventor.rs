@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use serde::de::value::{BytesDeserializer, Error, U32Deserializer};
 use serde::de::{self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
 use tidelog_protocol::wire::Batch;
-use tidelog_protocol::{HashFunction, KeyHash, Random, Record, codec};
+use tidelog_protocol::{HashFunction, KeyHash, Random, Record};
 
 use super::Target;
 
@@ -113,8 +113,11 @@ impl<'a> Inventor<'a> {
         let (mut batches, count, shape) = (Vec::new(), self.length(), self.shape.clone());
         for _ in 0..count {
             (self.shape, self.serial) = (shape.clone(), self.serial.wrapping_add(1));
-            let batch = Batch::deserialize(&mut *self)?;
-            codec::encode_into(&Batch { records: &self.records(), ..batch }, &mut batches);
+            let (tag, producer, stream, partition, epoch, first_seq, unsettled, fresh) =
+                Deserialize::deserialize(&mut *self)?;
+            let records = &self.records();
+            Batch { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, records }
+                .encode_into(&mut batches);
         }
         Ok(batches)
     }
