@@ -31,6 +31,9 @@ pub struct Statement {
     pub usage: Usage,
     /// Of the largest node.
     pub rss_mb: f64,
+    /// How many are running, and the most that any of them says are wanted.
+    pub nodes: usize,
+    pub wanted_nodes: usize,
 }
 
 /// What the cluster holds at one moment, of the things that could leak. None where it cannot be seen.
@@ -131,16 +134,17 @@ impl Accounts {
 
         let books = &mut *self.books();
         sockets.into_iter().for_each(|sockets| books.count_traffic(sockets));
-        let mut total = Statement { usage: books.closed, rss_mb: 0.0 };
+        let mut total = Statement { usage: books.closed, nodes: books.running.len(), ..Statement::default() };
         total.usage.network_bytes += books.connection_bytes.values().sum::<u64>() as f64;
-        for (process, Statement { usage, rss_mb }) in &mut books.running {
+        for (process, Statement { usage, rss_mb, .. }) in &mut books.running {
             if let Some(page) = pages.get(&process.pid) {
                 usage.metadata_requests = counter(page, "tidelog_metadata_requests_total");
+                total.wanted_nodes = total.wanted_nodes.max(counter(page, "tidelog_wanted_nodes") as usize);
                 usage.redirects = counter(page, "tidelog_redirects_total");
                 usage.scanned_bytes = counter(page, "tidelog_scanned_bytes_total");
                 usage.yielded_bytes = counter(page, "tidelog_delivered_from_files_bytes_total");
             }
-            total = Statement { usage: total.usage + *usage, rss_mb: total.rss_mb.max(*rss_mb) };
+            total = Statement { usage: total.usage + *usage, rss_mb: total.rss_mb.max(*rss_mb), ..total };
         }
         total
     }

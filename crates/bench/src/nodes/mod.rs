@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tidelog_local::{Cluster, NodeSpec, Signal};
 use tidelog_protocol::Timestamp;
 
@@ -64,7 +64,15 @@ impl Nodes {
             zones: workload.cluster.zones,
             ours: None,
         };
+        nodes
+            .hosting
+            .flags
+            .extend(workload.cluster.autoscale.map(|it| format!("--node-rate={}", it.node_rate)));
         if let Some(cluster) = &hosting.cluster {
+            ensure!(
+                workload.cluster.autoscale.is_none(),
+                "[cluster]'s autoscale needs nodes of our own: leave out --cluster"
+            );
             if let Some(action) = actions.find(|a| !a.is_reshard() && !a.is_on_fleet() && *a != Action::Drain)
             {
                 bail!("`{action}` events need nodes of our own: leave out --cluster");
@@ -135,6 +143,15 @@ impl Nodes {
         self.accounts.close(nodes);
         nodes.iter().try_for_each(|&node| cluster.signal(node, Signal::KILL))?;
         nodes.iter().try_for_each(|&node| cluster.kill(node))
+    }
+
+    /// Stops the node at `address` gently, and takes its disk away.
+    pub fn scrap(&self, address: &str) -> Result<()> {
+        let mut cluster = self.cluster();
+        let node = cluster.node_at(address).with_context(|| format!("{address} is not ours"))?;
+        self.accounts.close(&[node]);
+        cluster.stop(node)?;
+        Ok(std::fs::remove_dir_all(&cluster.nodes()[node].dir)?)
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) -> Result<()> {

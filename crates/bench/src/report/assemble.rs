@@ -7,6 +7,7 @@ use tidelog_check::check_lineage;
 use tidelog_protocol::wire::Description;
 use tidelog_protocol::{FastMap, PartitionId};
 
+use super::machines::Machines;
 use super::{Event, History, Phase, Readers, Report, Workers, expect, footprint, html, ratio, round};
 use crate::check::Errors;
 use crate::clock::{Micros, SECOND, millis, seconds};
@@ -72,6 +73,7 @@ impl Report {
             lineage_depth: depth(lineage),
             redelivered,
             footprint: footprint::Trends::new(&stage.footprints.lock().expect("a panic ends the run")),
+            machines: Machines::new(stage, &run.statements, tally.scaling),
             workers: run.workers(),
             phases: (0..workload.phases.len()).map(|n| run.phase(n)).collect(),
             readers: run.readers(),

@@ -35,6 +35,8 @@ struct Point {
     max: Option<f64>,
     partitions: usize,
     ideal: Option<f64>,
+    nodes: Option<usize>,
+    wanted_nodes: Option<usize>,
     cores: Option<f64>,
     rss_mb: Option<f64>,
 }
@@ -73,6 +75,10 @@ impl Plots {
                     .stream
                     .autoscale
                     .map(|autoscale| autoscale.ideal(stage.workload.rate_at(at))),
+                nodes: after.map(|after| after.nodes),
+                wanted_nodes: after
+                    .map(|after| after.wanted_nodes)
+                    .filter(|_| stage.workload.cluster.autoscale.is_some()),
                 cores: before.zip(after).map(|(before, after)| (after.usage - before.usage).cpu_s),
                 rss_mb: after.map(|after| after.rss_mb),
             }

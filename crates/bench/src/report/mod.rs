@@ -4,6 +4,7 @@ mod assemble;
 mod expect;
 mod footprint;
 mod html;
+mod machines;
 mod progress;
 mod summary;
 
@@ -46,6 +47,8 @@ pub struct Report {
     pub(crate) lineage_depth: u32,
     pub(crate) redelivered: u64,
     pub(crate) footprint: footprint::Trends,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) machines: Option<machines::Machines>,
     pub(crate) workers: Workers,
     pub(crate) phases: Vec<Phase>,
     pub(crate) readers: Vec<Readers>,

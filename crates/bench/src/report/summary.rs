@@ -5,6 +5,7 @@ use std::io::Write;
 
 use tabwriter::{Alignment, TabWriter};
 
+use super::machines::Machines;
 use super::{Report, brief, thousands};
 use crate::measure::Percentiles;
 
@@ -75,6 +76,7 @@ impl Report {
                 .rows()
                 .filter(|_| self.phases.iter().map(|it| it.seconds).sum::<f64>() >= LONG_RUN_S),
         );
+        rows.extend(self.machines.iter().map(Machines::row));
         let caught_up = |it: &super::History| {
             format!("{}\t{} old records in {:.1} s", it.name, thousands(it.records as f64), it.seconds)
         };

@@ -1,5 +1,6 @@
 //! The coordinator: sets the stage, plays the phases, and waits until every record is accounted for.
 
+mod autoscaler;
 mod history;
 mod search;
 mod watch;
@@ -11,6 +12,7 @@ use anyhow::{Context, Result};
 use tidelog_protocol::HashFunction;
 use tokio::task::{JoinSet, block_in_place};
 
+pub use autoscaler::Scaling;
 pub use search::find_max_rate;
 
 use crate::check::Errors;
@@ -41,6 +43,9 @@ pub async fn run(workload: &Workload, options: &Options, rate_scale: f64) -> Res
         watchers.spawn(watch::lineage(stage.clone()));
         watchers.spawn(watch::accounts(stage.clone()));
         watchers.spawn(watch::footprints(stage.clone()));
+        if let Some(autoscale) = stage.workload.cluster.autoscale {
+            watchers.spawn(autoscaler::follow_the_gauge(stage.clone(), autoscale.max));
+        }
         watchers.spawn(report::show_progress(stage.clone()));
         for (n, _) in stage.workload.readers.iter().enumerate().filter(|(_, spec)| !spec.start_early()) {
             watchers.spawn(watch::placing(stage.clone(), n));

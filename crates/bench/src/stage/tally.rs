@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::check::Extents;
 use crate::clock::{Micros, SECOND};
 use crate::measure::{Percentiles, PhaseCounts, ReaderCounts, Reshards, StallLog, Tick, Waits};
+use crate::run::Scaling;
 use crate::workload::Workload;
 
 /// A second's histograms are boiled down once it is this old.
@@ -20,6 +21,7 @@ pub struct Tally {
     pub extents: Extents,
     pub stalls: StallLog,
     pub refusals: BTreeMap<String, u64>,
+    pub scaling: Scaling,
     recent: BTreeMap<u64, PhaseCounts>,
     older: BTreeMap<u64, Second>,
 }
@@ -37,8 +39,8 @@ pub struct Second {
 impl Tally {
     pub fn new(workload: &Workload) -> Self {
         let Tick { phases, readers, near_seal, extents, refusals, .. } = Tick::new(workload, 0);
-        let (reshards, stalls, recent, older) = Default::default();
-        Self { phases, readers, near_seal, reshards, extents, stalls, refusals, recent, older }
+        let (reshards, stalls, scaling, recent, older) = Default::default();
+        Self { phases, readers, near_seal, reshards, extents, stalls, refusals, scaling, recent, older }
     }
 
     pub fn add(&mut self, tick: Tick) {

@@ -39,11 +39,20 @@ pub struct Cluster {
     pub zones: Option<usize>,
     /// `"file"` for a folder beside the nodes', or a URL, under which each run takes a prefix of its own.
     pub object_store: Option<String>,
+    pub autoscale: Option<NodeScale>,
+}
+
+/// Nodes are started and stopped as the cluster asks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeScale {
+    pub max: usize,
+    pub node_rate: f64,
 }
 
 impl Default for Cluster {
     fn default() -> Self {
-        Self { nodes: 3, zones: None, object_store: None }
+        Self { nodes: 3, zones: None, object_store: None, autoscale: None }
     }
 }
 
@@ -227,6 +236,7 @@ impl Workload {
         for Phase { rate, .. } in &mut scaled.phases {
             *rate = Between(rate.0 * factor, rate.1 * factor);
         }
+        scaled.cluster.autoscale.iter_mut().for_each(|autoscale| autoscale.node_rate *= factor);
         scaled.stream.autoscale.iter_mut().for_each(|autoscale| autoscale.partition_rate *= factor);
         scaled.readers.iter_mut().flat_map(|readers| &mut readers.slow).for_each(|slow| slow.rate *= factor);
         scaled

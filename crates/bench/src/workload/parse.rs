@@ -34,6 +34,14 @@ impl Workload {
 
     fn validate(&self) -> Result<()> {
         ensure!(self.cluster.nodes > 0 && self.cluster.zones != Some(0), "[cluster] needs nodes and zones");
+        if let Some(autoscale) = self.cluster.autoscale {
+            ensure!(autoscale.node_rate > 0.0, "[cluster]'s autoscale needs a node_rate above 0");
+            let is_on_nodes = |event: &Event| !event.action.is_reshard() && !event.action.is_on_fleet();
+            ensure!(
+                !self.events.iter().any(is_on_nodes),
+                "with autoscale in [cluster], no event may touch nodes"
+            );
+        }
         ensure!(self.stream.partitions > 0, "[stream] needs a partition");
         if let Some(autoscale) = self.stream.autoscale {
             ensure!((1..=autoscale.max).contains(&autoscale.min), "autoscale needs 1 <= min <= max");
