@@ -32,10 +32,6 @@ pub struct Config {
     pub hop_cost: usize,
     /// A map or a snapshot that is larger than this is sent in fragments of this size.
     pub fragment_bytes: usize,
-    /// For comparisons: relay through so many columns, and not through cells.
-    pub columns: Option<usize>,
-    /// For comparisons: work in rounds this far apart, and not in aligned intervals.
-    pub rounds: Option<Duration>,
     /// How its replicas batch and snapshot.
     pub tuning: Tuning,
     /// How it stores.
@@ -63,8 +59,6 @@ impl Config {
             connections_for_batching: 160,
             hop_cost: 12,
             fragment_bytes: 128 << 10,
-            columns: None,
-            rounds: None,
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),
             archive: tidelog_archive::Options::default(),

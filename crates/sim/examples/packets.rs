@@ -23,8 +23,6 @@ fn main() -> Checked {
 fn measure(nodes: usize) -> Checked {
     let mut setup = Setup { zones: 3, ..Setup::default() };
     setup.config.storage = Default::default();
-    setup.config.columns = std::env::var("COLUMNS_OF_NODES").ok().and_then(|count| count.parse().ok());
-    setup.config.rounds = std::env::var("ROUNDS_MS").ok().and_then(|gap| gap.parse().ok()).map(ms);
     let mut world = World::new(setup, 1);
     world.bootstrap(nodes, 3)?;
     world.create_stream(STREAM, nodes as u32 * 8 / 3, StreamSettings::default())?;

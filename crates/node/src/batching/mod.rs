@@ -8,7 +8,6 @@ mod aligned;
 mod answers;
 mod demand;
 mod intake;
-mod rounds;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +25,6 @@ use self::answers::Answers;
 pub(crate) use self::answers::MAX_BACKLOG_BYTES;
 use self::demand::Demand;
 use self::intake::Intake;
-pub(crate) use self::rounds::Rounds;
 
 /// The policy that says how long each kind of traffic waits.
 pub(crate) trait Schedule {

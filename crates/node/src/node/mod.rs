@@ -16,7 +16,7 @@ use tidelog_protocol::{Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
 use crate::admission::{Admission, Budget};
-use crate::batching::{Aligned, Batcher, Rounds, Schedule};
+use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
 use crate::context::Context;
 use crate::groups::CoordinatorShards;
@@ -28,7 +28,7 @@ use crate::metadata::MetadataHost;
 use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
 use crate::reporting::Reporter;
-use crate::routing::{Cells, Columns, Parking, Router, Topology};
+use crate::routing::{Cells, Parking, Router};
 use crate::suspicion::Suspicion;
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap};
 
@@ -72,14 +72,8 @@ impl Node {
         let bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
         let archive = Archive::new(&mut store, config.archive, Random::from_rng(&mut random));
         let seeds = config.seeds.iter().filter(|seed| **seed != config.advertise).cloned().collect();
-        let topology: Box<dyn Topology> = match config.columns {
-            Some(count) => Box::new(Columns::new(me.id, count)),
-            None => Box::new(Cells::new(me.id, config.hop_cost)),
-        };
-        let schedule: Box<dyn Schedule> = match config.rounds {
-            Some(gap) => Box::new(Rounds::new(gap)),
-            None => Box::new(Aligned::new(config.batch_interval, config.connections_for_batching)),
-        };
+        let topology = Box::new(Cells::new(me.id, config.hop_cost));
+        let schedule = Box::new(Aligned::new(config.batch_interval, config.connections_for_batching));
         let mut node = Self {
             identity: IdentityCheck::at_start(config.advertise.clone(), &store),
             load: Load::default(),

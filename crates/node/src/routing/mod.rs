@@ -4,7 +4,6 @@
 //! by the failure detector and by what it has learnt of leaders, and sends nothing itself.
 
 mod cells;
-mod columns;
 mod cuts;
 mod parking;
 #[cfg(test)]
@@ -18,7 +17,6 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Random};
 use tidelog_replica::PartitionRequest;
 
 pub(crate) use self::cells::Cells;
-pub(crate) use self::columns::Columns;
 pub(crate) use self::parking::Parking;
 use crate::health::{Detector, Status};
 use crate::message::MAX_HOPS;

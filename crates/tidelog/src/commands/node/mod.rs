@@ -75,10 +75,6 @@ pub struct Args {
     config: Option<PathBuf>,
     #[arg(long, env = tidelog_local::EXIT_WITH_STDIN, hide = true)]
     exit_with_stdin: bool,
-    #[arg(long, hide = true)]
-    columns: Option<usize>,
-    #[arg(long, hide = true, value_parser = units::short_wait)]
-    rounds: Option<Duration>,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
@@ -126,7 +122,6 @@ impl Args {
         config.zone = self.zone.clone().unwrap_or(config.zone);
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
         config.batch_interval = self.batch_interval;
-        (config.columns, config.rounds) = (self.columns, self.rounds);
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         config.strict_recovery = self.strict_recovery;
         config.suspect_disk = self.restored;
