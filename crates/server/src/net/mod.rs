@@ -5,6 +5,7 @@
 //!
 //! The node says how much a turn may read, and when its clients are read at all.
 
+mod congestion;
 mod connection;
 mod crowd;
 mod delivery;

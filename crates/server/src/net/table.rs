@@ -13,6 +13,7 @@ use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, FastMap, Instant, frame};
 
 use super::Traffic;
+use super::congestion::avoid_bbr;
 use super::connection::{Connection, Party, Trust};
 use super::resolver::Resolver;
 use super::tls::Keys;
@@ -144,7 +145,9 @@ impl Table {
         let Some(connection) = self.open.get_mut(&conn) else { return };
         let transport = address.and_then(|address| {
             let session = self.keys.as_ref().map(Keys::dial).transpose()?;
-            Transport::new(TcpStream::connect(address)?, session, &self.registry, token(conn))
+            let socket = TcpStream::connect(address)?;
+            avoid_bbr((&socket).into());
+            Transport::new(socket, session, &self.registry, token(conn))
         });
         match transport {
             Ok(transport) => connection.transport = Some(transport),
