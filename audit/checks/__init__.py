@@ -2,10 +2,22 @@
 
 from collections import namedtuple
 
-from . import groups, lineage, nodes, readers, stories, timing, writes
+from . import groups, libraries, lineage, nodes, readers, store, stories, timing, writes
 from .registry import CHECKS
 
-__all__ = ["CHECKS", "groups", "judge", "lineage", "nodes", "readers", "stories", "timing", "writes"]
+__all__ = [
+    "CHECKS",
+    "groups",
+    "judge",
+    "libraries",
+    "lineage",
+    "nodes",
+    "readers",
+    "store",
+    "stories",
+    "timing",
+    "writes",
+]
 
 Finding = namedtuple("Finding", "promise check breaches")
 RAN_THROUGH = "the harness runs to its end"

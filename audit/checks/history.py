@@ -36,12 +36,17 @@ class Client:
     facts: dict
     writes: list = field(default_factory=list)
     output: list = field(default_factory=list)
+    notes: list = field(default_factory=list)
     signals: dict = field(default_factory=dict)
     exit: dict = field(default_factory=dict)
 
     @property
     def deliveries(self):
         return [each for each in self.output if isinstance(each, Delivery)]
+
+    def noted(self, what):
+        """Each has its time, `at`, and the length of the `output` by then."""
+        return [note for note in self.notes if note["note"] == what]
 
     @property
     def ended_cleanly(self):
@@ -116,6 +121,8 @@ class History:
             write = client.writes[line["line"]]
             write.answers.append(line)
             write.answered_at = min(write.answered_at, at)
+        elif "note" in line:
+            client.notes.append({**line, "at": at, "output": len(client.output)})
         elif "checkpoint" in line:
             client.output.append(Checkpoint(line["checkpoint"], at))
         else:

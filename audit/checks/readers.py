@@ -111,7 +111,7 @@ def from_end_starts_at_the_end(h):
 @check("I10")
 def clients_wait_out_outages(h):
     for client in h.clients.values():
-        if client.exit and not client.ended_cleanly and not client.signals:
+        if client.exit and not client.ended_cleanly and not client.signals and "may_fail_at" not in client.facts:
             yield f"{client.name} exited with {client.exit['code']} at {client.exit['t']:.2f} s: {client.exit['err']}"
 
 

@@ -9,6 +9,7 @@ from . import CHECKS, judge
 from .history import History
 
 KEY, NUMBERED = "aaa-00000001", "seq-00000099"
+AFTER = {"key": KEY, "value": "after", "partition": 2**40, "offset": 2**40}
 TOKEN = {"checkpoint": "t"}
 
 
@@ -23,6 +24,7 @@ def partition(number, start, end, parents, children):
         "parents": parents,
         "children": children,
         "replicas": ["A", "B", "C"],
+        "archived": bool(children),
     }
 
 
@@ -60,8 +62,8 @@ def honest():
     return {
         "producer": spawn(0, "p", "producer", ["--deadline", "9"]),
         "gateway": spawn(0, "g", "gateway"),
-        "member": spawn(0, "m", "member"),
-        "idle member": spawn(0, "i", "member"),
+        "member": spawn(0, "m", "member", group="billing"),
+        "idle member": spawn(0, "i", "member", group="billing"),
         "first stint": spawn(0, "r1", "reader", chain="whole"),
         "before": call(0.5, "stream describe vans", {"partitions": [partition(1, 0, None, [], [])]}),
         "send 0": lines(1, "sent", "p", {"key": KEY, "value": "v0"}),
@@ -84,12 +86,31 @@ def honest():
         "newcomer reads": lines(6, "received", "n", *log()[1:]),
         "follower": spawn(0, "w", "follower"),
         "follower reads": lines(6, "received", "w", *log()[:4]),
+        "loader": spawn(0, "l", "loader", api="rust"),
+        "loads": lines(3.8, "sent", "l", {"key": NUMBERED, "value": "n1", "key_seq": 1}, {"key": KEY, "value": "x"}),
+        "first flush": lines(5.5, "received", "l", {"note": "flushed", "through": 1, "failed": False}),
+        "second flush": lines(5.6, "received", "l", {"note": "flushed", "through": 2, "failed": True}),
+        "loader ends": lines(5.7, "received", "l", {"note": "done", "cut_short": 3}),
+        "member commits": lines(6.1, "received", "m", {"note": "committed", "count": 5}),
+        "worker": spawn(0, "k", "worker"),
+        "counted": {"t": 6, "kind": "counted", "records": log()},
         "tail": spawn(0, "t", "reader", chain="tail"),
         "tail reads": lines(6, "received", "t", *log(), TOKEN),
         "second stint": spawn(7, "r2", "reader", ["--until-end"], chain="whole"),
         "second stint reads": lines(7.1, "received", "r2", *log()[1:], TOKEN),
         "final": spawn(8, "f", "reader", ["--until-end"], chain="final"),
         "log": lines(8.1, "received", "f", *log(), TOKEN),
+        "upload": {"t": 3.2, "kind": "put", "name": f"data/{1:020}-1", "etag": "x", "by": "A"},
+        "upload again": {"t": 3.3, "kind": "put", "name": f"data/{1:020}-1", "etag": "x", "by": "A"},
+        "blocked": spawn(7, "b", "follower", may_fail_at="data/1-1", must_fail=True, damage="missing"),
+        "blocked exits": {"t": 8, "kind": "exit", "client": "b", "code": 1, "err": "data/1-1 is missing"},
+        "salvaged": {"t": 34, "kind": "salvaged", "killed_at": 3, "log": log()[:3]},
+        "replaced": {"t": 31, "kind": "replaced", "hosts": ["A"]},
+        "sweep": {"t": 32, "kind": "deleted", "name": "data/2-1", "by": "D"},
+        "restored": {
+            **{"t": 33, "kind": "restored", "archived": [1], "is_salvaged": False, "written": [AFTER]},
+            **{"log": [*log()[:2], AFTER], "group": [AFTER], "resumed": {"t": [AFTER]}},
+        },
         "lineage": {"t": 9, "kind": "lineage", "partitions": lineage()},
         "memory": {"t": 9, "kind": "memory", "node": "A", "peak_mib": 128, "limit_mib": 128},
         "drain": call(9, "node drain D", {}),
@@ -160,6 +181,20 @@ FLAWS = {
     "the_tail_reader_carries_on": lambda e: e["tail reads"].update(t=19.2),
     "replicas_never_share_a_machine": lambda e: e["after"]["out"]["partitions"][0].update(replicas=["A:1", "A:2", "C"]),
     "memory_stays_under_its_limit": lambda e: e["memory"].update(peak_mib=129),
+    "a_flush_speaks_for_its_records": lambda e: e["second flush"]["lines"][0].update(failed=False),
+    "a_commit_is_never_repeated": lambda e: (
+        e["m exits"].update(code=1),
+        e["idle member reads"]["lines"].append(log()[0]),
+    ),
+    "the_sink_counts_each_record_once": lambda e: e["counted"]["records"].insert(1, log()[0]),
+    "calls_were_cut_short": lambda e: e["loader ends"]["lines"][0].update(cut_short=0),
+    "archived_means_it_is_in_the_store": lambda e: (e.pop("upload"), e["upload again"].update(t=4)),
+    "no_object_changes": lambda e: e["upload again"].update(etag="y"),
+    "a_bad_object_is_an_error": lambda e: e["blocked exits"].update(code=0),
+    "a_restore_keeps_a_prefix_of_each_key": lambda e: e["restored"]["log"].pop(0),
+    "old_checkpoints_outlive_a_restore": lambda e: e["restored"]["resumed"]["t"].pop(),
+    "a_salvage_loses_nothing_saved": lambda e: e["salvaged"]["log"].pop(1),
+    "a_replaced_cluster_deletes_nothing": lambda e: e["sweep"].update(by="A"),
     "a_drained_node_holds_nothing": lambda e: e["drain"].update(args=["node", "drain", "C"]),
     "a_key_holds_just_its_saved_readings": lambda e: e["known key"].update(stored=[1, 1, 2]),
     "only_a_new_key_is_refused_for_room": lambda e: e["known key"].update(outcomes=["saved", "saved", "refused"]),
@@ -193,6 +228,29 @@ class Checks(unittest.TestCase):
                 events = honest()
                 events[name].update(flaw)
                 self.assertTrue(judge(history(events)))
+
+    def test_checks_with_several_parts_find_a_flaw_in_each(self):
+        def commit_twice(e):
+            e["m exits"].update(code=1)
+            e["idle member reads"].update(t=6, lines=[log()[0], {"note": "committed", "count": 1}])
+
+        for promise, flaw in (
+            ("L2", lambda e: e["first flush"]["lines"][0].update(failed=True)),
+            ("L6", commit_twice),
+            ("L7", lambda e: e["counted"]["records"].pop()),
+            ("H1", lambda e: e["after"]["out"]["partitions"][0].update(archived=False, replicas=[])),
+            ("H4", lambda e: e["blocked exits"].update(err="expired")),
+            ("R1", lambda e: e["restored"]["log"].pop(1)),
+            ("R1", lambda e: e["restored"]["log"].pop()),
+            ("R1", lambda e: e["restored"].update(is_salvaged=True)),
+            ("R2", lambda e: e["restored"]["resumed"]["t"].insert(0, log()[0])),
+            ("R4", lambda e: e["salvaged"]["log"].append(log()[2])),
+            ("R2", lambda e: e["restored"].update(group=[])),
+        ):
+            with self.subTest(promise):
+                events = honest()
+                flaw(events)
+                self.assertIn(promise, [finding.promise for finding in judge(history(events))])
 
     def test_a_failed_expectation_is_a_finding(self):
         events = {

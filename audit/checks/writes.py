@@ -67,7 +67,7 @@ def without_a_deadline_it_keeps_trying(h):
 def a_producer_keeps_input_order(h):
     """That includes lines whose outcome was unknown."""
     place = {each.value: n for n, each in enumerate(h.log)}
-    for client in h.in_role("producer"):
+    for client in h.in_role("producer", "loader"):
         for writes in by_key(write for write in client.writes if write.value in place).values():
             yield from (f"{b} comes before {a}" for a, b in zip(writes, writes[1:]) if place[a.value] > place[b.value])
 

@@ -1,15 +1,22 @@
 """Client commands. A line is recorded before it is sent, and after it is received."""
 
+import contextlib
 import fcntl
 import itertools
 import json
 import os
+import random
 import signal
 import subprocess
+import sys
 import tempfile
+import threading
+import time
 from dataclasses import dataclass
+from pathlib import Path
 
 F_SETPIPE_SZ, PAGE_BYTES = 1031, 4096
+PYTHON_DRIVERS = Path(__file__).resolve().parent.parent / "drivers/python"
 
 
 @dataclass
@@ -31,7 +38,18 @@ class Cli:
     def __init__(self, program, record):
         self.program, self.record = program, record
         self.addresses, self.variables = [], {}
+        self.api, self._programs = "cli", {"cli": [program]}
         self._numbers = itertools.count()
+
+    def use(self, api, libraries):
+        """From now on, background clients are applications of this library. See drivers/README.md."""
+        self.api = api
+        self.variables["PYTHONPATH"] = str(libraries / "python")
+        self._programs |= {
+            "rust": [libraries / "rust-driver"],
+            "blocking": [sys.executable, PYTHON_DRIVERS / "with_threads.py"],
+            "asyncio": [sys.executable, PYTHON_DRIVERS / "with_asyncio.py"],
+        }
 
     def argv(self, *args):
         return [self.program, *map(str, args)]
@@ -58,25 +76,31 @@ class Cli:
         return reply
 
     def spawn(self, role, *args, on_line=None, via=None, **facts):
-        return Client(self, f"{role}-{next(self._numbers)}", args, on_line, {"role": role, "via": via, **facts})
+        facts = {"role": role, "via": via, "api": self.api, **facts}
+        return Client(self, self._programs[facts["api"]], f"{role}-{next(self._numbers)}", args, on_line, facts)
 
 
 class Client:
     """A `produce` or a `consume` that runs in the background. `facts` tell the checker what it was asked for."""
 
-    def __init__(self, cli, name, args, on_line, facts):
+    def __init__(self, cli, program, name, args, on_line, facts):
         self.name, self._record, self._on_line = name, cli.record, on_line
-        self.lines_sent = self.lines_received = 0
+        self.lines_sent = self.lines_received = self.records_received = 0
         self._record.add("spawn", client=name, args=list(map(str, args)), **facts)
         self._errors = tempfile.TemporaryFile()
         self._process = subprocess.Popen(
-            cli.argv(*args, "--json"),
+            [*program, *map(str, args), "--json"],
             env=cli.environment(facts["via"]),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._errors,
         )
+        self._has_spoken = threading.Event()
         self._listener = self._record.background(self._listen)
+        if facts["api"] != "cli":
+            self._has_spoken.wait()  # The time that Python takes to start is not the library's.
+        if facts["api"] == "blocking":
+            self._record.background(self._rain_ctrl_c)
 
     @property
     def code(self):
@@ -95,6 +119,12 @@ class Client:
         self._process.stdin.write("".join(line + "\n" for line in lines).encode())
         self._process.stdin.flush()
 
+    def reply(self, answer):
+        """To a driver's question. It may have been killed since it asked."""
+        with contextlib.suppress(BrokenPipeError):
+            self._process.stdin.write(json.dumps(answer).encode() + b"\n")
+            self._process.stdin.flush()
+
     def end_input(self):
         self._process.stdin.close()
 
@@ -110,9 +140,16 @@ class Client:
         self.signal(signal.SIGKILL)
         self._listener.join()
 
+    def _rain_ctrl_c(self):
+        """These are not in the record, since they excuse nothing."""
+        while self.code is None:
+            self._process.send_signal(signal.SIGINT)
+            time.sleep(random.uniform(0, 0.04))
+
     def _listen(self):
         rest = b""
         while chunk := os.read(self._process.stdout.fileno(), 1 << 20):
+            self._has_spoken.set()
             *whole, rest = (rest + chunk).split(b"\n")
             lines = [line.decode() for line in whole]
             self._record.add("received", client=self.name, lines=lines)
@@ -120,6 +157,8 @@ class Client:
                 for line in lines:
                     self._on_line(line)
             self.lines_received += len(lines)
+            self.records_received += sum(not line.startswith('{"checkpoint"') for line in lines)
+        self._has_spoken.set()
         code = self._process.wait()
         with self._errors as errors:
             errors.seek(0)

@@ -109,8 +109,12 @@ class Cluster:
         with open(node.log, "a") as log:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
 
+    def stranger(self, name):
+        """A node on a new machine, which is neither started nor counted among `nodes`."""
+        return Node(name, self._folder, self._network.add_host())
+
     def add(self):
-        self.nodes.append(Node(f"node-{len(self.nodes)}", self._folder, self._network.add_host()))
+        self.nodes.append(self.stranger(f"node-{len(self.nodes)}"))
         self.launch(self.nodes[-1])
         return self.nodes[-1]
 
@@ -211,6 +215,12 @@ class Cluster:
         pairs = [(sender.host, receiver.host) for sender, receiver in links]
         self._network.drop(pairs)
         self.note("sever", impaired={node for link in links for node in link}, spared=spared, links=pairs)
+
+    def reset_connections(self, node):
+        """All that it has, to clients and to other nodes, in the middle of whatever they carry."""
+        self.note("reset", impaired=[node])
+        subprocess.run([*node.enter, "ss", "--kill", "--tcp", "state", "established"], capture_output=True)
+        self.note("reconnect", well=[node])
 
     def heal(self, *nodes):
         self.note("heal", well=nodes)

@@ -1,5 +1,6 @@
 """One scenario's world: a bootstrapped cluster under load and resharding, and the questions asked at the end."""
 
+import contextlib
 import hashlib
 import random
 import time
@@ -10,6 +11,7 @@ from .clients import Cli
 from .cluster import HEALTHY_WITHIN_S, Cluster
 from .record import Record, within
 from .resharder import Resharder, open_partitions
+from .store import URL, Store
 from .traffic import STREAM, Traffic
 
 SCENARIOS = {}
@@ -24,23 +26,27 @@ class Scenario:
     partitions: range = range(3, 10)
     node_flags: tuple = ()
     stream_flags: tuple = ()
+    api: str = "cli"
     secured: bool = False
+    needs_libraries: bool = False
+    has_store: bool = False
     prepare: Callable = None
+    epilogue: Callable = None
     must_break: str = None
     is_long: bool = False
 
 
-def scenario(**settings):
+def scenario(name=None, **settings):
     def register(script):
-        SCENARIOS[script.__name__.replace("_", "-")] = Scenario(script, **settings)
+        SCENARIOS[name or script.__name__.replace("_", "-")] = Scenario(script, **settings)
         return script
 
     return register
 
 
 class Stage:
-    def __init__(self, program, folder, seed):
-        self.folder, self._seed = folder, seed
+    def __init__(self, program, libraries, folder, seed):
+        self.folder, self.libraries, self._seed = folder, libraries, seed
         self.random = random.Random(f"{seed} {folder.name}")
         self.record = Record(folder / "record.jsonl")
         self.cli = Cli(program, self.record)
@@ -50,6 +56,8 @@ class Stage:
         if scenario.must_break:
             self.record.add("control", must_break=scenario.must_break)
         self._bootstrap(scenario)
+        if scenario.api != "cli":
+            self.cli.use(scenario.api, self.libraries)
         self.traffic = Traffic(self.cli, self._seed)
         self.resharder = Resharder(self.cli, self._seed, scenario.partitions)
         time.sleep(2)
@@ -58,7 +66,8 @@ class Stage:
         if not scenario.must_break:
             self.traffic.end_writing()
             self.traffic.end_reading()
-            self._take_stock()
+            self._expect_no_exit_or_panic()
+            (scenario.epilogue or Stage._take_stock)(self)
 
     def _bootstrap(self, scenario):
         self.cluster = Cluster(self.cli, self.folder, scenario)
@@ -66,19 +75,24 @@ class Stage:
             self.cluster.secure()
         if scenario.prepare:
             scenario.prepare(self)
+        self.store = Store(self.record) if scenario.has_store else None
         self.cluster.start(*self.cluster.nodes)
-        assert self.cli.call("init", via=",".join(node.address for node in self.cluster.bootstrap_nodes)).code == 0
+        via = ",".join(node.address for node in self.cluster.bootstrap_nodes)
+        reply = self.cli.call("init", *(("--object-store", URL) if self.store else ()), via=via)
+        assert reply.code == 0, reply
         self.cluster.await_healthy()
         partitions = ("--partitions", scenario.partitions.start + 1)
         assert self.cli.call("stream", "create", STREAM, *partitions, *scenario.stream_flags).code == 0
 
-    def _take_stock(self):
+    def _expect_no_exit_or_panic(self):
         for node in self.running():
             self.cluster.expect_running(node)
             self.cluster.note_memory(node)
         for node in self.cluster.nodes:
             panics = [line for line in node.log.read_text().splitlines() if "panicked" in line]
             self.expect("I2", not panics, "no node panics", panics)
+
+    def _take_stock(self):
         self.cluster.await_healthy()
         # Until a replica has made its file it has the log, which is as good. We see only files, so we wait.
         # Those that are there already get no such grace.
@@ -96,13 +110,14 @@ class Stage:
         self._copies = {
             each["id"]: {address: self._fingerprint(address, each["id"]) for address in each["replicas"]}
             for each in self._lineage
-            if each["state"] == "sealed"
+            if each["state"] == "sealed" and not (each.get("archived") and not each["replicas"])
         }
         return all(all(copies.values()) for copies in self._copies.values())
 
     def _fingerprint(self, address, partition):
         path = self.cluster.at(address).dir / f"sealed-{partition}"
-        return hashlib.sha1(path.read_bytes()).hexdigest() if path.exists() else None
+        with contextlib.suppress(FileNotFoundError):
+            return hashlib.sha1(path.read_bytes()).hexdigest()
 
     def running(self):
         return [node for node in self.cluster.nodes if node.process]

@@ -6,11 +6,12 @@ import signal
 import threading
 import time
 
+from .group import PATIENCE_S, Group, await_exit
 from .record import within
+from .sink import Sink
 
 STREAM = "vans"
 TICK_S = 0.02
-PATIENCE_S = 30
 LAST_HASH = 2**64 - 1
 
 
@@ -25,7 +26,7 @@ class Traffic:
     def __init__(self, cli, seed):
         self._cli, self._record, self._seed = cli, cli.record, seed
         self._stop_writing, self._stop_reading = threading.Event(), threading.Event()
-        self.members, self.members_lock = [], threading.Lock()
+        self.groups = [Group(cli, STREAM, "billing")]
         self._writers = [
             self._begin(self._produce, "a", 10),
             self._begin(self._produce, "b", 10),
@@ -37,18 +38,39 @@ class Traffic:
             self._begin(self._read_in_stints, "whole", 0, LAST_HASH),
             self._begin(self._read_in_stints, "slice", edge, edge + 2**62),
             self._begin(self._read_from_end),
-            self._begin(self._churn_group),
+            self._begin(self.groups[0].churn, self._stop_reading),
         ]
-        self._tail = cli.spawn("reader", "consume", STREAM, chain="tail")
+        self.tail_checkpoints = []
+        self._tail = cli.spawn("reader", "consume", STREAM, on_line=self._keep_checkpoint, chain="tail")
+        if cli.api != "cli":
+            self._add_library_recipes()
 
     def _begin(self, work, *args):
-        return self._record.background(work, random.Random(f"{self._seed} {work.__name__} {args}"), *args)
+        seed = f"{self._seed} {work.__name__} {[arg for arg in args if not isinstance(arg, threading.Event)]}"
+        return self._record.background(work, random.Random(seed), *args)
+
+    def _keep_checkpoint(self, line):
+        if line.startswith('{"checkpoint"'):
+            self.tail_checkpoints.append(json.loads(line)["checkpoint"])
+
+    def _add_library_recipes(self):
+        self.groups.append(Group(self._cli, STREAM, "manual", "--manual"))
+        self._writers += [self._begin(self._load_in_stints), self._begin(self._idle_in_stints)]
+        self._readers += [
+            self._begin(self.groups[1].churn, self._stop_reading),
+            self._begin(Sink(self._cli, STREAM).run, self._stop_reading),
+        ]
+        if self._cli.api == "rust":
+            self._writers += [
+                self._begin(self._produce, "p", 4, "--pool"),
+                self._begin(self._produce, "q", 2, "--pool", "--deadline", 0.7),
+            ]
 
     def add_eager_reader(self):
         self._readers.append(self._begin(self._read_in_stints, "eager", 0, LAST_HASH, "--eager"))
 
     def _produce(self, rng, name, per_tick, *flags):
-        producer = self._cli.spawn("producer", "produce", STREAM, *flags, has_deadline=bool(flags))
+        producer = self._cli.spawn("producer", "produce", STREAM, *flags, has_deadline="--deadline" in flags)
         while not self._stop_writing.wait(TICK_S):
             producer.send([self._reading(rng, name, producer.lines_sent + n) for n in range(per_tick)])
         drain(self._record, producer)
@@ -57,6 +79,30 @@ class Traffic:
     def _reading(rng, name, line):
         key = f"all-{rng.randrange(20):08}" if rng.random() < 0.2 else f"{name * 3}-{rng.randrange(200):08}"
         return {"key": key, "value": f"{name}{line}:{rng.randbytes(rng.randrange(100)).hex()}"}
+
+    def _load_in_stints(self, rng):
+        """Each loader sends 500 lines of a few keys, and exits. One in two has a line that must be refused."""
+        stint = 0
+        while not self._stop_writing.wait(rng.uniform(0.5, 2)):
+            stint += 1
+            lines = [{"key": f"lll-{rng.randrange(5):08}", "value": f"l{stint}.{n}"} for n in range(500)]
+            if stint % 2:
+                place = rng.randrange(len(lines) - 1)
+                for n, seq in enumerate((1, 3)):
+                    lines[place + n].update(key=f"gap-{stint:08}", key_seq=seq)
+            loader = self._cli.spawn("loader", "load", STREAM)
+            loader.send(lines)
+            loader.end_input()
+            await_exit(self._record, loader, 120)
+
+    def _idle_in_stints(self, rng):
+        """Members that take records and never commit. They lose keys, reach the end and leave."""
+        while not self._stop_writing.wait(rng.uniform(2, 5)):
+            with self.groups[1].lock:
+                idler = self.groups[1].join("--never-commit", *rng.choice([[], ["--until-end"]]))
+            if not idler.exits_within(2):
+                idler.signal(signal.SIGTERM)
+                await_exit(self._record, idler, 120)
 
     def _run_gateways(self, rng):
         """Two gateways relay every reading of the same vans. Each is killed often, and its successor resends."""
@@ -103,9 +149,9 @@ class Traffic:
             if ending:
                 time.sleep(rng.uniform(0.3, 3))
                 reader.signal(ending)
-            self._await_exit(reader, 120)
+            await_exit(self._record, reader, 120)
             time.sleep(rng.uniform(0, 1))
-        self._await_exit(begin("--until-end"), PATIENCE_S)
+        await_exit(self._record, begin("--until-end"), PATIENCE_S)
 
     def _read_from_end(self, rng):
         while not self._stop_reading.wait(rng.uniform(1, 3)):
@@ -113,37 +159,16 @@ class Traffic:
             time.sleep(1)
             reader.kill()
 
-    def _await_exit(self, client, limit_s):
-        if not client.exits_within(limit_s):
-            client.kill()
-            self._record.expect("I7", False, "a reader exits when it is done or told to", client.name)
-
-    def join(self, *flags):
-        return self._cli.spawn("member", "consume", STREAM, "--group", "billing", *flags)
-
-    def _churn_group(self, rng):
-        self.members += [self.join() for _ in range(3)]
-        while not self._stop_reading.wait(rng.uniform(2, 5)):
-            with self.members_lock:
-                leaver = self.members.pop(rng.randrange(len(self.members)))
-                self.members.append(self.join())
-            leaver.signal(signal.SIGTERM)
-            self._await_exit(leaver, 120)
-        self._await_exit(self.join("--until-end"), PATIENCE_S)
-        for member in self.members:
-            member.signal(signal.SIGTERM)
-            self._await_exit(member, PATIENCE_S)
-
     def read_everything(self, role="historian", **facts):
-        self._await_exit(self._cli.spawn(role, "consume", STREAM, "--until-end", **facts), 2 * PATIENCE_S)
+        await_exit(self._record, self._cli.spawn(role, "consume", STREAM, "--until-end", **facts), 2 * PATIENCE_S)
 
     def end_writing(self):
-        """Ends the load, and reads the whole stream once more."""
+        """Ends the load, and reads the whole stream once more. A library under test has no part in that."""
         self._stop_writing.set()
         for thread in self._writers:
             thread.join()
         self._record.add("quiet")
-        self.read_everything(role="reader", chain="final")
+        self.read_everything(role="reader", chain="final", api="cli")
 
     def end_reading(self):
         """Lets every reader reach the end."""
@@ -152,12 +177,12 @@ class Traffic:
             thread.join()
         within(PATIENCE_S, self._tail_is_still, every_s=0)
         self._tail.signal(signal.SIGTERM)
-        self._await_exit(self._tail, PATIENCE_S)
+        await_exit(self._record, self._tail, PATIENCE_S)
 
     def _tail_is_still(self):
-        before = self._tail.lines_received
+        before = self._tail.records_received
         time.sleep(1.5)
-        return self._tail.lines_received == before
+        return self._tail.records_received == before
 
 
 class Gateway:
@@ -177,6 +202,6 @@ class Gateway:
 
     def _on_answer(self, line):
         answer = json.loads(line)
-        if answer["outcome"] == "saved":
+        if answer.get("outcome") == "saved":
             van, seq = self._sent[answer["line"]]
             self._acknowledged[van] = max(self._acknowledged[van], seq)

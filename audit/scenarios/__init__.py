@@ -2,20 +2,43 @@
 
 from harness.stage import SCENARIOS
 
-from . import crashes, crowds, cuts, disks, keys, kinesis, misuse, operations, placement, scaling, settings, slowness
+from . import (
+    billing,
+    crashes,
+    crowds,
+    cuts,
+    disks,
+    folders,
+    keys,
+    kinesis,
+    libraries,
+    misuse,
+    operations,
+    placement,
+    restores,
+    scaling,
+    settings,
+    slowness,
+    store,
+)
 
 __all__ = [
     "SCENARIOS",
+    "billing",
     "crashes",
     "crowds",
     "cuts",
     "disks",
+    "folders",
     "keys",
     "kinesis",
+    "libraries",
     "misuse",
     "operations",
     "placement",
+    "restores",
     "scaling",
     "settings",
     "slowness",
+    "store",
 ]

@@ -232,12 +232,13 @@ def lost_zones(s):
 @scenario()
 def dying_members(s):
     """One member is killed. Then another sleeps until it is replaced, and a node dies meanwhile."""
-    with s.traffic.members_lock:
-        s.traffic.members.pop(0).kill()
+    group = s.traffic.groups[0]
+    with group.lock:
+        group.members.pop(0).kill()
         time.sleep(17)
-        s.traffic.members.append(s.traffic.join())
+        group.members.append(group.join())
         time.sleep(2)
-        sleeper, node = s.traffic.members[0], s.victim()
+        sleeper, node = group.members[0], s.victim()
         sleeper.signal(signal.SIGSTOP)
         s.cluster.kill(node)
         time.sleep(17)

@@ -88,6 +88,22 @@ def secured_crowd(s):
     _amid_a_crowd(s, [(cut_from_peers, cluster.heal), (cluster.terminate, cluster.start), (wipe, cluster.start)])
 
 
+@scenario(nodes=20, partitions=range(30, 40))
+def crowd_through_relays(s):
+    """From 16 nodes on, a write may pass through a third node on its way, and that may be the one that fails."""
+    cluster, stop = s.cluster, threading.Event()
+    crowd = s.record.background(surge, s.cli, random.Random(s.random.random()), 60, stop)
+    for strike, undo in ((cluster.kill, cluster.start), (cluster.pause, cluster.resume), (cluster.cut, cluster.heal)):
+        node = s.victim()
+        strike(node)
+        time.sleep(LONG_S)
+        undo(node)
+        cluster.await_healthy()
+    storm(s)
+    stop.set()
+    crowd.join()
+
+
 def _deal_out_intervals(s):
     for node, interval in zip(s.cluster.nodes, ("16ms", "70ms", "200ms")):
         node.flags = ["--batch-interval", interval]

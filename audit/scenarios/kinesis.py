@@ -17,7 +17,7 @@ STREAM, VANS = "aws", 4
 NOT_STORED = "ProvisionedThroughputExceededException"
 
 
-def _ask(node, operation, **request):
+def ask(node, operation, **request):
     headers = {"X-Amz-Target": f"Kinesis_20131202.{operation}", "Content-Type": "application/x-amz-json-1.1"}
     try:
         return json.loads(node.fetch("/", json.dumps(request).encode(), headers))
@@ -29,7 +29,7 @@ def _ask(node, operation, **request):
 
 @scenario()
 def kinesis(s):
-    assert "__type" not in _ask(s.cluster.nodes[0], "CreateStream", StreamName=STREAM, ShardCount=2)
+    assert "__type" not in ask(s.cluster.nodes[0], "CreateStream", StreamName=STREAM, ShardCount=2)
     stop, answers = threading.Event(), {f"van-{n}": [] for n in range(VANS)}
     threads = [s.record.background(_put, s, stop, van, answers[van]) for van in answers]
     threads.append(s.record.background(_roll, s, stop))
@@ -52,7 +52,7 @@ def _put(s, stop, van, answers):
     rng = random.Random(van)
     while not stop.wait(0.02):
         data = base64.b64encode(str(len(answers)).encode()).decode()
-        answers.append(_ask(rng.choice(s.cluster.nodes), "PutRecord", StreamName=STREAM, PartitionKey=van, Data=data))
+        answers.append(ask(rng.choice(s.cluster.nodes), "PutRecord", StreamName=STREAM, PartitionKey=van, Data=data))
 
 
 def _roll(s, stop):
@@ -66,11 +66,11 @@ def _roll(s, stop):
 def _get_all(s):
     """A parent has a lower id than its children."""
     node, stored = s.cluster.nodes[0], []
-    for shard in sorted(_ask(node, "ListShards", StreamName=STREAM)["Shards"], key=lambda each: each["ShardId"]):
+    for shard in sorted(ask(node, "ListShards", StreamName=STREAM)["Shards"], key=lambda each: each["ShardId"]):
         start = {"StreamName": STREAM, "ShardId": shard["ShardId"], "ShardIteratorType": "TRIM_HORIZON"}
-        iterator = _ask(node, "GetShardIterator", **start)["ShardIterator"]
+        iterator = ask(node, "GetShardIterator", **start)["ShardIterator"]
         while iterator:
-            page = _ask(node, "GetRecords", ShardIterator=iterator)
+            page = ask(node, "GetRecords", ShardIterator=iterator)
             stored += [(each["PartitionKey"], int(base64.b64decode(each["Data"]))) for each in page["Records"]]
             iterator = page["MillisBehindLatest"] and page.get("NextShardIterator")
     return stored

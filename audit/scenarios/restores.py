@@ -1,0 +1,147 @@
+"""A new cluster from the object store. The old one first gets the whole audit, so that its log is known."""
+
+import json
+import time
+from functools import partial
+
+from harness import disks
+from harness.record import within
+from harness.stage import scenario
+from harness.store import URL
+from harness.traffic import STREAM
+
+from .crashes import LONG_S, kills_and_pauses
+from .store import WITH_A_STORE, await_releases
+
+
+def _let_the_store_fall_behind(s):
+    """It ends with uploads failing, so that some sealed partitions are archived, and others are not."""
+    await_releases(s)
+    with s.store.failing("erratic"):
+        node = s.victim()
+        s.cluster.kill(node)
+        time.sleep(2)
+        s.cluster.start(node)
+        time.sleep(LONG_S)
+    s.store.fault = "read-only"
+    time.sleep(LONG_S)
+
+
+def _note_lineage(s):
+    lineage = s.cli.call("stream", "describe", STREAM, "--lineage").json["partitions"]
+    s.record.add("lineage", partitions=lineage)
+    return lineage
+
+
+def _start_again(s):
+    nodes = [s.cluster.stranger(f"new-{s.record.now()}") for _ in range(3)]
+    s.cli.addresses = [node.address for node in nodes]
+    for node in nodes:
+        s.cluster.launch(node)
+    reply = s.cli.call("init", "--restore", URL)
+    assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
+    return nodes
+
+
+def _restore(s, lose):
+    old, archived = list(s.cluster.nodes), [each["id"] for each in _note_lineage(s) if each.get("archived")]
+    lose(s, old)
+    _start_again(s)
+    s.record.add("replaced", hosts=[node.host for node in old])
+    if lose is _pause:
+        _wake_and_delete(s, old)
+    lines = [{"key": f"aaa-{n:08}", "value": f"after{n}"} for n in range(200)]
+    reply = s.cli.call("produce", STREAM, stdin="".join(json.dumps(line) + "\n" for line in lines))
+    s.expect("R1", [each["outcome"] for each in reply.objects] == ["saved"] * len(lines), "it takes writes", reply)
+    tokens = s.traffic.tail_checkpoints
+    s.record.add(
+        "restored",
+        archived=archived,
+        is_salvaged=lose is _salvage,
+        written=lines,
+        log=_read(s),
+        group=_read(s, "--group", "billing"),
+        resumed={token: _read(s, "--checkpoint", token) for token in [*s.random.sample(tokens, 4), tokens[-1]]},
+    )
+
+
+def _read(s, *flags):
+    reply = s.cli.call("consume", STREAM, "--until-end", *flags)
+    s.expect("R2", reply.code == 0, "a restored stream can be read", (flags, reply.code, reply.err))
+    return [each for each in reply.objects if "key" in each]
+
+
+def _wipe(s, nodes):
+    s.cluster.kill(*nodes)
+    for node in nodes:
+        disks.wipe(node.dir)
+    s.store.fault = None
+
+
+def _salvage(s, nodes):
+    """Four folders of five are a majority of every partition's."""
+    s.cluster.kill(*nodes)
+    s.store.fault = None
+    for node in s.random.sample(nodes, len(nodes) - 1):
+        reply = s.cli.call("salvage", node.dir)
+        s.expect("R4", reply.code == 0, "a stopped node's folder can be salvaged", reply)
+
+
+def _pause(s, nodes):
+    s.cluster.pause(*nodes)
+    time.sleep(1)  # For the store to refuse what they had sent.
+    s.store.fault = None
+
+
+def _wake_and_delete(s, nodes):
+    """The old cluster was never switched off, and now has every reason to sweep the store."""
+    s.cluster.resume(*nodes)
+    reply = s.cli.call("stream", "delete", STREAM, via=",".join(node.address for node in nodes))
+    assert reply.code == 0, reply
+    time.sleep(30)
+
+
+for name, lose in (("restore", _wipe), ("restore-with-salvage", _salvage), ("restore-beside-the-old", _pause)):
+    scenario(name, **WITH_A_STORE, epilogue=partial(_restore, lose=lose))(_let_the_store_fall_behind)
+
+
+def _restore_each_salvage(s):
+    _note_lineage(s)
+    s.cluster.kill(*s.cluster.nodes)
+    for killed_at, s.store.objects in s.salvages:
+        nodes = _start_again(s)
+        s.record.add("salvaged", killed_at=killed_at, log=_read(s))
+        s.cluster.kill(*nodes)
+
+
+@scenario(**WITH_A_STORE, epilogue=_restore_each_salvage)
+def salvage_in_mid_reshard(s):
+    """Every node dies under load, at a step of a split or merge. Each salvage is put aside, and the nodes go on."""
+    s.salvages = []
+    for step in ("begun", "sealing", "sealed", "opened") * 2:
+        time.sleep(2)
+        with open(s.cluster.at(s.any_partition()["leader"]).log) as log:
+            log.read()
+            within(5, lambda: f"step={step}" in log.read(), every_s=0.0002)
+        killed_at = s.record.now()
+        _salvage(s, s.cluster.nodes)
+        s.salvages.append((killed_at, dict(s.store.objects)))
+        for name in s.store.named("salvage/"):
+            del s.store.objects[name]
+        s.cluster.start(*s.cluster.nodes)
+        s.cluster.await_healthy()
+
+
+@scenario(
+    has_store=True,
+    is_long=True,
+    partitions=range(199, 200),
+    stream_flags=("--local-retention", "10s", "--roll-age", "1s"),
+    epilogue=partial(_restore, lose=_wipe),
+)
+def paged_history(s):
+    """So many partitions are released that the oldest leave the map. They are read, and restored, from a page."""
+    s.resharder.stop()
+    kills_and_pauses(s)
+    assert within(200, lambda: s.store.named("pages/")), "no page was written"
+    time.sleep(LONG_S)
