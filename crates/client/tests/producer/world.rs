@@ -169,6 +169,7 @@ impl World {
                             is_in_reach: true,
                         };
                         Ok(Response::Members(Members {
+                            move_to: None,
                             is_cut_off: false,
                             zone: String::new(),
                             contacts: (0..NODES.len()).map(contact).collect(),

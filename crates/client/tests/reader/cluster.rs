@@ -169,6 +169,7 @@ impl Cluster {
                     is_in_reach: true,
                 };
                 Response::Members(Members {
+                    move_to: None,
                     is_cut_off: false,
                     zone: String::new(),
                     contacts: (1..=NODES).map(contact).collect(),

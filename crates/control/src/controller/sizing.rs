@@ -78,7 +78,7 @@ impl Sizer {
 pub(super) fn surplus<'a>(survey: &Survey<'a>) -> Vec<NodeId> {
     let rank = |node: &&'a NodeInfo| {
         let votes = survey.map.groups().filter(|(_, voters)| voters.contains(&node.member.id)).count();
-        // By length first, so that node-10 comes after node-9.
+        // By length first, so that an address with a 10 in it comes after one with a 9.
         (Reverse(votes), node.member.address.as_str().len(), node.member.address.as_str())
     };
     let mut nodes: Vec<_> = working(survey).map(|(node, _)| node).collect();

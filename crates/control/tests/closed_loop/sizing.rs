@@ -12,8 +12,11 @@ fn carrying(nodes: usize, records_per_s: f64) -> Cluster {
     cluster
 }
 
-fn surplus(cluster: &mut Cluster) -> Vec<String> {
-    cluster.status().nodes.iter().filter(|it| it.surplus).map(|it| it.member.address.to_string()).collect()
+/// By their places in `cluster.nodes`.
+fn surplus(cluster: &mut Cluster) -> Vec<usize> {
+    let named: Vec<_> =
+        cluster.status().nodes.into_iter().filter(|it| it.surplus).map(|it| it.member).collect();
+    (0..cluster.nodes.len()).filter(|&n| named.contains(&cluster.nodes[n].member)).collect()
 }
 
 #[test]
@@ -61,21 +64,19 @@ fn nodes_are_kept_while_the_rest_could_not_hold_their_history() {
 #[test]
 fn the_surplus_leaves_zones_even_and_voters_in_place_and_can_be_removed() {
     let mut cluster = carrying(11, 100_000.0);
-    assert_eq!(
-        surplus(&mut cluster),
-        ["node10:7000", "node6:7000", "node7:7000", "node8:7000", "node9:7000"]
-    );
+    assert_eq!(surplus(&mut cluster), [6, 7, 8, 9, 10]);
     // One that is down is made up for.
     cluster.nodes[3].up = false;
     cluster.run(3);
-    assert!(!surplus(&mut cluster).contains(&"node6:7000".into()));
+    assert!(!surplus(&mut cluster).contains(&6));
     cluster.restart(3);
     cluster.run(3);
 
-    let remove = |cluster: &mut Cluster| cluster.change(AdminChange::RemoveNode("node10:7000".into()));
+    let last = cluster.nodes[10].member.address.clone();
+    let remove = |cluster: &mut Cluster| cluster.change(AdminChange::RemoveNode(last.clone()));
     let is_told_to = |answer, advice| matches!(answer, Err(Refusal::Invalid(why)) if why.contains(advice));
     assert!(is_told_to(remove(&mut cluster), "drain"));
-    cluster.change(AdminChange::Drain("node10:7000".into())).unwrap();
+    cluster.change(AdminChange::Drain(last.clone())).unwrap();
     cluster.run_until(30, |it| it.status().nodes.iter().any(|node| node.drained));
     assert!(is_told_to(remove(&mut cluster), "stop it"));
     cluster.nodes[10].up = false;

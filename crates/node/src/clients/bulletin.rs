@@ -3,15 +3,20 @@
 //! A client asks for the members when it connects, and may then stay for weeks. If every node that it heard of has left
 //! by the time that its entry node does, it is lost. So its question stays open, and is answered again. It also is when
 //! the node finds itself cut off, or no longer so.
+//!
+//! That is also how clients are spread. Each is sent to a new node with the chance that gives that node its share,
+//! and all are sent away from one that is draining.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidelog_control::{Map, NodeInfo};
 use tidelog_protocol::net::ConnId;
+use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{Call, Contact, Members, Response};
-use tidelog_protocol::{Instant, Member};
+use tidelog_protocol::{Instant, Member, NodeId};
 
 use crate::context::Context;
 
@@ -26,6 +31,8 @@ pub(super) struct Bulletin {
     /// This node's.
     pub zone: String,
     askers: BTreeMap<ConnId, Call>,
+    /// The clients that are to move: when, so that not all dial at once, and where to.
+    moves: BTreeMap<ConnId, (Instant, NodeId)>,
     /// The nodes that were there to stay, at the last bulletin.
     members: Vec<Member>,
     was_cut_off: bool,
@@ -39,19 +46,55 @@ impl Bulletin {
 
     pub fn on_call(&mut self, call: Call, map: &Map, cx: &mut Context) {
         self.askers.insert(call.caller.conn, call);
-        self.name_members(call, map, cx);
+        self.name_members(call, None, map, cx);
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.askers.remove(&conn);
+        self.moves.remove(&conn);
     }
 
     pub fn announce_changes(&mut self, map: &Map, cx: &mut Context) {
         let (now, members) = (cx.now.instant, || staying(map).map(|it| &it.member));
         if now >= self.next_at && (is_cut_off(cx) != self.was_cut_off || !members().eq(&self.members)) {
+            self.plan_moves_to_new_nodes(map, cx);
             (self.members, self.was_cut_off) = (members().cloned().collect(), is_cut_off(cx));
             self.next_at = now + PAUSE_A_CLIENT * self.askers.len() as u32;
-            self.askers.values().for_each(|call| self.name_members(*call, map, cx));
+            self.askers.values().for_each(|call| self.name_members(*call, None, map, cx));
+        }
+    }
+
+    /// This is reservoir sampling, so the spread is even however many nodes join at a time.
+    fn plan_moves_to_new_nodes(&mut self, map: &Map, cx: &mut Context) {
+        let nodes: Vec<_> = staying(map).map(|it| it.member.id).collect();
+        // Both lists are in the order of ids.
+        let is_new = |id: &NodeId| self.members.binary_search_by_key(id, |it| it.id).is_err();
+        for conn in self.askers.keys().filter(|_| !self.members.is_empty()) {
+            if let Some(node) = nodes.choose(&mut cx.random).filter(|node| is_new(node)) {
+                self.moves.insert(*conn, (soon(cx), *node));
+            }
+        }
+    }
+
+    /// Tells the clients whose time has come where to go.
+    pub fn move_clients(&mut self, map: &Map, cx: &mut Context) {
+        if map.node(cx.me).is_some_and(|me| me.draining) {
+            let nodes: Vec<_> = staying(map).map(|it| it.member.id).collect();
+            for conn in self.askers.keys() {
+                if let Some(node) = nodes.choose(&mut cx.random) {
+                    self.moves.entry(*conn).or_insert((soon(cx), *node));
+                }
+            }
+        }
+        let now = cx.now.instant;
+        let due: Vec<_> = self.moves.extract_if(.., |_, (at, _)| *at <= now).collect();
+        for (conn, (_, node)) in due {
+            let health = cx.peers.health();
+            let is_sound =
+                health.is_reachable(node) && !health.is_slow(node) && !map.silent().contains(&node);
+            if let Some(node) = map.node(node).filter(|it| is_sound && is_staying(it) && node != cx.me) {
+                self.name_members(self.askers[&conn], Some(contact(node, true)), map, cx);
+            }
         }
     }
 
@@ -62,7 +105,7 @@ impl Bulletin {
         }
     }
 
-    fn name_members(&self, call: Call, map: &Map, cx: &mut Context) {
+    fn name_members(&self, call: Call, move_to: Option<Contact>, map: &Map, cx: &mut Context) {
         let (health, random) = (cx.peers.health(), &mut cx.random);
         // A node that reaches nobody says so, and does not vouch for those that it has merely not tried.
         let is_alone = health.connected().next().is_none();
@@ -72,19 +115,26 @@ impl Bulletin {
         let mut chosen: Vec<_> = near.choose_multiple(random, NAMED_IN_REACH).collect();
         chosen.extend(far.choose_multiple(random, NAMED_OUT_OF_REACH));
         chosen.shuffle(random);
-        let contacts = chosen.into_iter().map(|it| Contact {
-            address: it.member.address.clone(),
-            zone: it.zone.clone(),
-            is_in_reach: is_in_reach(it.member.id),
-        });
-        let contacts = contacts.collect();
-        let members = Members { zone: self.zone.clone(), is_cut_off: is_cut_off(cx), contacts };
+        let contacts = chosen.into_iter().map(|it| contact(it, is_in_reach(it.member.id))).collect();
+        let members = Members { zone: self.zone.clone(), is_cut_off: is_cut_off(cx), contacts, move_to };
         cx.reply(call, Ok(Response::Members(members)));
     }
 }
 
 fn staying(map: &Map) -> impl Iterator<Item = &NodeInfo> {
-    map.nodes().filter(|it| !it.superseded && !it.draining)
+    map.nodes().filter(|node| is_staying(node))
+}
+
+fn is_staying(node: &NodeInfo) -> bool {
+    !node.superseded && !node.draining
+}
+
+fn contact(node: &NodeInfo, is_in_reach: bool) -> Contact {
+    Contact { address: node.member.address.clone(), zone: node.zone.clone(), is_in_reach }
+}
+
+fn soon(cx: &mut Context) -> Instant {
+    cx.now.instant + RECENT.mul_f64(cx.random.random_range(0.0..2.0))
 }
 
 /// An overloaded node is late in hearing its peers, and clients that moved would only add to the load.

@@ -71,6 +71,7 @@ impl Clients {
     pub fn maintain(&mut self, map: &Map, cx: &mut Context) -> Vec<ConnId> {
         self.are_warned = false;
         self.bulletin.announce_changes(map, cx);
+        self.bulletin.move_clients(map, cx);
         let overdue = std::iter::from_fn(|| self.newcomers.pop_front_if(|(by, _)| *by <= cx.now.instant));
         overdue.map(|(_, conn)| conn).filter(|conn| !self.greeted.contains(conn)).collect()
     }

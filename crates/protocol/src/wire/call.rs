@@ -97,6 +97,8 @@ pub struct Members {
     pub is_cut_off: bool,
     /// In random order. It may be among them itself.
     pub contacts: Vec<Contact>,
+    /// The node that this client should use from now on, because that one is new or the speaker is draining.
+    pub move_to: Option<Contact>,
 }
 
 /// A node that a client could connect to.

@@ -3,6 +3,8 @@
 use tidelog_node::{Gist, Purpose};
 use tidelog_protocol::PartitionId;
 
+use tidelog_protocol::wire::AdminChange;
+
 use crate::script::*;
 
 const PARTITIONS: [PartitionId; 3] = [P1, P2, PartitionId(3)];
@@ -69,5 +71,31 @@ fn every_leader_transfer_to_one_node_fails() {
         acks.into_iter().for_each(|trap| s.lift(trap));
         let is_even = s.comes_true(secs(30), |world| leads_any(world, idle));
         s.expect(Promise::Recovery, is_even, "it is never tried again");
+    });
+}
+
+#[test]
+fn new_nodes_take_their_share_of_clients_and_a_draining_one_sends_its_own_away() {
+    Scenario::of(3, 6).play(|s| {
+        let clients_on = |s: &Stage, node| s.node(node).expect("it is running").metrics().clients;
+        let mut fleet = Fleet::start(s, 120, 0);
+        let mut write_for_ten_seconds = |s: &mut Stage| {
+            for _ in 0..40 {
+                fleet.round_within(s, ms(100));
+                s.wait(ms(250));
+            }
+        };
+        for _ in 0..3 {
+            s.join();
+            s.wait(secs(1));
+        }
+        write_for_ten_seconds(s);
+        let counts: Vec<_> = s.nodes().map(|node| clients_on(s, node)).collect();
+        let is_even = counts.iter().all(|count| (8..=34).contains(count));
+        s.expect(Promise::Recovery, is_even, format_args!("the nodes have {counts:?} clients"));
+
+        s.administer(AdminChange::Drain(Host::Node(5).address()));
+        write_for_ten_seconds(s);
+        s.expect(Promise::Recovery, clients_on(s, 5) == 0, "a draining node keeps its clients");
     });
 }

@@ -99,7 +99,7 @@ impl Directory {
     }
 
     /// Takes in what the present entry node says. Those that it does not name are kept while there is room.
-    pub fn learn(&mut self, Members { zone, is_cut_off, mut contacts }: Members) {
+    pub fn learn(&mut self, Members { zone, is_cut_off, mut contacts, .. }: Members) {
         if let Some(entry_node) = self.lap.last_mut() {
             (entry_node.zone, entry_node.is_cut_off) = (Some(zone), is_cut_off);
         }

@@ -131,12 +131,18 @@ impl Entry {
     }
 
     /// Takes in the entry node's list of nodes, and says whether to hang up on it.
-    pub fn on_members(&mut self, members: Members, directory: &mut Directory) -> bool {
+    pub fn on_members(&mut self, mut members: Members, directory: &mut Directory) -> bool {
         let drawn = members.contacts.iter().find(|contact| contact.is_in_reach).cloned();
         if !members.is_cut_off {
             self.patience.quick_moves = 0;
         }
+        let move_to = members.move_to.take();
         directory.learn(members);
+        if let Some(contact) = move_to {
+            marks::reached("client was sent to another entry node");
+            directory.appoint(contact);
+            return true;
+        }
         if let Some(drawn) = drawn
             && std::mem::replace(&mut self.discovery, Discovery::Remember) == Discovery::Spread
             && !directory.is_seed(&drawn.address)

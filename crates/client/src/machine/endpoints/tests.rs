@@ -56,8 +56,12 @@ impl Rig {
         let mut rig = Self::new(&["a"]);
         rig.wait(1, true);
         let contact = |it: &str| Contact { address: it.into(), zone: String::new(), is_in_reach: true };
-        let members =
-            Members { zone: String::new(), is_cut_off: false, contacts: ["a", "b", "c"].map(contact).into() };
+        let members = Members {
+            move_to: None,
+            zone: String::new(),
+            is_cut_off: false,
+            contacts: ["a", "b", "c"].map(contact).into(),
+        };
         rig.hear(ConnId(1), &NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))));
         rig
     }
