@@ -23,4 +23,23 @@ lowest ids, and stops after three once it has found something.
 A page expires whole. For a slow stream, 4,096 partitions could span the whole retention and so double it. A page is therefore cut short at a
 quarter of the retention, which is what a partition may overshoot by already.
 
-`describe --lineage` used to be one answer from the controller. Now that has only what is in the map, and the client fetches the rest from any node.
+## Listings
+
+The first version had the client fetch every page into the stream's status. The dashboard, a group's description and each call of Kinesis's
+`ListShards` would all have loaded the whole history. Now a status has what is in the map and says how much it leaves out, and whoever wants
+the rest asks any node for it a page at a time. Nothing is paged until the map has two pages' worth, so a status always shows the recent past.
+
+## Measured
+
+`scripts/long-history`, once, on a machine that was busy with other work. The 1,500,000 sealed partitions are made by the map's own commands
+and have no records. There are 10,000 real ones before them and 10,000 after. They make 366 pages and a catalogue of 170 KB.
+
+| | |
+|---|---|
+| A node's memory, idle | 28 to 33 MB, and 38 to 60 MB after everything below |
+| Restoring | 1.9 s |
+| Starting every node, until healthy | 1.1 s |
+| A new node joining, until healthy | 1.0 s |
+| `describe --lineage`, 1,500,676 lines | 10 s |
+| A 256th of the keys, from the oldest record to the newest | 4.4 s |
+| Every key | 69 s |

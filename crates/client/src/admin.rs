@@ -1,7 +1,6 @@
 //! Bootstrapping, inspecting and changing a cluster.
 
 use rand::Rng;
-use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, End, HistoryPage, Identity,
     Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk,
@@ -90,41 +89,33 @@ impl Admin {
 
     /// A stream and its open partitions, and with `lineage` its sealed ones too.
     pub async fn describe(&self, stream: &str, lineage: bool) -> Result<Description, Error> {
-        loop {
-            let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
-            let AdminResponse::Description(mut description) = response else { return Err(Error::Protocol) };
-            if let Some(oldest) = self.left_out_of(&description).await? {
-                description.partitions.extend(oldest);
-                description.partitions.sort_unstable_by_key(|status| status.partition.id);
-                description.left_out = None;
-                return Ok(description);
-            }
-            tokio::time::sleep(RETRY).await;
-        }
+        self.describe_some(stream, lineage, (PartitionId(0), usize::MAX), |_| true).await
     }
 
-    /// The oldest sealed partitions, unless the node that lists them has a map that does not fit `description`.
-    async fn left_out_of(&self, description: &Description) -> Result<Option<Vec<PartitionStatus>>, Error> {
-        let mut found: Vec<PartitionStatus> = Vec::new();
-        let Some(last) = description.left_out else { return Ok(Some(found)) };
-        loop {
-            let after = found.last().map(|status| status.partition.id);
-            let page = self.history(&description.stream.name, after).await?;
-            // Retention has overtaken the listing.
-            if page.sealed.first().map(|(partition, _)| partition.id) == page.oldest {
-                found.clear();
-            }
-            for (partition, life) in page.sealed {
-                let is_last = partition.id == last;
-                found.push(PartitionStatus::archived(partition, life.start));
-                if is_last {
-                    return Ok(Some(found));
-                }
-            }
-            if !page.more {
-                return Ok(None);
-            }
+    /// The same, with only the first `limit` of the partitions above `after` that are wanted. A stream that is in an
+    /// object store may have millions.
+    pub async fn describe_some(
+        &self,
+        stream: &str,
+        lineage: bool,
+        (mut after, limit): (PartitionId, usize),
+        is_wanted: impl Fn(&PartitionStatus) -> bool,
+    ) -> Result<Description, Error> {
+        let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
+        let AdminResponse::Description(mut description) = response else { return Err(Error::Protocol) };
+        description.partitions.retain(|status| status.partition.id > after && is_wanted(status));
+        let (newest, mut oldest) = (description.left_out.take(), Vec::new());
+        while let Some(newest) = newest.filter(|_| oldest.len() < limit) {
+            let request = Request::LeftOut { stream: stream.into(), newest, after };
+            let Response::LeftOut(more) = self.call(request).await? else { return Err(Error::Protocol) };
+            let Some(last) = more.last() else { break };
+            after = last.partition.id;
+            oldest.extend(more.into_iter().filter(&is_wanted));
         }
+        oldest.append(&mut description.partitions);
+        oldest.sort_by_key(|status| status.partition.id);
+        oldest.truncate(limit);
+        Ok(Description { partitions: oldest, ..description })
     }
 
     /// One partition and its holders. Unlike [`describe`](Self::describe), it spares the metadata group, and

@@ -59,19 +59,14 @@ impl Admin {
 
     /// A group's members, commits and lag.
     pub async fn describe_group(&self, stream: &str, group: &str) -> Result<GroupDescription, Error> {
-        let lineage = self.describe(stream, true).await?;
-        let state = self.group_state(lineage.stream.id, group).await?;
-        let committed =
-            Checkpoint { stream: lineage.stream.id, range: HashRange::ALL, next: state.committed };
-        let members = state.members.into_iter().map(|member| {
-            let lag = lag(&lineage, &committed, member.share);
-            (member, lag)
-        });
-        Ok(GroupDescription {
-            members: members.collect(),
-            lag: lag(&lineage, &committed, HashRange::ALL),
-            committed,
-        })
+        let open = self.describe(stream, false).await?;
+        let state = self.group_state(open.stream.id, group).await?;
+        let committed = Checkpoint { stream: open.stream.id, range: HashRange::ALL, next: state.committed };
+        let ranges: Vec<_> =
+            state.members.iter().map(|member| member.share).chain([HashRange::ALL]).collect();
+        let mut lags = self.lags(&open, &committed, &ranges).await?;
+        let lag = lags.pop().unwrap_or(0);
+        Ok(GroupDescription { members: state.members.into_iter().zip(lags).collect(), lag, committed })
     }
 
     /// A group's lag alone, against a recent description of its stream's open partitions. This costs the
@@ -79,7 +74,17 @@ impl Admin {
     pub async fn group_lag(&self, open: &Description, group: &str) -> Result<u64, Error> {
         let state = self.group_state(open.stream.id, group).await?;
         let from = Checkpoint { stream: open.stream.id, range: HashRange::ALL, next: state.committed };
-        let (mut records, mut after) = (0.0, PartitionId(0));
+        Ok(self.lags(open, &from, &[HashRange::ALL]).await?[0])
+    }
+
+    /// About how many records of each range are above `from`. It lists only the partitions that have some.
+    async fn lags(
+        &self,
+        open: &Description,
+        from: &Checkpoint,
+        ranges: &[HashRange],
+    ) -> Result<Vec<u64>, Error> {
+        let (mut records, mut after) = (vec![0.0; ranges.len()], PartitionId(0));
         loop {
             let Response::Lineage(page) = self.call(Request::Lineage { from: from.clone(), after }).await?
             else {
@@ -88,11 +93,13 @@ impl Admin {
             for partition in page.partitions.iter().map(|located| &located.partition) {
                 let place = open.partitions.binary_search_by_key(&partition.id, |it| it.partition.id);
                 let reported_end = place.map_or(0, |place| open.partitions[place].next_offset);
-                records += unread(partition, reported_end, &from, HashRange::ALL);
+                for (records, range) in records.iter_mut().zip(ranges) {
+                    *records += unread(partition, reported_end, from, *range);
+                }
                 after = partition.id;
             }
             if !page.more {
-                return Ok(records.round() as u64);
+                return Ok(records.into_iter().map(|records| records.round() as u64).collect());
             }
         }
     }
@@ -134,13 +141,7 @@ impl Admin {
     }
 }
 
-/// About how many records of `range` are above `committed`.
-fn lag(lineage: &Description, committed: &Checkpoint, range: HashRange) -> u64 {
-    let each = lineage.partitions.iter().map(|it| unread(&it.partition, it.next_offset, committed, range));
-    each.sum::<f64>().round() as u64
-}
-
-/// The same for one partition, which ends at `reported_end` unless it is sealed.
+/// About how many records of `range` a partition has above `committed`. Unless it is sealed, it ends at `reported_end`.
 fn unread(partition: &Partition, reported_end: Offset, committed: &Checkpoint, range: HashRange) -> f64 {
     let Some(shared) = partition.range.intersection(range) else { return 0.0 };
     let end = partition.ending.map_or(reported_end, |ending| ending.offset);

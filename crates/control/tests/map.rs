@@ -175,20 +175,32 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset, pages
 
     // So is a dashboard that knew the history, a page at a time.
     let all = all(map, pages);
-    let mut history = |map: &Map, after, limit| {
-        let sealed =
-            map.history(stream, (after, limit), pages).unwrap().into_iter().flat_map(|page| page.sealed);
+    let history = |map: &Map, after, limit| {
+        let sealed = map.history(stream, after, limit).into_iter().flat_map(|page| page.sealed);
         sealed.map(|(partition, _)| partition.id).collect::<Vec<_>>()
     };
     let mut seen = history(before, None, usize::MAX);
     while let [next] = history(map, seen.last().copied(), 1)[..] {
         seen.push(next);
     }
-    let is_kept = |id: &PartitionId| all.iter().any(|it| it.id == *id && it.ending.is_some());
+    let is_kept = |id: &PartitionId| matches!(map.standing(*id), Standing::Sealed(it) if it.stream == stream);
     seen.retain(is_kept);
-    assert_eq!(map.history(stream, (None, 0), pages).unwrap().unwrap().oldest, seen.first().copied());
+    assert_eq!(map.history(stream, None, 0).unwrap().oldest, seen.first().copied());
     seen.sort();
     assert!(seen.into_iter().eq(ids(map).filter(is_kept)));
+
+    // The rest are listed from their pages, in id order.
+    let paged: Vec<_> = ids(map).filter(|id| map.standing(*id) == Standing::Paged).collect();
+    let listings = paged.iter().map(|newest| {
+        let mut listed = vec![PartitionId(0)];
+        while let more @ [_, ..] =
+            &map.paged((stream, *newest), (listed[listed.len() - 1], 2), pages).unwrap().unwrap()[..]
+        {
+            listed.extend(more.iter().map(|it| it.partition.id));
+        }
+        listed.split_off(1)
+    });
+    assert_eq!(listings.max_by_key(Vec::len).unwrap_or_default(), paged);
 
     let range = HashRange::ALL.slices(5).nth(1).unwrap();
     let from = Checkpoint { stream, range, next: RangeMap::filled(offset) };

@@ -34,9 +34,14 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
         }
         Request::Partition(stream, id) => look_up_partition(map, stream, *id, pages)?,
         Request::History { stream, after } => {
-            let page = map.stream_named(stream).map(|it| map.history(it.id, (*after, LONGEST_PAGE), pages));
+            let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LONGEST_PAGE));
+            or_missing(page.map(Response::History), Refusal::UnknownStream(stream.clone()))
+        }
+        Request::LeftOut { stream, newest, after } => {
+            let listed =
+                map.stream_named(stream).map(|it| map.paged((it.id, *newest), (*after, LONGEST_PAGE), pages));
             or_missing(
-                page.transpose()?.flatten().map(Response::History),
+                listed.transpose()?.flatten().map(Response::LeftOut),
                 Refusal::UnknownStream(stream.clone()),
             )
         }

@@ -59,6 +59,11 @@ impl Catalogue {
             .map_err(|_| Error::Failed("the catalogue is from another version of tidelog".into()))
     }
 
+    /// The same, with another map.
+    pub fn with_map(self, map: &Map) -> Self {
+        Self::new(self.cluster, self.written_at, map, self.shards)
+    }
+
     /// Adds it to the chain after the catalogue `newest`, or fails with [`Error::Taken`].
     pub async fn append(&self, bucket: &dyn Bucket, newest: u64) -> Result<u64, Error> {
         let (number, name) = (newest + 1, Name::Catalogue(newest + 1));

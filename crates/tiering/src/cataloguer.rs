@@ -12,7 +12,7 @@ use tidelog_protocol::{ClusterId, Instant, Now, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::job::{self, Jobs};
-use crate::{Bucket, Catalogue, Error, Name, record, sweep};
+use crate::{Bucket, Catalogue, Error, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
 const BYTES_A_PERIOD: usize = 1 << 20;
@@ -99,7 +99,7 @@ impl Cataloguer {
         {
             self.page_in_hand = Some(attempt);
             jobs.spawn_blocking(async move |bucket| {
-                led(Outcome::PageWritten(attempt, record::write(&*bucket, Name::Page(attempt), &page).await))
+                led(Outcome::PageWritten(attempt, write_page(&*bucket, attempt, &page).await))
             });
         }
         self.due_at

@@ -34,7 +34,7 @@ pub use bucket::{Bucket, Error, Parts};
 pub use catalogue::Catalogue;
 pub use job::{Done, Job};
 pub use name::Name;
-pub use pages::{Lookup, Pinned, read_page};
+pub use pages::{Lookup, Pinned, read_page, write_page};
 pub use reads::Ask;
 pub use tiering::{Event, Options, Tiering};
 pub use uploads::verify;

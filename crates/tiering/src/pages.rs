@@ -75,3 +75,8 @@ impl Pages for Lookup<'_> {
 pub async fn read_page(bucket: &dyn Bucket, attempt: Attempt) -> Result<Arc<MapPage>, Error> {
     record::read(bucket, Name::Page(attempt)).await.map(Arc::new)
 }
+
+/// Writes a page of the map, and reads it back.
+pub async fn write_page(bucket: &dyn Bucket, attempt: Attempt, page: &MapPage) -> Result<(), Error> {
+    record::write(bucket, Name::Page(attempt), page).await
+}

@@ -146,11 +146,13 @@ fn page(survey: &Survey) -> Option<Archival> {
     lineages.find_map(|lineage| Some(Archival::BeginPage(lineage.stream.id, page_length(survey, lineage)?)))
 }
 
-/// How many partitions a stream's next page should have, if it has a page's worth of released ones.
+/// How many partitions a stream's next page should have, if it has a page's worth of released ones. As
+/// many again stay in the map, for the dashboard to show.
 fn page_length(survey: &Survey, lineage: &Lineage) -> Option<usize> {
     let (length, map) = (survey.policy.page_partitions, survey.map);
     // The newest is the likeliest to be held still, and this is asked at every tick.
-    map.entry(lineage.sealed().nth(length - 1)?).filter(|entry| entry.is_released())?;
+    map.entry(lineage.sealed().nth(length - 1)?)
+        .filter(|it| it.is_released() && lineage.sealed().len() >= 2 * length)?;
     let oldest: Vec<_> = lineage.sealed().take(length).filter_map(|id| map.entry(id)).collect();
     // A page expires whole, so it must not make retention overshoot by more than a partition may.
     let (Retention { age, bytes: max_bytes }, mut bytes) = (lineage.stream.settings.retention, 0);

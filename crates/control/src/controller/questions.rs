@@ -70,17 +70,18 @@ pub(super) fn awaits_leader(survey: &Survey, name: &str, asked_at: Instant) -> b
 }
 
 fn partition(map: &Map, survey: Option<&Survey>, entry: &Entry) -> PartitionStatus {
-    let partition = entry.partition.clone();
-    let load = survey.and_then(|survey| survey.loads.get(partition.id));
-    let reported_end = load.map_or(0, |load| load.next_offset).max(partition.start);
+    let (id, status) = (entry.partition.id, map.status_of(entry.into()));
+    let Some((survey, load)) = survey.and_then(|survey| Some((survey, survey.loads.get(id)?))) else {
+        return status;
+    };
     PartitionStatus {
-        opened_at: entry.opened_at,
-        leader: survey.and_then(|survey| survey.fresh_load(partition.id)?.leader),
-        resharding: map.intent_of(partition.id).is_some(),
-        archived: entry.is_archived,
-        next_offset: partition.ending.map_or(reported_end, |ending| ending.offset),
-        records_per_s: load.map_or(0.0, |load| load.records_per_s),
-        bytes_per_s: load.map_or(0.0, |load| load.bytes_per_s),
-        partition,
+        leader: survey.fresh_load(id).and_then(|load| load.leader),
+        next_offset: status
+            .partition
+            .ending
+            .map_or(load.next_offset.max(status.next_offset), |ending| ending.offset),
+        records_per_s: load.records_per_s,
+        bytes_per_s: load.bytes_per_s,
+        ..status
     }
 }

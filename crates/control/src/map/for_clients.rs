@@ -1,17 +1,16 @@
 //! What any node can tell a client from its own map: routes for producers, and lineage for readers.
 
-use tidelog_protocol::wire::{HistoryPage, LineagePage, Routes, Succession};
+use tidelog_protocol::wire::{HistoryPage, LineagePage, PartitionStatus, Routes, Succession};
 use tidelog_protocol::{Checkpoint, Digest, Located, Member, Partition, PartitionId, StreamId};
 
 use super::lineage::is_unread;
-use super::{Map, NodeInfo, Pages, Standing, Unloaded};
+use super::listing::Listing;
+use super::{Map, NodeInfo, Paged, Pages, Standing, Unloaded};
 
 /// The most routes that a redirect gives for ranges other than its own.
 const MAX_ROUTES: usize = 512;
 /// How many nodes a reader is offered for a partition that none holds.
 const SERVERS_OF_AN_OBJECT: usize = 3;
-/// A listing that has found something loads no more pages than this.
-const PAGES_A_LISTING: usize = 3;
 
 impl Map {
     /// The open partitions that opened after `since_epoch`. Epochs start at 1, so zero gives them all.
@@ -90,64 +89,67 @@ impl Map {
     ) -> Result<Option<LineagePage>, Unloaded> {
         let Some(lineage) = self.streams.get(&from.stream) else { return Ok(None) };
         let unread = lineage.unread(from, after).filter_map(|id| self.entry(id));
-        let mut found: Vec<_> =
-            unread.take(limit.saturating_add(1)).map(|entry| entry.partition.clone()).collect();
-
-        // Pages are in the order of seals, so a partition that was open for long has a low id in a late one.
+        let mut listing = Listing::new(after, limit, unread.map(Paged::from));
         let lowest = from.next.lowest(from.range);
-        let wanted = lineage.pages.iter().filter(|page| page.has_unread(from, lowest));
-        let mut wanted: Vec<_> = wanted.filter_map(|it| Some((it.first_above(after)?, it.attempt))).collect();
-        wanted.sort_unstable();
-        let mut certain = usize::MAX;
-        for (loaded, (first, page)) in wanted.into_iter().enumerate() {
-            let below = found.partition_point(|partition| partition.id < first);
-            if below >= limit || below > 0 && loaded >= PAGES_A_LISTING {
-                certain = below;
-                break;
-            }
-            let page = pages.get(page)?;
-            let is_wanted =
-                |it: &&Partition| it.ending.is_some_and(|end| is_unread(it.range, end.offset, from));
-            found.extend(page.above(after).filter(is_wanted).take(limit.saturating_add(1)).cloned());
-            found.sort_by_key(|partition| partition.id);
-            found.truncate(limit.saturating_add(1));
-        }
+        let is_wanted = |it: &Partition| it.ending.is_some_and(|end| is_unread(it.range, end.offset, from));
+        listing.merge(lineage.pages.iter().filter(|page| page.has_unread(from, lowest)), is_wanted, pages)?;
         Ok(Some(LineagePage {
-            partitions: found.iter().take(limit.min(certain)).map(|it| self.locate(it)).collect(),
-            more: found.len() > limit || certain != usize::MAX,
+            partitions: listing.found.iter().map(|it| self.locate(&it.partition)).collect(),
+            more: listing.more,
             floor: lineage.floor_within(from.range),
         }))
     }
 
-    /// Up to `limit` of the partitions that were sealed after `after`, or else of the oldest that are kept.
-    pub fn history(
+    /// Up to `limit` of the partitions above `after` that were moved to pages no later than `newest` was. It
+    /// gives `None` if this map has not got that far.
+    pub fn paged(
         &self,
-        stream: StreamId,
-        (after, limit): (Option<PartitionId>, usize),
+        (stream, newest): (StreamId, PartitionId),
+        (after, limit): (PartitionId, usize),
         pages: &mut dyn Pages,
-    ) -> Result<Option<HistoryPage>, Unloaded> {
-        let Some(lineage) = self.streams.get(&stream) else { return Ok(None) };
-        let oldest = lineage.pages.front().map(|page| page.first).or(lineage.sealed().next());
-        let is_news = |id: &PartitionId| Some(*id) != after;
-        let (page, newer) = match after.map(|id| (id, self.standing(id))) {
-            None | Some((_, Standing::Gone)) => (lineage.pages.front(), lineage.sealed().len()),
-            Some((id, Standing::Paged)) => {
-                let mut later = lineage.pages.iter().skip_while(|page| !page.has(id));
-                (later.find(|page| page.last != id), lineage.sealed().len())
-            }
-            Some((_, Standing::Sealed(_))) => (None, lineage.sealed().rev().take_while(is_news).count()),
-            // Whoever asks has seen a later map than this one.
-            Some(_) => (None, 0),
-        };
-        if let Some(page) = page {
-            let page = pages.get(page.attempt)?;
-            let sealed = page.sealed_after(after).iter().take(limit);
-            let sealed = sealed.map(|it| (it.partition.clone(), it.life.clone())).collect();
-            return Ok(Some(HistoryPage { stream, sealed, more: true, oldest }));
+    ) -> Result<Option<Vec<PartitionStatus>>, Unloaded> {
+        let is_known = matches!(self.standing(newest), Standing::Paged | Standing::Gone);
+        let Some(lineage) = self.streams.get(&stream).filter(|_| is_known) else { return Ok(None) };
+        let count = lineage.pages.iter().position(|page| page.has(newest)).map_or(0, |last| last + 1);
+        let mut listing = Listing::new(after, limit, std::iter::empty());
+        listing.merge(lineage.pages.range(..count), |_| true, pages)?;
+        Ok(Some(listing.found.into_iter().map(|it| self.status_of(it)).collect()))
+    }
+
+    /// All that the map alone can say of a partition.
+    pub(crate) fn status_of(&self, Paged { partition, life, .. }: Paged) -> PartitionStatus {
+        PartitionStatus {
+            opened_at: life.start,
+            sealed_at: partition.ending.map(|_| life.end),
+            is_oldest: partition.parents.iter().all(|parent| self.standing(*parent) == Standing::Gone),
+            leader: None,
+            resharding: self.intent_of(partition.id).is_some(),
+            archived: self.is_archived(partition.id),
+            next_offset: partition.ending.map_or(partition.start, |ending| ending.offset),
+            records_per_s: 0.0,
+            bytes_per_s: 0.0,
+            partition,
         }
+    }
+
+    /// Up to `limit` of the partitions that were sealed after `after`, or else of the oldest that are not in pages.
+    pub fn history(&self, stream: StreamId, after: Option<PartitionId>, limit: usize) -> Option<HistoryPage> {
+        let lineage = self.streams.get(&stream)?;
+        let is_news = |id: &PartitionId| Some(*id) != after;
+        let newer = match after.map(|id| self.standing(id)) {
+            None | Some(Standing::Paged | Standing::Gone) => lineage.sealed().len(),
+            Some(Standing::Sealed(_)) => lineage.sealed().rev().take_while(is_news).count(),
+            // Whoever asks has seen a later map than this one.
+            Some(_) => 0,
+        };
         let ids = lineage.sealed().skip(lineage.sealed().len() - newer).take(limit);
         let sealed =
             ids.filter_map(|id| self.entry(id)).map(|it| (it.partition.clone(), it.opened_at..it.sealed_at));
-        Ok(Some(HistoryPage { stream, sealed: sealed.collect(), more: newer > limit, oldest }))
+        Some(HistoryPage {
+            stream,
+            sealed: sealed.collect(),
+            more: newer > limit,
+            oldest: lineage.sealed().next(),
+        })
     }
 }

@@ -14,6 +14,7 @@ mod for_clients;
 mod force_seal;
 mod keyring;
 mod lineage;
+mod listing;
 mod pages;
 mod reshard;
 mod restore;

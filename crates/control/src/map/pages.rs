@@ -17,10 +17,8 @@ use super::{Attempt, Entry, Map, Object};
 /// Some released partitions of one stream, as the store has them.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapPage {
-    /// In the order of their seals.
-    sealed: Vec<Paged>,
-    /// Places in `sealed`, in id order.
-    by_id: Vec<u32>,
+    /// In id order.
+    partitions: Vec<Paged>,
 }
 
 /// What a page keeps of one partition.
@@ -50,8 +48,7 @@ pub(crate) struct PageSummary {
     pub attempt: Attempt,
     /// They are nearly consecutive, and take two bytes each at worst.
     ids: RoaringTreemap,
-    /// The first and the last to be sealed.
-    pub first: PartitionId,
+    /// The last to be sealed.
     pub last: PartitionId,
     pub last_sealed_at: Timestamp,
     pub bytes: u64,
@@ -77,31 +74,30 @@ impl Pages for BTreeMap<Attempt, Arc<MapPage>> {
 impl MapPage {
     /// One of its partitions.
     pub fn get(&self, id: PartitionId) -> Option<&Paged> {
-        self.place_of(id).map(|place| &self.sealed[place])
+        self.partitions
+            .binary_search_by_key(&id, |it| it.partition.id)
+            .ok()
+            .map(|place| &self.partitions[place])
+    }
+
+    /// Its partitions above `after`, in id order.
+    pub fn above(&self, after: PartitionId) -> impl ExactSizeIterator<Item = &Paged> {
+        self.partitions[self.partitions.partition_point(|it| it.partition.id <= after)..].iter()
     }
 
     /// How many partitions it has.
     pub fn count(&self) -> usize {
-        self.sealed.len()
+        self.partitions.len()
     }
+}
 
-    /// Those that were sealed after `id`, or all of them if it is not among them.
-    pub(super) fn sealed_after(&self, id: Option<PartitionId>) -> &[Paged] {
-        &self.sealed[id.and_then(|id| self.place_of(id)).map_or(0, |place| place + 1)..]
-    }
-
-    /// Those above `after`, in id order.
-    pub(super) fn above(&self, after: PartitionId) -> impl Iterator<Item = &Partition> {
-        let start = self.by_id.partition_point(|place| self.at(*place).id <= after);
-        self.by_id[start..].iter().map(|place| self.at(*place))
-    }
-
-    fn place_of(&self, id: PartitionId) -> Option<usize> {
-        Some(self.by_id[self.by_id.binary_search_by_key(&id, |place| self.at(*place).id).ok()?] as usize)
-    }
-
-    fn at(&self, place: u32) -> &Partition {
-        &self.sealed[place as usize].partition
+impl From<&Entry> for Paged {
+    fn from(entry: &Entry) -> Self {
+        Self {
+            partition: entry.partition.clone(),
+            life: entry.opened_at..entry.sealed_at,
+            object: entry.object,
+        }
     }
 }
 
@@ -117,10 +113,10 @@ impl PageSummary {
             }
         }
         ids.optimize();
-        let (first, last) = (entries.first()?.partition.id, entries.last()?);
+        let last = entries.last()?;
         let highest_end = ends.iter().map(|(_, end)| *end).max()?;
         let (last, last_sealed_at) = (last.partition.id, last.sealed_at);
-        Some(Self { attempt, ids, first, last, last_sealed_at, bytes, ends, highest_end })
+        Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end })
     }
 
     pub fn has(&self, id: PartitionId) -> bool {
@@ -147,15 +143,10 @@ impl Map {
 
     /// What that page must hold.
     pub fn draft_page(&self) -> Option<MapPage> {
-        let paged = |entry: &Entry| Paged {
-            partition: entry.partition.clone(),
-            life: entry.opened_at..entry.sealed_at,
-            object: entry.object,
-        };
-        let sealed: Vec<_> = self.oldest_sealed(self.archive.paging?).into_iter().map(paged).collect();
-        let mut by_id: Vec<_> = (0..sealed.len() as u32).collect();
-        by_id.sort_unstable_by_key(|place| sealed[*place as usize].partition.id);
-        Some(MapPage { sealed, by_id })
+        let mut partitions: Vec<_> =
+            self.oldest_sealed(self.archive.paging?).into_iter().map(Paged::from).collect();
+        partitions.sort_unstable_by_key(|it| it.partition.id);
+        Some(MapPage { partitions })
     }
 
     /// Every page.

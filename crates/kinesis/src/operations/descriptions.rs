@@ -130,10 +130,10 @@ impl DescribeStream {
     pub(super) async fn run(self, context: &Context) -> Result<Described> {
         let (size, after) = (page_size(self.limit, 100)?, self.exclusive_start_shard_id.map(|shard| shard.0));
         context.make_room().await?;
+        let (admin, window) = (&context.session.admin, (after.unwrap_or_default(), size + 1));
         let Description { stream, partitions, .. } =
-            context.session.admin.describe(context.stream()?, true).await?;
-        let later = partitions.iter().map(|status| &status.partition).filter(|it| Some(it.id) > after);
-        let (shards, has_more_shards) = page(later.map(Shard::from), size);
+            admin.describe_some(context.stream()?, true, window, |_| true).await?;
+        let (shards, has_more_shards) = page(partitions.iter().map(|it| Shard::from(&it.partition)), size);
         Ok(Described::StreamDescription(Details::of(&stream, context, Shards { shards, has_more_shards })))
     }
 }

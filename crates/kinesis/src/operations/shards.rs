@@ -1,7 +1,7 @@
 //! Listing shards. Each page is of one moment, so it never shows an open parent beside its children.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Description, PartitionStatus};
+use tidelog_protocol::wire::PartitionStatus;
 use tidelog_protocol::{Partition, PartitionId, Timestamp};
 
 use super::{Context, page, page_size};
@@ -108,13 +108,14 @@ impl ListShards {
         let size = page_size(self.max_results, 1000)?;
         let Listing { stream, created_at, wanted, after } = self.listing(context)?;
         context.make_room().await?;
-        let description = context.session.admin.describe(&stream, wanted != Wanted::Open).await?;
+        let (admin, window) = (&context.session.admin, (after.unwrap_or_default(), size + 1));
+        let description =
+            admin.describe_some(&stream, wanted != Wanted::Open, window, |it| wanted.includes(it)).await?;
         let is_same = created_at.is_none_or(|at| at == description.stream.created_at);
         Kind::ResourceNotFound.unless(is_same, "the stream of that name was made at another time")?;
 
-        let later = description.partitions.iter().filter(|status| Some(status.partition.id) > after);
-        let chosen = later.filter(|status| wanted.includes(status, &description));
-        let (shards, has_more) = page(chosen.map(|status| Shard::from(&status.partition)), size);
+        let (shards, has_more) =
+            page(description.partitions.iter().map(|it| Shard::from(&it.partition)), size);
         let (created_at, after) =
             (Some(description.stream.created_at), shards.last().map(|it| it.shard_id.0));
         let next_token = has_more.then(|| token::encode(&Listing { stream, created_at, wanted, after }));
@@ -156,14 +157,9 @@ impl ShardFilter {
 }
 
 impl Wanted {
-    fn includes(self, status: &PartitionStatus, all: &Description) -> bool {
-        let find = |id: &PartitionId| {
-            let place = all.partitions.binary_search_by_key(id, |it| it.partition.id).ok()?;
-            all.partitions.get(place)
-        };
-        let Partition { parents, children, .. } = &status.partition;
-        let had_opened = |time| status.opened_at <= time || parents.iter().all(|id| find(id).is_none());
-        let had_closed = |time| children.iter().filter_map(find).any(|child| child.opened_at <= time);
+    fn includes(self, status: &PartitionStatus) -> bool {
+        let had_opened = |time| status.opened_at <= time || status.is_oldest;
+        let had_closed = |time| status.sealed_at.is_some_and(|sealed_at| sealed_at <= time);
         match self {
             Self::All | Self::Open => true,
             Self::OpenAt(time) => had_opened(time) && !had_closed(time),

@@ -187,7 +187,7 @@ pub struct Description {
     /// Every node that is named above.
     pub members: Vec<Member>,
     /// The newest of the sealed partitions that were wanted and are left out, because they may be millions.
-    /// [`Request::History`](super::Request::History) lists them.
+    /// [`Request::LeftOut`](super::Request::LeftOut) lists them.
     pub left_out: Option<PartitionId>,
 }
 
@@ -198,6 +198,10 @@ pub struct PartitionStatus {
     pub partition: Partition,
     /// When it was opened.
     pub opened_at: crate::Timestamp,
+    /// When it was sealed, if it has been.
+    pub sealed_at: Option<crate::Timestamp>,
+    /// Whether it has no parents, or retention has deleted them all.
+    pub is_oldest: bool,
     /// Who leads it.
     pub leader: Option<NodeId>,
     /// Whether it is a parent in an intent that has no outcome yet.
@@ -210,22 +214,4 @@ pub struct PartitionStatus {
     pub records_per_s: f64,
     /// Its recent load.
     pub bytes_per_s: f64,
-}
-
-impl PartitionStatus {
-    /// The status of a sealed partition that is in the object store.
-    pub fn archived(partition: Partition, opened_at: crate::Timestamp) -> Self {
-        let next_offset = partition.ending.map_or(partition.start, |ending| ending.offset);
-        let (leader, resharding, records_per_s, bytes_per_s) = Default::default();
-        Self {
-            partition,
-            opened_at,
-            leader,
-            resharding,
-            archived: true,
-            next_offset,
-            records_per_s,
-            bytes_per_s,
-        }
-    }
 }

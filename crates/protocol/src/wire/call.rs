@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, LineagePage, Probe,
-    Restored, Routes, StorePlan,
+    AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, LineagePage,
+    PartitionStatus, Probe, Restored, Routes, StorePlan,
 };
 use crate::net::ConnId;
 use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
@@ -77,12 +77,22 @@ pub enum Request {
     Lifeline(GroupKey, Probe),
     /// One partition of the stream with this name, from the node's own map.
     Partition(String, PartitionId),
-    /// A stream's sealed partitions in the order of their seals, from the node's own map.
+    /// A stream's sealed partitions in the order of their seals, from the node's own map. Of those in the
+    /// object store it has only the latest few thousand.
     History {
         /// The stream's name.
         stream: String,
         /// The last one that is known already.
         after: Option<PartitionId>,
+    },
+    /// The partitions that a description has left out, in id order.
+    LeftOut {
+        /// The stream's name.
+        stream: String,
+        /// As the description gave it.
+        newest: PartitionId,
+        /// Only higher ids are wanted.
+        after: PartitionId,
     },
     /// Has the node try an object store, whether or not it is part of a cluster.
     PrepareStore(StorePlan),
@@ -135,6 +145,8 @@ pub enum Response {
     Partition(Located),
     /// A page of history.
     History(HistoryPage),
+    /// The next few partitions. There are none after the last.
+    LeftOut(Vec<PartitionStatus>),
     /// The store will do. A claim for a cluster that is being restored says what it found.
     PrepareStore(Option<Restored>),
 }

@@ -79,6 +79,6 @@ pub struct HistoryPage {
     pub sealed: Vec<(Partition, std::ops::Range<Timestamp>)>,
     /// Whether more follow the last.
     pub more: bool,
-    /// The first in that order that retention has kept.
+    /// The first in that order that the map has kept.
     pub oldest: Option<PartitionId>,
 }

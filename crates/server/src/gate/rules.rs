@@ -103,6 +103,7 @@ impl<'a> Bearer<'a> {
             | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
             | Request::History { stream, .. }
+            | Request::LeftOut { stream, .. }
             | Request::Admin(AdminRequest::Describe { stream, .. }) => self
                 .on_name(Right::Produce, Some(stream))
                 .or_else(|_| self.on_name(Right::Consume, Some(stream))),

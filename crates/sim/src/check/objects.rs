@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidelog_control::{Attempt, Map, MapPage, Pages, Unloaded};
-use tidelog_protocol::ClusterId;
+use tidelog_protocol::{ClusterId, PartitionId};
 use tidelog_tiering::{Catalogue, Name};
 
 use crate::objects::{Objects, Snapshot, State, at_once};
@@ -101,29 +101,22 @@ impl Stored {
     fn check_names(&mut self, map: &Map, objects: &Objects, whose: &str) -> Checked<BTreeSet<Name>> {
         let (mut names, mut pages) =
             (BTreeSet::from_iter(map.pages().map(Name::Page)), AllPages(&mut self.pages, objects));
-        for stream in map.streams() {
-            let mut after = None;
-            while let Some(history) = map.history(stream.id, (after, usize::MAX), &mut pages).ok().flatten() {
-                for (partition, _) in &history.sealed {
-                    let Ok(Some((_, Some(object)))) = map.recall(partition.id, &mut pages) else { continue };
-                    let (name, ending) =
-                        (Name::Data(partition.id, object.attempt), partition.ending.expect("it is sealed"));
-                    if self.verified.insert(name) {
-                        let verdict = at_once(tidelog_tiering::verify(
-                            &Snapshot(objects),
-                            partition.id,
-                            object,
-                            ending,
-                        ));
-                        require!(Saved, verdict.is_ok(), "{whose} names {name}, and {verdict:?}");
-                    }
-                    names.insert(name);
-                }
-                after = history.sealed.last().map(|(partition, _)| partition.id);
-                if !history.more {
-                    break;
-                }
+        let sealed =
+            map.streams().filter_map(|it| map.history(it.id, None, usize::MAX)).flat_map(|it| it.sealed);
+        let mut stored: Vec<_> = sealed.map(|(it, _)| (it.id, it.ending, map.object(it.id))).collect();
+        for page in map.pages().filter_map(|page| pages.get(page).ok()) {
+            stored.extend(
+                page.above(PartitionId(0)).map(|it| (it.partition.id, it.partition.ending, it.object)),
+            );
+        }
+        for (id, ending, object) in stored {
+            let Some((ending, object)) = ending.zip(object) else { continue };
+            let name = Name::Data(id, object.attempt);
+            if self.verified.insert(name) {
+                let verdict = at_once(tidelog_tiering::verify(&Snapshot(objects), id, object, ending));
+                require!(Saved, verdict.is_ok(), "{whose} names {name}, and {verdict:?}");
             }
+            names.insert(name);
         }
         match names.iter().find(|name| !objects.contains_key(&name.to_string())) {
             Some(name) => broken!(Saved, "{whose} names {name}, which is not in the store"),

@@ -7,13 +7,13 @@ use tidelog_sim::{Progress, Service};
 
 use crate::script::*;
 
-/// Partitions are released as soon as may be, and every two make a page.
+/// Partitions are released as soon as may be, and each but the last makes a page.
 fn archiving(nodes: usize, partitions: u32) -> Scenario {
     let scenario = Scenario::of(nodes, partitions).with_store().with_stream(|it| it.local_retention = ms(1));
     scenario.with_nodes(|config| {
         (config.control.catalogue_every, config.control.linger) = (ms(300), ms(100));
         (config.control.page_partitions, config.tiering.chunk_bytes, config.tiering.small_bytes) =
-            (2, 512, 64);
+            (1, 512, 64);
     })
 }
 
