@@ -44,8 +44,8 @@ def roll(nodes):
         nodes.tidelog("partition", "roll", "s", partition["id"])
 
 
-def problems(nodes):
-    return " ".join(nodes.json("status")[0]["problems"])
+def warnings(nodes):
+    return " ".join(nodes.json("status")[0]["warnings"])
 
 
 def read(nodes):
@@ -68,13 +68,14 @@ def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_pat
         try:
             nodes.produce("s", small)
             roll(nodes)
-            eventually(lambda: "the object store is failing" in problems(nodes))
+            eventually(lambda: "the object store is failing" in warnings(nodes))
+            eventually(lambda: nodes.json("status")[0]["healthy"])
             assert 1 in scrape(nodes)["tidelog_object_store_failing"]
             assert min(scrape(nodes)["tidelog_oldest_unarchived_seconds"]) > 0
             assert len(sealed(nodes)[-1]["replicas"]) == 3
         finally:
             s3.resume()
-        eventually(lambda: not problems(nodes) and not any(each["replicas"] for each in sealed(nodes)))
+        eventually(lambda: not warnings(nodes) and not any(each["replicas"] for each in sealed(nodes)))
         assert read(nodes) == large + small
         assert "belongs to cluster" in refusal(tmp_path / "other", s3.variables, "--object-store", url)
         nodes.produce("s", [("van-1", "never archived")])

@@ -78,7 +78,7 @@ export function showHealth(words, style) {
   Object.assign(byId("health"), { textContent: words, className: `pill ${style}` });
 }
 
-export function showCluster({ nodes, problems, waits, taken_at }) {
+export function showCluster({ nodes, problems, warnings, waits, taken_at }) {
   const down = nodes.filter((node) => !node.up).length;
   if (!problems.length) showHealth("Healthy", "good");
   else if (down === nodes.length) showHealth("No controller", "bad");
@@ -95,7 +95,7 @@ export function showCluster({ nodes, problems, waits, taken_at }) {
   const repairing = nodes.reduce((sum, node) => sum + node.repairing, 0);
   const busy = repairing ? `${plural(repairing, "replica")} catching up or being copied.` : "";
   byId("repair").textContent = problems.length ? busy : "All data has its full count of replicas.";
-  byId("problems").replaceChildren(...problems.map((problem) => element("li", {}, problem)));
+  byId("problems").replaceChildren(...[...problems, ...warnings].map((line) => element("li", {}, line)));
 }
 
 function nodeRow({ address, zone, up, draining, controller, leads, open, sealed, repairing, waits }) {

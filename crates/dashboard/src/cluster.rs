@@ -36,6 +36,7 @@ async fn survey(viewer: &Viewer) -> Result<(Value, f64), Error> {
     let all_waits: Vec<_> = status.nodes.iter().flat_map(|node| node.commit_waits.iter().copied()).collect();
     let figures = json!({
         "problems": status.problems,
+        "warnings": status.warnings,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),
         "waits": waits(&all_waits),
         "streams": streams,

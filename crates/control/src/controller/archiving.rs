@@ -1,5 +1,7 @@
 //! Moving sealed partitions to the object store: who uploads each, and when nodes and the map let it go.
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 
 use tidelog_protocol::{FastMap, NodeId, PartitionId, Retention};
@@ -22,35 +24,41 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     [uploads(survey), releases(survey), page(survey)].into_iter().flatten().map(Change::Archive).collect()
 }
 
-/// What keeps history from reaching the store, or from being read there.
+/// What has become of history that only the store has.
 pub(super) fn problems(survey: &Survey) -> Vec<String> {
-    let (map, mut problems) = (survey.map, Vec::new());
-    let Some(url) = map.store_url() else { return problems };
+    let map = survey.map;
+    let Some(url) = map.store_url() else { return Vec::new() };
     if let Some(cluster) = map.replaced_by() {
         return vec![format!(
             "cluster {cluster} has taken over {url}: this one archives nothing, and should be stopped"
         )];
     }
-    let reports = || map.nodes().filter_map(|node| report_of(survey, node.member.id));
-    let mut failing = reports().filter_map(|it| Some((&it.member.address, it.store_error.as_ref()?)));
+    let reports = map.nodes().filter_map(|node| report_of(survey, node.member.id));
+    let bad: BTreeSet<_> = reports.flat_map(|report| &report.bad_objects).collect();
+    let folder = url.trim_end_matches('/');
+    bad.into_iter().map(|name| format!("the object {folder}/{name} is missing or damaged")).collect()
+}
+
+/// What keeps history from reaching the store. No data is short of a copy for that.
+pub(super) fn warnings(survey: &Survey) -> Vec<String> {
+    let (map, mut warnings) = (survey.map, Vec::new());
+    if map.store_url().is_none() || map.replaced_by().is_some() {
+        return warnings;
+    }
+    let reports = map.nodes().filter_map(|node| report_of(survey, node.member.id));
+    let mut failing = reports.filter_map(|it| Some((&it.member.address, it.store_error.as_ref()?)));
     if let Some((address, error)) = failing.next() {
         let others = failing.count();
         let who = if others == 0 { address.to_string() } else { format!("{address} and {others} more") };
-        problems.push(format!("the object store is failing for {who}: {error}"));
+        warnings.push(format!("the object store is failing for {who}: {error}"));
     }
-    problems.extend(
-        reports()
-            .flat_map(|report| &report.bad_objects)
-            .map(|name| format!("the object {}/{name} is missing or damaged", url.trim_end_matches('/'))),
-    );
-    problems.dedup();
     if let Some(seconds) = late_by_seconds(survey) {
         let count = map.unarchived().len();
-        problems.push(format!(
+        warnings.push(format!(
             "{count} sealed partitions are not in the object store, the oldest after {seconds} s"
         ));
     }
-    problems
+    warnings
 }
 
 /// Whether the store has a file, or is about to, so that a holder that is leaving need not pass it on.

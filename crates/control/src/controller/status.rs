@@ -33,7 +33,8 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
         problems.push(format!("and {rest} more"));
     }
 
-    let mut status = ClusterStatus { problems, leader: address(map, liveness.me), ..outline(map) };
+    let (warnings, leader) = (archiving::warnings(survey), address(map, liveness.me));
+    let mut status = ClusterStatus { problems, warnings, leader, ..outline(map) };
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
@@ -78,6 +79,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
     ClusterStatus {
         cluster: map.bootstrap().map_or(ClusterId(0), |bootstrap| bootstrap.cluster),
         problems: Vec::new(),
+        warnings: Vec::new(),
         leader: None,
         voters: map.voters().iter().filter_map(|id| address(map, *id)).collect(),
         wanted_nodes: map.wanted_nodes(),

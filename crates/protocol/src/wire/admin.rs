@@ -136,6 +136,8 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// What keeps some data from having its full count of good replicas. Empty when it is healthy.
     pub problems: Vec<String>,
+    /// What needs attention, but leaves it healthy.
+    pub warnings: Vec<String>,
     /// The leader of the metadata group, if the node that answered could reach one.
     pub leader: Option<Address>,
     /// The voters of the metadata group.

@@ -217,7 +217,7 @@ impl World {
         else {
             broken!(Sanity, "the cluster does not give its status");
         };
-        Ok(status.problems.into_iter().next())
+        Ok(status.problems.into_iter().chain(status.warnings).next())
     }
 
     /// Reads every stream from end to end.

@@ -38,6 +38,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
     json!({
         "healthy": status.problems.is_empty(),
         "problems": status.problems,
+        "warnings": status.warnings,
         "id": status.cluster.to_string(),
         "metadata": {"leader": status.leader, "voters": status.voters},
         "object_store": status.store,
@@ -50,6 +51,7 @@ fn print_for_people(status: &ClusterStatus) -> Result<()> {
     let verdict = if status.problems.is_empty() { "is healthy." } else { "is not healthy:" };
     output::line(format_args!("Cluster {} {verdict}", status.cluster))?;
     status.problems.iter().try_for_each(|problem| output::line(format_args!("  - {problem}")))?;
+    status.warnings.iter().try_for_each(|warning| output::line(format_args!("Warning: {warning}")))?;
     if let Some(StoreStatus { url, unarchived }) = &status.store {
         output::line(format_args!(
             "It archives to {url}, and {unarchived} sealed partition(s) are on their way."
