@@ -18,6 +18,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 
 - [The seal: one commit point, and no acknowledgements afterwards](the-seal.md)
 - [Raft: the `raft` crate, with no ticks](raft-library.md)
+- [A cut in mid-seal: clients forward the signals](a-cut-in-mid-seal.md)
 - [Forcing a seal: in the map, not in the group](force-seal.md)
 - Bugs:
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)

@@ -1,9 +1,10 @@
 //! What an operator tells a node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_control::Policy;
-use tidelog_protocol::Address;
+use tidelog_protocol::{Address, Cipher};
 use tidelog_replica::Tuning;
 
 /// A node's settings.
@@ -32,6 +33,8 @@ pub struct Config {
     pub hop_cost: usize,
     /// A map or a snapshot that is larger than this is sent in fragments of this size.
     pub fragment_bytes: usize,
+    /// Protects what it sends to other nodes by way of clients. It is needed if clients are not trusted as nodes are.
+    pub cipher: Option<Arc<dyn Cipher>>,
     /// How its replicas batch and snapshot.
     pub tuning: Tuning,
     /// How it stores.
@@ -58,6 +61,7 @@ impl Config {
             batch_interval: Duration::from_millis(16),
             connections_for_batching: 160,
             hop_cost: 12,
+            cipher: None,
             fragment_bytes: 128 << 10,
             tuning: Tuning::default(),
             storage: tidelog_storage::Options::default(),

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use tidelog_consensus::Surroundings;
-use tidelog_control::{Map, Standing};
+use tidelog_control::Map;
 use tidelog_protocol::wire::{
     AckStatus, Call, Caller, GroupRequest, NodeFrame, Refusal, Response, WriteAcks,
 };
-use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, PartitionId, Random, TimeOfDay, codec};
-use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
+use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, Random, TimeOfDay, codec};
+use tidelog_replica::{Answer, PartitionRequest, Task};
 use tidelog_storage::Store;
 use tidelog_tiering::Tiering;
 
@@ -16,6 +16,7 @@ use crate::Counters;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
 use crate::peers::Peers;
 use crate::routing::Router;
+use crate::signals::Forwarding;
 use crate::suspicion::Suspicion;
 
 /// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
@@ -47,6 +48,7 @@ pub(crate) struct Context {
     pub is_stopping: bool,
     pub store: Store,
     pub tiering: Tiering,
+    pub forwarding: Forwarding,
     pub suspicion: Suspicion,
     pub peers: Peers,
     pub router: Router,
@@ -125,25 +127,6 @@ impl Context {
                 self.peers.health(),
             );
             relays.into_iter().for_each(|node| self.peers.check(node));
-        }
-    }
-
-    /// Sends `signal` to the named `replicas` of a partition, or else to those in the map. Signals are few, so each
-    /// goes to every replica, and nobody needs to know which of them leads.
-    pub fn signal(&mut self, to: PartitionId, replicas: Option<&[NodeId]>, signal: &Signal, map: &Map) {
-        let (mapped, fellows) = match map.standing(to) {
-            Standing::Open(partition) => (&partition.replicas[..], &partition.replicas[..]),
-            Standing::Reserved(_, child) => (&[][..], &child.replicas[..]),
-            _ => Default::default(),
-        };
-        let message = || PeerMessage::Signal(to, signal.clone());
-        for &node in replicas.unwrap_or(mapped) {
-            self.post_or_detour(node, 0, message());
-            // If it leads, it is in touch with some of its fellows, so they are the likeliest way round.
-            if !self.peers.health().is_reachable(node) {
-                let detour = || PeerMessage::Detour(node, MAX_DETOURS, codec::encode(&message()).into());
-                fellows.iter().for_each(|via| self.peers.post(*via, detour()));
-            }
         }
     }
 

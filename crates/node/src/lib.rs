@@ -38,6 +38,7 @@ mod peers;
 mod reporting;
 mod routing;
 mod salvage;
+mod signals;
 mod suspicion;
 #[cfg(test)]
 mod testing;

@@ -97,6 +97,8 @@ pub(crate) enum PeerMessage {
     Signal(PartitionId, Signal),
     /// An encoded answer or signal for that node, which the sender cannot reach, and its detours so far.
     Detour(NodeId, u8, Bytes),
+    /// "This client is held up by a reshard, and has forwarded a signal across a cut."
+    Forwarder(Caller),
     /// On its way to the leader of the metadata group, after so many hops.
     ControllerRequest(u8, Box<ControllerRequest>),
     /// On its way to a coordinator of consumer groups, after so many hops.

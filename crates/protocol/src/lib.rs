@@ -13,6 +13,7 @@ pub mod wire;
 mod access;
 mod block;
 mod checkpoint;
+mod cipher;
 mod fast_map;
 mod hash;
 mod ids;
@@ -28,6 +29,7 @@ mod time;
 pub use access::{Credential, CredentialId, Grant, Hidden, Right};
 pub use block::{Block, BlockWriter};
 pub use checkpoint::{Checkpoint, DamagedCheckpoint};
+pub use cipher::Cipher;
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
 pub use ids::{

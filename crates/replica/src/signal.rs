@@ -49,3 +49,13 @@ pub enum Signal {
     /// A child's answer, once it takes writes.
     Opened(IntentId, PartitionId),
 }
+
+impl Signal {
+    /// Whether it may be a step from writes having stopped to their going on. None of these stops anything.
+    pub fn ends_a_pause(&self) -> bool {
+        matches!(
+            self,
+            Self::Prepared(..) | Self::Decide(_) | Self::Decided(..) | Self::Open(..) | Self::Opened(..)
+        )
+    }
+}

@@ -8,6 +8,7 @@
 //! does any data folder, backup or log. Yet every node can work a secret out, as SigV4 needs it to.
 
 mod authority;
+mod cipher;
 mod credentials;
 mod file;
 mod identity;

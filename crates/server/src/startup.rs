@@ -30,7 +30,7 @@ const NODE_CONNECTIONS: usize = 512;
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's aborts it.
 pub fn run(options: Options, routes: Routes) -> Result<()> {
-    let Options { dir, listen, http, security, node: config } = options;
+    let Options { dir, listen, http, security, node: mut config } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -38,6 +38,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let http_places = http::Places::within(descriptors, config.memory_bytes);
     let limits = limits(descriptors, http_places, config.memory_bytes);
     let identity = security.identity();
+    config.cipher = identity.map(|identity| Arc::new(identity.cluster_key().clone()) as _);
     let keys = identity.map(Keys::new).transpose()?;
     let listener = claim_port(&listen, "--listen", &security)?;
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;

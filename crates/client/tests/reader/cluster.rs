@@ -137,7 +137,9 @@ impl Cluster {
                 self.served.entry((conn, id)).and_modify(|served| served.credit += i64::from(more));
             }
             ClientFrame::Unsubscribe(id) => drop(self.served.remove(&(conn, id))),
-            ClientFrame::Produce(_) | ClientFrame::Gather(_) => panic!("a reader has no business writing"),
+            ClientFrame::Produce(_) | ClientFrame::Gather(_) | ClientFrame::Forwarded(_) => {
+                panic!("a reader has no business writing")
+            }
         }
     }
 

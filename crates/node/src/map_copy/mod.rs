@@ -148,6 +148,11 @@ impl MapCopy {
         after < self.recent_after
     }
 
+    /// The changes that a map at index `after` lacks, if there are some and they are all still at hand.
+    pub fn changes_after(&self, after: u64) -> Option<MapUpdate> {
+        (self.recent_after..self.map.index()).contains(&after).then(|| self.update_after(after))
+    }
+
     /// What brings a map at index `after` up to date.
     pub fn update_after(&self, after: u64) -> MapUpdate {
         if self.needs_whole(after) {

@@ -16,6 +16,7 @@ use crate::context::{Context, Effect};
 use crate::map_copy::MapCopy;
 use crate::membership::GroupMembership;
 use crate::message::{ControllerRequest, PeerMessage};
+use crate::signals;
 
 /// The map, as the state of a Raft group.
 #[derive(Default, Serialize, Deserialize)]
@@ -141,7 +142,7 @@ impl MetadataHost {
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, reply) => cx.reply(call, reply),
                 Order::DemandDecision(intent) => {
-                    cx.signal(intent.coordinator, None, &Signal::Overdue(intent), map)
+                    signals::send(intent.coordinator, None, &Signal::Overdue(intent), map, cx)
                 }
                 Order::TransferLeader { log, from, to } => {
                     cx.peers.post(from, PeerMessage::TransferLeadership(log, to))

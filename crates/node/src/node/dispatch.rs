@@ -16,7 +16,7 @@ use crate::message::{Envelope, Hello, PeerMessage};
 use crate::peers::PeerEvent;
 use crate::routing::{Hop, OwnReplica};
 use crate::suspicion::Exposed;
-use crate::{bootstrap, clients};
+use crate::{bootstrap, clients, signals};
 
 /// For how many batch intervals a new partition takes in the records that its parents sent back.
 const INTERVALS_OF_YOUTH: u32 = 4;
@@ -50,6 +50,9 @@ impl Node {
             Ok(ClientFrame::Subscribe(subscription)) => feeds.subscribe(now, conn, &subscription, net),
             Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
             Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),
+            Ok(ClientFrame::Forwarded(bytes)) => {
+                signals::on_forwarded(caller, &bytes, &self.map, &mut self.cx)
+            }
             Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong.into()),
             Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
             Err(_) => self.dismiss(conn, "that frame is not a request that this node knows", net),
@@ -147,6 +150,7 @@ impl Node {
             PeerMessage::TransferLeadership(log, to) => {
                 self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
             }
+            PeerMessage::Forwarder(client) => self.cx.forwarding.offer(now, client),
             PeerMessage::Time(time) => self.cx.heard_time = Some((now, time)),
             PeerMessage::Fragment(fragment) => {
                 self.cx.peers.on_fragment(from, fragment).into_iter().for_each(|it| self.on_message(from, it))
@@ -356,6 +360,9 @@ impl Node {
         let Some(replica) = self.partitions.replica(id).filter(|replica| !replica.is_final()) else {
             return self.route(request);
         };
+        if request.is_probe() {
+            signals::on_probe(&request, replica, self.map.map(), cx);
+        }
         let entries_in_flight = replica.group.can_propose().then(|| replica.group.entries_in_flight());
         if request.hops > 1 && entries_in_flight.is_some() {
             cx.peers

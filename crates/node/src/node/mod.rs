@@ -29,6 +29,7 @@ use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
 use crate::reporting::Reporter;
 use crate::routing::{Cells, Parking, Router};
+use crate::signals::Forwarding;
 use crate::suspicion::Suspicion;
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap};
 
@@ -93,6 +94,7 @@ impl Node {
                 heard_time: None,
                 is_overloaded: false,
                 is_stopping: false,
+                forwarding: Forwarding::new(config.cipher.clone()),
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
                 peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store),
                 store,

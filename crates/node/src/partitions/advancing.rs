@@ -9,6 +9,7 @@ use super::replicas::Visible;
 use super::tables::Tables;
 use crate::context::{self, Context};
 use crate::message::ControllerRequest;
+use crate::signals;
 
 /// After a start every replica has megabytes to replay, and a node that did all that at once would be silent.
 const REPLAY_BYTES_PER_TURN: u64 = 2 << 20;
@@ -84,7 +85,7 @@ impl Partitions {
     /// It answers for a replica that it has yet to hear of, too. A frozen one has no time to spare.
     fn answer_roll_call(&mut self, id: PartitionId, intent: &Intent, map: &Map, cx: &mut Context) {
         if self.replicas.hosted.get(&id).is_none_or(|hosted| hosted.replica.frozen_by().is_none()) {
-            cx.signal(intent.coordinator, None, &Signal::Present(intent.id, id, cx.me), map);
+            signals::send(intent.coordinator, None, &Signal::Present(intent.id, id, cx.me), map, cx);
         }
     }
 
@@ -105,7 +106,9 @@ impl Partitions {
                     self.feeds.on_committed(cx.now.instant, id, block);
                 }
                 Effect::Waited(wait) => self.commit_waits.record(wait),
-                Effect::Signal(to, replicas, signal) => cx.signal(to, replicas.as_deref(), &signal, map),
+                Effect::Signal(to, replicas, signal) => {
+                    signals::send(to, replicas.as_deref(), &signal, map, cx)
+                }
                 Effect::Outcome(intent, decision) => {
                     cx.ask_controller(ControllerRequest::Outcome(intent, decision))
                 }

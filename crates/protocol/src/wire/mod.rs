@@ -13,6 +13,7 @@ mod produce;
 mod read;
 mod store;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
@@ -43,6 +44,8 @@ pub enum ClientFrame {
     Ping,
     /// Asks for the next so many acks to be sent together, if they all come soon.
     Gather(u8),
+    /// What another node gave the client in a [`NodeFrame::Forward`].
+    Forwarded(Bytes),
 }
 
 /// From a node to a client.
@@ -71,4 +74,6 @@ pub enum NodeFrame {
     Reading,
     /// Hashes are waiting for the group member on this connection. Its next heartbeat will get them.
     Rebalance,
+    /// Asks the client to pass these bytes to the node at this address, which this one cannot reach.
+    Forward(Address, Bytes),
 }

@@ -40,6 +40,7 @@ impl<'a> Bearer<'a> {
             ClientFrame::Credit(..)
             | ClientFrame::Unsubscribe(_)
             | ClientFrame::Ping
+            | ClientFrame::Forwarded(_)
             | ClientFrame::Gather(_) => None,
         };
         let allowed = refusal.is_none().then_some(frame);

@@ -124,3 +124,42 @@ fn nothing_gets_out_of_a_parents_followers_as_it_begins_to_roll() {
         s.save_everywhere();
     });
 }
+
+/// Cuts the cluster in two, so that `apart` has its majority on one side and the coordinator on the other.
+fn cut_off_from_coordinator(s: &mut Stage, apart: &[usize], is_one_way: bool) {
+    let coordinator: [_; 3] = s.members(P1);
+    let far: Vec<_> = apart.iter().copied().filter(|node| !coordinator.contains(node)).collect();
+    s.assume(far.len() >= 2);
+    let (far, near): (Vec<_>, Vec<_>) = s.nodes().partition(|node| far.contains(node));
+    let [far, near] = [far, near].map(|side| side.into_iter().map(Host::Node).collect::<Vec<_>>());
+    if is_one_way { s.cut_one_way(&near, &far) } else { s.cut(&near, &far) }
+}
+
+#[test]
+fn a_cut_falls_between_a_sealed_parent_and_its_child() {
+    for (nodes, is_one_way) in [(9, false), (9, true), (24, false)] {
+        let scenario = Scenario::of(nodes, 1).variant(format!("{nodes} nodes, one way: {is_one_way}"));
+        scenario.reaches("a client forwarded a signal across a cut").play(|s| {
+            s.save_everywhere();
+            let split = s.split(P1);
+            s.reach(&split, Step::Sealing);
+            let child = s.nodes_of(&split.0.children[0].replicas);
+            cut_off_from_coordinator(s, &child, is_one_way);
+            s.save_everywhere();
+        });
+    }
+}
+
+#[test]
+fn a_cut_falls_between_a_frozen_parent_and_its_coordinator() {
+    for step in [Step::Frozen, Step::Sealing] {
+        let scenario = Scenario::of(9, 2).variant(format!("{step:?}"));
+        scenario.reaches("a client forwarded a signal across a cut").play(|s| {
+            s.save_everywhere();
+            let (participant, merge): ([_; 3], _) = (s.members(P2), s.merge(P1, P2));
+            s.reach(&merge, step);
+            cut_off_from_coordinator(s, &participant, false);
+            s.save_everywhere();
+        });
+    }
+}

@@ -22,9 +22,10 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::wire::{CallId, NodeFrame, Refusal, Request, Response};
+use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
 
 pub use calls::Answer;
@@ -133,6 +134,7 @@ impl Endpoints {
                 }
                 return Some(frame);
             }
+            NodeFrame::Forward(address, bytes) => self.forward(now, &address, bytes, net),
             frame if is_entry => return self.on_entry_frame(now, conn, frame, net),
             NodeFrame::Pong | NodeFrame::Reading | NodeFrame::Slow => {}
             frame => return Some(frame),
@@ -199,6 +201,15 @@ impl Endpoints {
             frame => return Some(frame),
         }
         None
+    }
+
+    /// A node is cut off from another that it needs, and this client may reach both.
+    fn forward(&mut self, now: Instant, to: &Address, bytes: Bytes, net: &mut dyn Network) {
+        if self.may_roam() {
+            let conn = self.acquire(now, to, net);
+            net.send(conn, &ClientFrame::Forwarded(bytes));
+            self.release(now, conn);
+        }
     }
 
     fn on_overdue(&mut self, now: Instant, conn: ConnId, net: &mut dyn Network) {
