@@ -72,7 +72,18 @@ landed in the preparation, 6 while freezing or sealing, and 4 between the seal a
 Nodes advertise the port of a proxy, which stops passing bytes on. To cut a node off it must also stop the
 connections that the node *dialled*, so it asks the kernel whose socket is calling. At first the proxy ran inside
 the coordinator. In deep-history.toml the coordinator then sat at 19,996 open files and could not even find its
-target: 2,000 readers had each dialled up to nine nodes. Now each node has a proxy process of its own.
+target: 2,000 readers had each dialled up to nine nodes. Each node then had a proxy process of its own.
+
+**The proxies are gone.** They carried all traffic for the whole run, and at the day's peak that [tripled the waits](slow-nodes.md) before any fault had begun.
+A victim is often chosen only when the fault is due, so they could not carry just its connections.
+
+| | |
+|---|---|
+| A network namespace and `tc netem` | It needs root or user namespaces, and a kernel module that our own machines lack. Tried: `Specified qdisc kind is unknown`. |
+| A socket filter, put on the victim's sockets from outside | It cannot delay, and a connection that the victim dials afterwards gets through. Not built. |
+| **The victim does it**, told by a file, as for a slow or a full disk | [About 150 lines](../crates/server/src/net/drill.rs) in the shell, in place of 260 in the benchmark. With no fault a write costs a few loads of memory. |
+
+It lies below TLS, which the proxies could not handle. The price is that the fault is no longer independent of the program. The audit cuts the network by its own means.
 
 ## What it costs
 In one profile at 100,000 records a second, on a busy shared machine, making and timing the load was about a tenth

@@ -24,7 +24,6 @@ mod workload;
 
 use tidelog_client::{Client, ClientOptions, Credentials};
 
-pub use nodes::proxy;
 pub use plan::Plan;
 pub use report::Report;
 pub use worker::join;

@@ -80,7 +80,7 @@ impl Cluster {
         })
     }
 
-    /// Where new nodes get their ports. Take more for proxies, or replace it to choose them yourself.
+    /// Where new nodes get their ports. Replace it to choose them yourself.
     pub fn ports(&mut self) -> &mut Ports {
         &mut self.ports
     }
@@ -98,7 +98,6 @@ impl Cluster {
                 dir: self.dir.join(format!("node-{n}")),
                 listen: self.ports.take()?,
                 http: self.ports.take()?,
-                advertise: None,
                 zone: None,
                 cpus: Vec::new(),
                 flags: Vec::new(),

@@ -17,8 +17,6 @@ pub struct NodeSpec {
     pub listen: String,
     /// Where it serves HTTP.
     pub http: String,
-    /// Where others are told to find it, if not at `listen`: a proxy that injects faults, say.
-    pub advertise: Option<String>,
     /// Its zone. Without one it fails on its own.
     pub zone: Option<String>,
     /// The cores that it may use, or empty for all.
@@ -30,7 +28,7 @@ pub struct NodeSpec {
 impl NodeSpec {
     /// The address by which the cluster knows it.
     pub fn address(&self) -> &str {
-        self.advertise.as_deref().unwrap_or(&self.listen)
+        &self.listen
     }
 
     /// Where a browser finds it.
@@ -56,7 +54,6 @@ impl NodeSpec {
         let (program, dir) = (program.to_string_lossy(), self.dir.to_string_lossy());
         let mut argv = vec![&*program, "node", "--dir", &dir];
         argv.extend(["--listen", &self.listen, "--http", &self.http, "--seeds", seeds]);
-        argv.extend(self.advertise.iter().flat_map(|address| ["--advertise", address]));
         argv.extend(self.zone.iter().flat_map(|zone| ["--zone", zone]));
         argv.into_iter().map(String::from).chain(self.flags.iter().cloned()).collect()
     }

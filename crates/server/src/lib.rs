@@ -49,6 +49,8 @@ pub struct Options {
     pub http: Option<Address>,
     /// Who may connect.
     pub security: Security,
+    /// For benchmarks: a file that cuts the node off, or slows it, while it holds `mute`, `deaf` or some milliseconds.
+    pub network_faults: Option<PathBuf>,
     /// How the node itself behaves.
     pub node: NodeConfig,
 }

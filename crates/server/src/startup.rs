@@ -30,7 +30,7 @@ const NODE_CONNECTIONS: usize = 512;
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's aborts it.
 pub fn run(options: Options, routes: Routes) -> Result<()> {
-    let Options { dir, listen, http, security, node: mut config } = options;
+    let Options { dir, listen, http, security, node: mut config, network_faults } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -45,6 +45,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
 
+    network_faults.map(net::drill::start).transpose()?;
     let poll = mio::Poll::new()?;
     let (mailbox, commands) = Mailbox::new(poll.registry())?;
     let side = start_side_thread()?;

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 use rand::Rng;
@@ -11,7 +10,7 @@ use tokio::task::block_in_place;
 
 use super::{Director, Happening, Scene, Victim};
 use crate::clock::{Micros, micros};
-use crate::nodes::{Impairment, folder};
+use crate::nodes::folder;
 use crate::workload::{Action, Target};
 
 /// Files by which a node's storage is told to limit itself.
@@ -112,18 +111,13 @@ impl Director {
         match scene.event.action {
             Action::Pause => nodes.signal(victims, Signal::STOP)?,
             Action::Stutter => {}
-            Action::Isolate => {
-                nodes.impair(victims, Impairment { mute: true, deaf: true, ..Default::default() })?
-            }
+            Action::Isolate => nodes.impair(victims, "mute deaf")?,
             Action::CutOneWay => {
                 let mute = scene.random.random();
-                nodes.impair(victims, Impairment { mute, deaf: !mute, ..Default::default() })?;
+                nodes.impair(victims, if mute { "mute" } else { "deaf" })?;
                 return Ok(Some(if mute { "nothing gets out" } else { "nothing gets in" }.into()));
             }
-            Action::Slow => nodes.impair(
-                victims,
-                Impairment { delay: Duration::from_secs_f64(ms / 1e3), ..Default::default() },
-            )?,
+            Action::Slow => nodes.impair(victims, &ms.to_string())?,
             Action::FullDisk => write(QUOTA, "0".into())?,
             Action::SlowDisk => write(SYNC_DELAY, format!("{ms:.0}"))?,
             Action::Drain => {
@@ -160,9 +154,7 @@ impl Director {
             |name| victims.iter().for_each(|&node| _ = fs::remove_file(nodes.spec(node).dir.join(name)));
         match action {
             Action::Pause | Action::Stutter => nodes.signal(victims, Signal::CONT)?,
-            Action::Isolate | Action::CutOneWay | Action::Slow => {
-                nodes.impair(victims, Impairment::default())?
-            }
+            Action::Isolate | Action::CutOneWay | Action::Slow => nodes.impair(victims, "")?,
             Action::FullDisk => remove(QUOTA),
             Action::SlowDisk => remove(SYNC_DELAY),
             Action::Drain => {

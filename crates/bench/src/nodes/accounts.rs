@@ -128,7 +128,7 @@ impl Accounts {
             read_proc(process.pid, statement);
         }
         // These two are slow, and a kill must not wait for them.
-        let sockets = sockets(None);
+        let sockets = sockets();
         let scrape = |process: Process| Some((process.pid, scrape(&process.http)?));
         let pages: FastMap<u32, String> = self.processes().into_iter().filter_map(scrape).collect();
 

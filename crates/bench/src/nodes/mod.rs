@@ -2,8 +2,6 @@
 
 mod accounts;
 pub mod folder;
-mod proxies;
-mod proxy;
 mod scratch;
 mod sockets;
 
@@ -16,13 +14,10 @@ use tidelog_local::{Cluster, NodeSpec, Signal};
 use tidelog_protocol::Timestamp;
 
 pub use accounts::{Footprint, Statement, Usage};
-pub use proxy::{Impairment, proxy};
 pub use scratch::{clear_up_and_exit, folder_for_run};
 
 use crate::workload::{Action, Workload};
 use accounts::{Accounts, Process};
-use proxies::Proxies;
-use proxy::Notice;
 use scratch::Scratch;
 
 /// Clients are given at most this many addresses, and learn the rest.
@@ -44,8 +39,7 @@ pub struct Hosting {
 pub struct Nodes {
     pub seeds: String,
     pub accounts: Accounts,
-    /// Only if the workload has network faults.
-    proxies: Option<Mutex<Proxies>>,
+    has_network_faults: bool,
     hosting: Hosting,
     zones: Option<usize>,
     /// The processes must be gone before their folders go, so the order of these matters.
@@ -58,7 +52,7 @@ impl Nodes {
         let mut actions = workload.events.iter().map(|event| event.action);
         let mut nodes = Self {
             seeds: hosting.cluster.clone().unwrap_or_default(),
-            proxies: actions.clone().any(Action::needs_proxy).then(|| Mutex::new(Proxies::new(program))),
+            has_network_faults: actions.clone().any(Action::is_on_network),
             accounts: Accounts::default(),
             hosting: hosting.clone(),
             zones: workload.cluster.zones,
@@ -110,14 +104,12 @@ impl Nodes {
         cluster.add_nodes(count)?;
         self.zones.inspect(|zones| cluster.spread_over_zones(*zones));
         for n in added.clone() {
-            if let Some(mut proxies) = self.proxies() {
-                let advertised = cluster.ports().take()?;
-                proxies.front(n, &advertised, &cluster.nodes()[n].listen)?;
-                cluster.nodes_mut()[n].advertise = Some(advertised);
-            }
             let node = &mut cluster.nodes_mut()[n];
             node.cpus = self.hosting.cores.get(n).cloned().unwrap_or_default();
             node.flags.clone_from(&self.hosting.flags);
+            if self.has_network_faults {
+                node.flags.push(format!("--network-faults={}", network_faults(node).display()));
+            }
         }
         drop(cluster);
         added.clone().try_for_each(|n| self.launch(n))?;
@@ -132,7 +124,6 @@ impl Nodes {
             let pid = cluster.pid(node).with_context(|| cluster.nodes()[node].log_tail(5))?;
             let NodeSpec { listen, http, .. } = &cluster.nodes()[node];
             self.accounts.open(Process::new(node, pid, listen, http));
-            self.tell_proxies(Notice::Running { node, pid })?;
         }
         Ok(())
     }
@@ -159,16 +150,9 @@ impl Nodes {
         nodes.iter().try_for_each(|&node| cluster.signal(node, signal))
     }
 
-    pub fn impair(&self, nodes: &[usize], impairment: Impairment) -> Result<()> {
-        nodes.iter().try_for_each(|&node| self.tell_proxies(Notice::Impair { node, impairment }))
-    }
-
-    fn tell_proxies(&self, notice: Notice) -> Result<()> {
-        self.proxies().map_or(Ok(()), |mut proxies| proxies.tell_all(notice))
-    }
-
-    fn proxies(&self) -> Option<MutexGuard<'_, Proxies>> {
-        Some(self.proxies.as_ref()?.lock().expect("a panic ends the run"))
+    /// `fault` is any of `mute`, `deaf` and a delay in milliseconds.
+    pub fn impair(&self, nodes: &[usize], fault: &str) -> Result<()> {
+        Ok(nodes.iter().try_for_each(|&node| std::fs::write(network_faults(&self.spec(node)), fault))?)
     }
 
     pub fn spec(&self, node: usize) -> NodeSpec {
@@ -219,4 +203,9 @@ fn store_url(store: &str, dir: &Path) -> Result<String> {
         "file" => format!("file://{}/store", dir.canonicalize()?.display()),
         url => format!("{}/run-{}", url.trim_end_matches('/'), Timestamp::from(SystemTime::now()).0),
     })
+}
+
+/// It is beside the node's folder, which a fault may wipe.
+fn network_faults(node: &NodeSpec) -> PathBuf {
+    node.dir.with_extension("network")
 }

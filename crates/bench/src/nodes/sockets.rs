@@ -16,9 +16,7 @@ const CONNECTED: u32 = 1 << 1 | 1 << 4 | 1 << 5 | 1 << 8;
 /// The size of `struct nlmsghdr`, and where things are in the `struct inet_diag_msg` that follows it.
 const HEADER_BYTES: usize = 16;
 const LOCAL_PORT: usize = 4;
-const REMOTE_PORT: usize = 6;
 const COOKIE: usize = 44;
-const INODE: usize = 68;
 const ATTRIBUTES: usize = 72;
 /// Where things are in `struct tcp_info`.
 const BYTES_ACKED: usize = 120;
@@ -29,18 +27,16 @@ const BYTES_RECEIVED: usize = 128;
 pub struct Socket {
     /// Never reused.
     pub cookie: u64,
-    pub inode: u32,
     pub local_port: u16,
-    pub remote_port: u16,
     /// Payload, both ways.
     pub bytes: u64,
 }
 
-/// Every connected socket on the machine, or only those with this local port.
-pub fn sockets(local_port: Option<u16>) -> io::Result<Vec<Socket>> {
+/// Every connected socket on the machine.
+pub fn sockets() -> io::Result<Vec<Socket>> {
     let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
     let kernel = net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol)?;
-    net::send(&kernel, &request(local_port.unwrap_or(0)), SendFlags::empty())?;
+    net::send(&kernel, &request(), SendFlags::empty())?;
     let (mut sockets, mut buffer) = (Vec::new(), vec![0; 64 << 10]);
     loop {
         let (length, _) = net::recv(&kernel, &mut buffer[..], RecvFlags::empty())?;
@@ -56,7 +52,7 @@ pub fn sockets(local_port: Option<u16>) -> io::Result<Vec<Socket>> {
 }
 
 /// A `struct nlmsghdr` and a `struct inet_diag_req_v2`.
-fn request(local_port: u16) -> [u8; 72] {
+fn request() -> [u8; 72] {
     let mut request = [0; 72];
     let what = [AddressFamily::INET.as_raw() as u8, TCP, 1 << (INET_DIAG_INFO - 1)];
     request[..4].copy_from_slice(&72u32.to_ne_bytes());
@@ -64,7 +60,6 @@ fn request(local_port: u16) -> [u8; 72] {
     request[6..8].copy_from_slice(&DUMP.to_ne_bytes());
     request[16..19].copy_from_slice(&what);
     request[20..24].copy_from_slice(&CONNECTED.to_ne_bytes());
-    request[24..26].copy_from_slice(&local_port.to_be_bytes());
     request
 }
 
@@ -76,9 +71,7 @@ fn parse(message: &[u8]) -> Option<Socket> {
     let counter = |at| field(attributes.get(4..)?, at).map(u64::from_ne_bytes);
     Some(Socket {
         cookie: u64::from_ne_bytes(field(message, COOKIE)?),
-        inode: u32::from_ne_bytes(field(message, INODE)?),
         local_port: u16::from_be_bytes(field(message, LOCAL_PORT)?),
-        remote_port: u16::from_be_bytes(field(message, REMOTE_PORT)?),
         bytes: counter(BYTES_ACKED)? + counter(BYTES_RECEIVED)?,
     })
 }
@@ -92,13 +85,6 @@ fn after(bytes: &[u8], length: usize) -> &[u8] {
     bytes.get(length.max(1).next_multiple_of(4)..).unwrap_or_default()
 }
 
-/// Whether the process has the socket open.
-pub fn is_owner(pid: u32, socket: &Socket) -> bool {
-    let name = format!("socket:[{}]", socket.inode);
-    let files = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    files.filter_map(|file| std::fs::read_link(file.path()).ok()).any(|target| target.as_os_str() == &*name)
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
@@ -107,15 +93,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_connection_shows_its_bytes_and_its_owner() {
+    fn a_connection_shows_its_bytes() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let (mut dialled, (mut accepted, from)) =
+        let (mut dialled, (mut accepted, _)) =
             (TcpStream::connect(address).unwrap(), listener.accept().unwrap());
         dialled.write_all(&[0; 1000]).unwrap();
         accepted.read_exact(&mut [0; 1000]).unwrap();
-        let [socket] = sockets(Some(address.port())).unwrap()[..] else { panic!("there is one connection") };
-        assert_eq!((socket.remote_port, socket.bytes), (from.port(), 1000));
-        assert!(is_owner(std::process::id(), &socket));
+        let accepted_ends = sockets().unwrap().into_iter().filter(|it| it.local_port == address.port());
+        assert_eq!(accepted_ends.map(|socket| socket.bytes).collect::<Vec<_>>(), [1000]);
     }
 }

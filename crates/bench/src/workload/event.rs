@@ -71,8 +71,8 @@ impl Action {
         !self.is_reshard() && !self.is_on_fleet() && self != Self::AddNodes
     }
 
-    /// Whether the nodes' traffic has to pass through us.
-    pub fn needs_proxy(self) -> bool {
+    /// Whether it is done to a node's traffic.
+    pub fn is_on_network(self) -> bool {
         matches!(self, Self::Isolate | Self::CutOneWay | Self::Slow)
     }
 

@@ -10,6 +10,7 @@ mod connection;
 mod crowd;
 mod delivery;
 mod door;
+pub(crate) mod drill;
 mod listener;
 mod nonblocking;
 mod outbox;
@@ -29,6 +30,7 @@ use std::net::TcpListener;
 
 use mio::{Events, Poll};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::POLL;
 use tidelog_protocol::{CredentialId, Instant, Now};
 
 use crate::clock::Clock;
@@ -117,7 +119,12 @@ impl Sockets {
     pub fn wait(&mut self, clock: &Clock, due: Instant, clients_at: Option<Instant>) -> io::Result<Now> {
         self.crowd.set_waking(clients_at.is_none(), self.poll.registry())?;
         let is_busy = self.table.has_work() || self.relieved;
-        self.poll_until(if is_busy { Instant(0) } else { due.min(self.door.due()) }, clock)?;
+        let due = match is_busy {
+            _ if drill::is_deaf() => due.min(clock.instant() + POLL),
+            true => Instant(0),
+            false => due.min(self.door.due()),
+        };
+        self.poll_until(due, clock)?;
         let now = clock.now();
         if clients_at.is_some_and(|at| now.instant >= at) {
             self.crowd.drain(|event| self.table.on_event(event))?;

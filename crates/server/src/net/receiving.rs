@@ -11,7 +11,7 @@ use tidelog_protocol::{Now, frame};
 use super::connection::Party;
 use super::delivery::Delivery;
 use super::table::Table;
-use super::{Service, Sockets};
+use super::{Service, Sockets, drill};
 
 pub(super) const NODE_SLICE_BYTES: usize = 2 << 20;
 const CLIENT_BYTES_PER_TURN: usize = 1 << 20;
@@ -25,6 +25,9 @@ impl Sockets {
     /// Hands the service this turn's share of what has arrived.
     pub fn receive(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
         self.table.connect_resolved();
+        if drill::is_deaf() {
+            return;
+        }
         self.door.admit(now.instant, &mut self.table, |conn| service.on_accepted(now, conn));
         self.hear_nodes(now, budget, service);
         self.hear_clients(now, budget, service);

@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
+use super::drill::Socket;
 use super::nonblocking::{Sent, zero_if_blocked};
 use super::tls::Session;
 
@@ -18,7 +19,7 @@ const TLS_OVERHEAD_BYTES: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Transport {
-    socket: Arc<TcpStream>,
+    socket: Arc<Socket>,
     session: Option<Box<Session>>,
     /// What a writer thread brought back. It is ready for the wire, and nothing may overtake it.
     returned: Vec<u8>,
@@ -47,13 +48,17 @@ impl Transport {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { socket: Arc::new(socket), session: session.map(Box::new), returned: Vec::new() })
+        Ok(Self {
+            socket: Arc::new(Socket::new(socket)),
+            session: session.map(Box::new),
+            returned: Vec::new(),
+        })
     }
 
     /// Has its events go to another poll. Whatever is ready already is reported there anew.
     pub fn move_between(&mut self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
         // The socket itself would refuse a second registry, even after leaving the first.
-        let mut source = SourceFd(&self.socket.as_raw_fd());
+        let mut source = SourceFd(&self.socket.stream().as_raw_fd());
         from.deregister(&mut source)?;
         to.register(&mut source, token, Interest::READABLE | Interest::WRITABLE)
     }
@@ -104,7 +109,7 @@ impl Transport {
     }
 
     /// Makes `bytes` ready for the wire, for someone else to write to the socket. It must be flushed.
-    pub fn pack(&mut self, bytes: Vec<u8>) -> io::Result<(Arc<TcpStream>, Vec<u8>)> {
+    pub fn pack(&mut self, bytes: Vec<u8>) -> io::Result<(Arc<Socket>, Vec<u8>)> {
         let Some(session) = &mut self.session else { return Ok((self.socket.clone(), bytes)) };
         let mut encrypted = Vec::with_capacity(bytes.len() + TLS_OVERHEAD_BYTES);
         session.send(&bytes, &mut encrypted)?;

@@ -6,9 +6,9 @@
 use std::io::{self, Write};
 use std::sync::{Arc, mpsc};
 
-use mio::net::TcpStream;
 use tidelog_protocol::net::ConnId;
 
+use super::drill::Socket;
 use crate::mailbox::Mailbox;
 
 /// More would mostly wait for the loop, which makes what they send.
@@ -19,7 +19,7 @@ pub(super) const MIN_WRITE_JOBS: usize = 32;
 /// A socket and the bytes for it, while a writer thread has them.
 pub(super) struct WriteJob {
     pub conn: ConnId,
-    pub socket: Arc<TcpStream>,
+    pub socket: Arc<Socket>,
     /// On its return, what the socket did not take. If that was for an error, the loop will meet it too.
     pub bytes: Vec<u8>,
 }

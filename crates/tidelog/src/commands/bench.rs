@@ -13,7 +13,7 @@ use crate::usage::Usage;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A workload, such as workloads/day.toml
-    #[arg(required_unless_present_any = ["join", "proxy"])]
+    #[arg(required_unless_present = "join")]
     file: Option<PathBuf>,
     /// Replace the workload's seed, for new keys and payloads
     #[arg(long)]
@@ -32,14 +32,11 @@ pub struct Args {
     /// Be one worker of the benchmark that has --listen at this address
     #[arg(long, value_name = "HOST:PORT", exclusive = true)]
     join: Option<String>,
-    /// Be one of the proxies that a benchmark starts for its network faults
-    #[arg(long, exclusive = true, hide = true)]
-    proxy: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let Some(file) = &args.file else {
-        return args.join.as_deref().map_or_else(tidelog_bench::proxy, tidelog_bench::join);
+        return tidelog_bench::join(args.join.as_deref().expect("it is required unless there is a file"));
     };
     let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     let mut workload = Workload::parse(&text, &args.overrides)

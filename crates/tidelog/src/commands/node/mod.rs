@@ -75,6 +75,8 @@ pub struct Args {
     config: Option<PathBuf>,
     #[arg(long, env = tidelog_local::EXIT_WITH_STDIN, hide = true)]
     exit_with_stdin: bool,
+    #[arg(long, hide = true)]
+    network_faults: Option<PathBuf>,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
@@ -94,6 +96,7 @@ pub fn run(mut args: Args) -> Result<()> {
         dir: args.dir.expect("it is required unless there is an action"),
         listen: args.listen,
         http: args.http,
+        network_faults: args.network_faults,
     };
     let routes = routes(&options)?;
     tidelog_server::run(options, routes)

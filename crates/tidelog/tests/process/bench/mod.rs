@@ -50,6 +50,15 @@ fn resent_readings_are_stored_once_through_a_kill_and_a_cut() {
 }
 
 #[test]
+fn each_network_fault_holds_writes_up_for_as_long_as_it_should() {
+    for fault in ["do='isolate', for=1", "do='cut-one-way', for=1", "do='slow', ms=500, for=2"] {
+        let (code, report) = run(&[&format!("event=[{{at=1, target='all', {fault}}}]")]);
+        assert_eq!(code, Some(0), "{report}");
+        assert!(report["ack_ms"]["max"].as_f64() > Some(900.0), "{fault}: {report}");
+    }
+}
+
+#[test]
 fn a_missed_expectation_and_an_event_without_a_target_each_fail_the_run() {
     let (code, report) = run(&["expect={'phases.*.saved_per_s'=1}", "phase.*.seconds=1"]);
     assert_eq!((code, &report["expect"][0]["held"]), (Some(1), &false.into()));
