@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidelog_protocol::timing::{RECENT, RETRY};
-use tidelog_protocol::{Ending, Instant, NodeId, Pace, Partition, PartitionId, Random, marks};
+use tidelog_protocol::{Ending, Instant, NodeId, Partition, PartitionId, Random, RateLimit, marks};
 use tidelog_storage::{Part, Progress, Repair, Store};
 
 use crate::message::Outbox;
@@ -41,7 +41,7 @@ pub struct Puller {
     too_large: BTreeSet<PartitionId>,
     unwanted: Vec<PartitionId>,
     quarantined: BTreeMap<NodeId, Instant>,
-    pace: Pace,
+    limit: RateLimit,
     random: Random,
 }
 
@@ -49,7 +49,7 @@ impl Puller {
     pub fn new(bytes_per_s: u64, random: Random) -> Self {
         let (wishes, queue, transfers, damaged, unsourced, begun, too_large, unwanted, quarantined) =
             Default::default();
-        let pace = Pace::new(bytes_per_s, bytes_per_s / 20);
+        let limit = RateLimit::new(bytes_per_s, bytes_per_s / 20);
         Self {
             wishes,
             queue,
@@ -60,7 +60,7 @@ impl Puller {
             too_large,
             unwanted,
             quarantined,
-            pace,
+            limit,
             random,
         }
     }
@@ -136,7 +136,7 @@ impl Puller {
         match (progress, self.transfer(id)) {
             (Progress::Needs(_) | Progress::Paused, Some(transfer)) => {
                 let checked_bytes = transfer.on_step(repair, need);
-                self.pace.spend(now, checked_bytes / CHECKING_DISCOUNT);
+                self.limit.spend(now, checked_bytes / CHECKING_DISCOUNT);
             }
             (Progress::Finished, _) => {
                 marks::reached(if self.damaged.contains(&id) {
@@ -163,11 +163,11 @@ impl Puller {
         self.give_up_waiting(now);
         self.start_transfers(now, store);
         for transfer in self.transfers.values_mut() {
-            if transfer.due_at(self.pace.ready_at()) <= now {
-                self.pace.spend(now, transfer.proceed(now, store, out));
+            if transfer.due_at(self.limit.ready_at()) <= now {
+                self.limit.spend(now, transfer.proceed(now, store, out));
             }
         }
-        let ready_at = self.pace.ready_at();
+        let ready_at = self.limit.ready_at();
         let next_start = self.queue.first().filter(|_| self.transfers.len() < MAX_TRANSFERS);
         let transfers_due = self.transfers.values().map(|transfer| transfer.due_at(ready_at));
         transfers_due.chain(next_start.map(|(at, _)| ready_at.max(*at))).min().unwrap_or(Instant::NEVER)
@@ -186,7 +186,7 @@ impl Puller {
     fn start_transfers(&mut self, now: Instant, store: &mut Store) {
         while self.transfers.len() < MAX_TRANSFERS
             && let Some((_, id)) =
-                self.queue.first().copied().filter(|(at, _)| self.pace.ready_at().max(*at) <= now)
+                self.queue.first().copied().filter(|(at, _)| self.limit.ready_at().max(*at) <= now)
         {
             self.queue.pop_first();
             let Some(wish) = self.wishes.get(&id).filter(|_| !self.transfers.contains_key(&id)) else {
@@ -214,7 +214,7 @@ impl Puller {
             }
             self.transfers.insert(id, Transfer::new(repair, sources));
             self.begun.extend(is_copy.then_some(id));
-            self.pace.spend(now, LEAST_BYTES_A_FILE);
+            self.limit.spend(now, LEAST_BYTES_A_FILE);
         }
     }
 

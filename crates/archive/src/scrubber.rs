@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, Pace, PartitionId};
+use tidelog_protocol::{Instant, PartitionId, RateLimit};
 use tidelog_storage::{Glance, SLOW_SYNC, Scrubbed, Store};
 
 use crate::Options;
@@ -31,7 +31,7 @@ pub struct Scrubber {
     fresh: Pass,
     round: Pass,
     /// Holds back those two's bursts, and the suspects while syncs are slow. They would take the whole disk.
-    ceiling: Pace,
+    ceiling: RateLimit,
     are_syncs_slow: bool,
     round_at: Instant,
     options: Options,
@@ -46,7 +46,7 @@ struct Pass {
     files: BTreeSet<PartitionId>,
     /// The file that has been begun, and how much of it has been read.
     place: Option<(PartitionId, u64)>,
-    pace: Pace,
+    limit: RateLimit,
 }
 
 impl Scrubber {
@@ -55,7 +55,7 @@ impl Scrubber {
         let pass = |bytes_per_s, burst_bytes| Pass {
             files: BTreeSet::new(),
             place: None,
-            pace: Pace::new(bytes_per_s, burst_bytes),
+            limit: RateLimit::new(bytes_per_s, burst_bytes),
         };
         let check_bytes_per_s = options.check_bytes_per_s;
         store.glance_at_sealed();
@@ -66,7 +66,7 @@ impl Scrubber {
             },
             fresh: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             round: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
-            ceiling: Pace::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
+            ceiling: RateLimit::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
             are_syncs_slow: false,
             round_at: Instant::NEVER,
             options: *options,
@@ -92,7 +92,7 @@ impl Scrubber {
         let Options { scrub_bytes_per_s, scrub_round, .. } = self.options;
         let bytes: u64 = glances.iter().map(|file| file.bytes + LEAST_BYTES_A_FILE).sum();
         let bytes_per_s = scrub_bytes_per_s.max(bytes / scrub_round.as_secs().max(1));
-        self.round.pace.set_rate(bytes_per_s);
+        self.round.limit.set_rate(bytes_per_s);
         self.ceiling.set_rate(bytes_per_s * BURST_SPEED);
     }
 
@@ -172,7 +172,7 @@ impl Scrubber {
 
 impl Pass {
     fn due_at(&self) -> Instant {
-        if self.files.is_empty() { Instant::NEVER } else { self.pace.ready_at() }
+        if self.files.is_empty() { Instant::NEVER } else { self.limit.ready_at() }
     }
 
     fn step(&mut self, store: &mut Store) {
@@ -182,7 +182,7 @@ impl Pass {
 
     fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
         let was_opened = step.from == 0 && !step.is_gone;
-        self.pace.spend(now, if was_opened { step.bytes.max(LEAST_BYTES_A_FILE) } else { step.bytes });
+        self.limit.spend(now, if was_opened { step.bytes.max(LEAST_BYTES_A_FILE) } else { step.bytes });
         self.place = step.next_at.map(|at| (partition, at));
         if self.place.is_none() {
             self.files.remove(&partition);

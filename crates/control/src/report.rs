@@ -38,6 +38,8 @@ pub struct Report {
     pub overloaded: bool,
     /// How long it has lately been kept waiting for the processor, one time in ten.
     pub lateness: Duration,
+    /// The share of the time since its last report that its loop was working.
+    pub busy_percent: u8,
     /// How long its last sync took, or the one under way if that is longer.
     pub sync_time: Duration,
     /// How much it can take.

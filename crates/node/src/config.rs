@@ -70,4 +70,13 @@ impl Config {
             control: Policy::default(),
         }
     }
+
+    /// Its cache is shrunk to fit the memory.
+    pub(crate) fn tiering(&self) -> tidelog_tiering::Tiering {
+        let cache_bytes = self.tiering.cache_bytes.min(self.memory_bytes / 8 * 3);
+        tidelog_tiering::Tiering::new(
+            tidelog_tiering::Options { cache_bytes, ..self.tiering },
+            self.control.catalogue_every,
+        )
+    }
 }

@@ -18,10 +18,10 @@ mod fast_map;
 mod hash;
 mod ids;
 mod lineage;
-mod pace;
 mod page;
 mod prefetch;
 mod range_map;
+mod rate_limit;
 mod record;
 mod stream;
 mod time;
@@ -37,10 +37,10 @@ pub use ids::{
     StreamId,
 };
 pub use lineage::{Child, Decision, Digest, Ending, Intent, Located, LogPosition, Partition};
-pub use pace::Pace;
 pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::prefetch;
 pub use range_map::RangeMap;
+pub use rate_limit::RateLimit;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};

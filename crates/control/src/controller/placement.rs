@@ -25,7 +25,8 @@ pub(super) const BYTES_PER_RECORD: f64 = 1000.0;
 /// What a replica weighs before it has any load. One with the mean load weighs twice this.
 pub(super) const IDLE_WEIGHT: f64 = 1.0;
 /// Up to this many nodes are all each other's peers anyway, and mixing them spreads the work of a repair.
-const FEW_NODES: usize = 12;
+/// Beyond that, the cost of a stranger grows gradually to its full figure.
+const FEW_NODES: f64 = 12.0;
 /// Sharing a partition with a stranger counts as this many times the replica's own weight.
 const STRANGER_COST: f64 = 1.5;
 
@@ -129,7 +130,8 @@ impl Placer {
         let by_machine = survey.has_machines_for(count);
         let are_apart = |a: &Host, b: &Host| if by_machine { a.machine != b.machine } else { a.id != b.id };
         let mut chosen: Vec<&Host> = Vec::with_capacity(count);
-        let stranger_cost = if self.hosts.len() > FEW_NODES { STRANGER_COST * weight } else { 0.0 };
+        let stranger_cost =
+            STRANGER_COST * weight * (1.0 - (FEW_NODES / self.hosts.len() as f64).powi(2)).max(0.0);
         for _ in 0..count {
             let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
             let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| are_apart(host, other)));

@@ -12,6 +12,8 @@ const OVERLOAD_MEMORY: u32 = 3;
 const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
 /// It must be this many times as late as a typical node.
 const STARVED_FACTOR: u32 = 4;
+/// Loops that are busier than this might not take the work of a third of the nodes, which is the most that is moved.
+const FULL_PERCENT: u8 = 60;
 
 #[derive(Debug, Default)]
 pub(super) struct Quarantine {
@@ -32,7 +34,7 @@ impl Quarantine {
         } else {
             self.overload.saturating_sub(since_last)
         };
-        let accused = if self.is_overloaded() { Vec::new() } else { accused(up) };
+        let accused = if self.is_overloaded() { Vec::new() } else { accused(up, map.slow()) };
         let since = |id| (id, self.accused_since.get(&id).copied().unwrap_or(now));
         self.accused_since = accused.into_iter().map(since).collect();
         self.quarantine(now, map, policy);
@@ -74,7 +76,7 @@ impl Quarantine {
 /// The nodes that are starved, or slow by the word of two others and of most that have timed them. If many
 /// are, the cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would
 /// help with neither.
-fn accused(up: &[&Report]) -> Vec<NodeId> {
+fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let mut accusers = BTreeMap::<NodeId, usize>::new();
     for peer in up.iter().flat_map(|report| &report.slow_peers) {
         *accusers.entry(*peer).or_default() += 1;
@@ -84,7 +86,11 @@ fn accused(up: &[&Report]) -> Vec<NodeId> {
         accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
     }
     accusers.retain(|_, count| *count > 0);
-    accusers.extend(starved(up).map(|id| (id, 1)));
+    let (typical, busy_percent) = (median(up, |it| it.lateness), median(up, |it| it.busy_percent));
+    // One that is in quarantine stays there however full the others get, or its work would come and go.
+    let limit_for = |id| lateness_limit(typical, if quarantined.contains(id) { 0 } else { busy_percent });
+    accusers
+        .extend(up.iter().filter(|it| it.lateness > limit_for(&it.member.id)).map(|it| (it.member.id, 1)));
     if 3 * accusers.len() > up.len() {
         return Vec::new();
     }
@@ -99,11 +105,27 @@ fn accused(up: &[&Report]) -> Vec<NodeId> {
         .collect()
 }
 
-/// The nodes that say that they are kept waiting for the processor much longer than the median.
-fn starved(up: &[&Report]) -> impl Iterator<Item = NodeId> {
-    let mut all: Vec<_> = up.iter().map(|it| it.lateness).collect();
+fn median<T: Ord + Copy + Default>(up: &[&Report], figure: fn(&Report) -> T) -> T {
+    let mut all: Vec<_> = up.iter().map(|report| figure(report)).collect();
     all.sort_unstable();
-    let typical = all.get(all.len() / 2).copied().unwrap_or_default();
-    let limit = (NOTICEABLE_DELAY / 2).max(typical.saturating_mul(STARVED_FACTOR));
-    up.iter().filter(move |it| it.lateness > limit).map(|it| it.member.id)
+    all.get(all.len() / 2).copied().unwrap_or_default()
+}
+
+/// How long a node may be kept waiting for the processor, where a typical one waits and works so much. A full cluster
+/// needs a node that only stutters more than it needs the few milliseconds.
+fn lateness_limit(typical: Duration, busy_percent: u8) -> Duration {
+    let least = if busy_percent < FULL_PERCENT { NOTICEABLE_DELAY / 2 } else { NOTICEABLE_DELAY * 5 };
+    least.max(typical.saturating_mul(STARVED_FACTOR))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stutter_is_put_up_with_in_a_cluster_that_is_full_or_stutters_everywhere() {
+        let limit_ms =
+            |(typical_ms, busy)| lateness_limit(Duration::from_millis(typical_ms), busy).as_millis();
+        assert_eq!([(1, 20), (1, 70), (20, 20)].map(limit_ms), [10, 100, 80]);
+    }
 }

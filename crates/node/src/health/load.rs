@@ -37,6 +37,7 @@ pub(crate) struct Load {
     /// It outlasts the long turns a little: what queued up meanwhile has yet to be answered.
     overloaded_until: Instant,
     turn_ended_at: Instant,
+    busy: Duration,
     /// For the ticks of the last few seconds, newest first: when each came, and how long it was kept waiting.
     ticks: VecDeque<(Instant, Duration)>,
     is_starved: bool,
@@ -45,7 +46,7 @@ pub(crate) struct Load {
 impl Load {
     /// The turn that began at `began` took this long. Returns whether the node is short of time.
     pub fn on_turn(&mut self, began: Instant, took: Duration) -> bool {
-        self.turn_ended_at = began + took;
+        (self.turn_ended_at, self.busy) = (began + took, self.busy + took);
         let halvings = &mut self.read_budget.halvings;
         if took >= LONG_TURN {
             *halvings = MOST_HALVINGS.min(*halvings + 1);
@@ -74,6 +75,11 @@ impl Load {
         let mut waits: Vec<_> = self.ticks.iter().map(|(_, late_by)| *late_by).collect();
         waits.sort_unstable();
         waits.iter().rev().nth(WORST_TICKS - 1).copied().unwrap_or_default()
+    }
+
+    /// How much of the `interval` since the last call went on turns.
+    pub fn take_busy_percent(&mut self, interval: Duration) -> u8 {
+        (100.0 * std::mem::take(&mut self.busy).div_duration_f64(interval)).min(100.0) as u8
     }
 
     pub fn is_overloaded(&self, now: Instant) -> bool {

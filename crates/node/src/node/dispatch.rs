@@ -8,6 +8,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
 use tidelog_replica::{Answer, PartitionRequest, Task};
+use tidelog_tiering::Event;
 
 use super::Node;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
@@ -168,6 +169,25 @@ impl Node {
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
+        }
+    }
+
+    pub(super) fn follow_tiering(&mut self, net: &mut dyn Network) {
+        let (cx, map) = (&mut self.cx, self.map.map());
+        while let Some(event) = cx.tiering.next_event() {
+            match event {
+                Event::Read(ticket, page) => {
+                    self.partitions.on_object_read(cx.now.instant, ticket, page, net)
+                }
+                Event::Counted(ticket, count) => self.partitions.on_object_counted(ticket, count, map, cx),
+                Event::PageArrived(attempt, page) => {
+                    self.partitions.feeds_mut().on_fetched(cx.now.instant);
+                    self.clients.on_page_arrived(attempt, &page, cx);
+                }
+                Event::Propose(change) => self.metadata.propose(change),
+                Event::Reply(call, reply) => cx.reply(call, reply),
+                Event::Unreadable(partition) => cx.store.suspect(partition),
+            }
         }
     }
 

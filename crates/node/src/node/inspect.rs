@@ -58,6 +58,7 @@ impl Node {
     /// How it is, and how it has been in the `interval` since its last report.
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         let (led, commit_waits) = self.partitions.take_report(interval);
+        let busy_percent = self.load.take_busy_percent(interval);
         let (slow_peers, quick_peers) = self.cx.peers.take_outliers();
         let (cx, files) = (&self.cx, self.partitions.files());
         let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
@@ -72,6 +73,7 @@ impl Node {
             stopping: cx.is_stopping,
             overloaded: cx.is_overloaded,
             lateness: self.load.lateness(),
+            busy_percent,
             sync_time: cx.peers.sync_time(cx.me),
             capacity: Capacity {
                 records_per_s: self.config.records_per_s,

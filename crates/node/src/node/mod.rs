@@ -2,7 +2,6 @@
 
 mod dispatch;
 mod inspect;
-mod object_store;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,7 +97,7 @@ impl Node {
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
                 peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store),
                 store,
-                tiering: object_store::tiering(&config),
+                tiering: config.tiering(),
                 suspicion,
                 random,
                 counters: Default::default(),
@@ -133,6 +132,23 @@ impl Node {
         self.cx.peers.on_disk_step(self.cx.store.step());
         self.batcher.exchange_jobs(jobs);
         Ok(())
+    }
+
+    /// The work in the object store that the last turn asked for.
+    pub fn take_store_jobs(&mut self, jobs: &mut Vec<tidelog_tiering::Job>) {
+        self.cx.tiering.take_jobs(jobs);
+    }
+
+    /// Such a job has been run. Follow this with a turn.
+    pub fn on_store_job_done(&mut self, now: Now, done: tidelog_tiering::Done) {
+        self.set_time(now);
+        self.cx.tiering.finish(now.instant, done);
+    }
+
+    fn turn_tiering(&mut self) -> Instant {
+        let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
+        let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
+        cx.tiering.turn(cx.now, self.map.map(), bootstrap, leading, &cx.store)
     }
 
     /// The last turn `took` this long, with its reading and writing. Says what to wait for before the next.

@@ -135,6 +135,7 @@ impl Cluster {
             stopping: false,
             overloaded: node.overloaded,
             lateness: Default::default(),
+            busy_percent: 0,
             sync_time: Default::default(),
             capacity: Capacity { records_per_s: 20_000.0, key_table_share: 0.0, free_bytes: node.free_bytes },
             led,

@@ -5,19 +5,19 @@ use std::time::Duration;
 use crate::Instant;
 
 /// Work may start whenever the work before it has been paid for. Time spent idle counts, up to a limit.
-pub struct Pace {
+pub struct RateLimit {
     bytes_per_s: u64,
     burst: Duration,
     /// Runs ahead of the clock by what has been spent and not yet earned.
     paid_at: Instant,
 }
 
-impl Pace {
+impl RateLimit {
     /// A limit that starts with its whole burst in hand.
     pub fn new(bytes_per_s: u64, burst_bytes: u64) -> Self {
-        let mut pace = Self { bytes_per_s: bytes_per_s.max(1), burst: Duration::ZERO, paid_at: Instant(0) };
-        pace.burst = pace.price(burst_bytes);
-        pace
+        let mut limit = Self { bytes_per_s: bytes_per_s.max(1), burst: Duration::ZERO, paid_at: Instant(0) };
+        limit.burst = limit.price(burst_bytes);
+        limit
     }
 
     /// Changes the price of later work.
