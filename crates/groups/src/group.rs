@@ -17,8 +17,10 @@ use crate::shares::Shares;
 const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(200);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
-/// A group or a member takes about as much memory as this many runs.
-const FIXED_SIZE: usize = 8;
+/// A member takes about as much memory as this many runs.
+const MEMBER_SIZE: usize = 8;
+/// A group counts for more than its memory, so that one stream cannot have all the groups that there may be.
+const GROUP_SIZE: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
@@ -59,7 +61,10 @@ impl Group {
 
     /// Its memory, counted in runs, without what its members own.
     pub fn size(&self) -> usize {
-        FIXED_SIZE * (1 + self.memberships.len()) + self.committed.run_count() + self.unowned.run_count()
+        GROUP_SIZE
+            + MEMBER_SIZE * self.memberships.len()
+            + self.committed.run_count()
+            + self.unowned.run_count()
     }
 
     /// The memory of what one member owns.

@@ -160,7 +160,7 @@ impl CoordinatorShard {
             _ => false,
         };
         if may_grow && total > MAX_STREAM_SIZE {
-            let why = "this stream's groups have too many members and hash ranges: delete some of them";
+            let why = "this stream has too many groups, members and hash ranges: delete some of its groups";
             return Err(Refusal::Invalid(why.into()));
         }
         self.step(step)?;

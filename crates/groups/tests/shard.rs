@@ -273,3 +273,14 @@ fn a_lifeline_that_is_withdrawn_in_the_entry_that_would_end_it_dismisses_nobody(
     shard.coordinator.on_applied(shard.now, &shard.shard, &command, effect, &mut orders);
     assert!(matches!(shard.turn(Vec::new()), Some(Ok(GroupResponse::Assigned(_)))));
 }
+
+#[test]
+fn one_stream_cannot_have_all_the_groups() {
+    let mut shard = Shard::with_group();
+    let create = |key| GroupRequest::Change(key, GroupChange::Create(RangeMap::default()));
+    for n in 0..12_000 {
+        shard.coordinator.on_request(shard.now, CALL, create(key(&n.to_string())), &mut Vec::new());
+    }
+    while shard.turn(Vec::new()).is_some() {}
+    assert!(shard.ask(create(GroupKey { stream: StreamId(2), ..key("other") })).is_ok());
+}

@@ -25,8 +25,10 @@ pub struct Inventor<'a> {
     /// Counts values and items, so that each can be different.
     serial: u64,
     items_left: usize,
-    /// The variants of the last value, outermost first.
-    pub variants: Vec<&'static str>,
+    /// Which variants to choose, outermost first. Any further ones are part of the shape.
+    path: &'a [usize],
+    /// The variants that the last value was chosen from, outermost first.
+    pub choices: Vec<&'static [&'static str]>,
     /// A number that is being read a byte at a time.
     bytes: Vec<u8>,
     hashes: Hashes,
@@ -45,8 +47,8 @@ enum Hashes {
 }
 
 impl<'a> Inventor<'a> {
-    pub fn new(target: &'a Target, seed: u64) -> Self {
-        let (values, (variants, bytes)) = (Random::seed_from_u64(seed), Default::default());
+    pub fn new(target: &'a Target, path: &'a [usize], seed: u64) -> Self {
+        let (values, (choices, bytes)) = (Random::seed_from_u64(seed), Default::default());
         let (shape, hashes) = (values.clone(), Hashes::Rising);
         Self {
             target,
@@ -54,7 +56,8 @@ impl<'a> Inventor<'a> {
             values,
             serial: seed << 20,
             items_left: 0,
-            variants,
+            path,
+            choices,
             bytes,
             hashes,
             last_hash: 0,
@@ -66,7 +69,7 @@ impl<'a> Inventor<'a> {
         (self.shape, self.items_left) = (Random::seed_from_u64(shape), MAX_ITEMS);
         self.hashes = if self.shape.random() { Hashes::Rising } else { Hashes::Low };
         self.serial = self.serial.wrapping_add(1);
-        self.variants.clear();
+        self.choices.clear();
         T::deserialize(self).ok()
     }
 
@@ -281,8 +284,9 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let number = self.shape.random_range(0..variants.len());
-        self.variants.push(variants[number]);
+        let any = self.shape.random_range(0..variants.len());
+        let number = self.path.get(self.choices.len()).map_or(any, |chosen| chosen % variants.len());
+        self.choices.push(variants);
         visitor.visit_enum(Variant(self, number as u32))
     }
 }

@@ -73,7 +73,7 @@ impl Tally {
 
 #[derive(Clone, Copy)]
 enum Kind<'a> {
-    Native(&'a str, &'a [native::Shape]),
+    Native(&'a str, &'a [usize]),
     Kinesis(&'a str),
     Page(&'a str),
 }
@@ -98,8 +98,8 @@ async fn no_request_brings_a_node_down_or_holds_up_another_stream() {
 
     let mut targets = Target::make_all(&cluster, &client).await;
     let (frames, operations) =
-        (native::kinds(&targets[0], &mut random), http::operations(&cluster.nodes()[0].http, &ours).await);
-    let mut kinds: Vec<_> = frames.iter().map(|(name, shapes)| Kind::Native(name, shapes)).collect();
+        (native::kinds(&targets[0], &[]), http::operations(&cluster.nodes()[0].http, &ours).await);
+    let mut kinds: Vec<_> = frames.iter().map(|(name, path)| Kind::Native(name, path)).collect();
     // These have the most to go wrong.
     let busiest = kinds
         .iter()
@@ -129,7 +129,9 @@ async fn no_request_brings_a_node_down_or_holds_up_another_stream() {
             slowest = slowest.max(check(&mut cluster, &victim).await);
 
             // These leave the other attacks nothing to work on.
-            let is_ruinous = ["DeleteStream", "ConfigureStream"].iter().any(|it| kind.name().contains(it));
+            let is_ruinous = ["Delete", "ConfigureStream", "Group Change Create"]
+                .iter()
+                .any(|it| kind.name().contains(it));
             let ending = running.len().saturating_sub(if is_ruinous { 0 } else { ATTACKS_AT_ONCE });
             running.drain(..ending).for_each(|attack| attack.abort());
             if is_ruinous {
@@ -180,11 +182,11 @@ fn launch(
     println!("{who}: {count} of {name} at {}, deaf: {}", attack.node.listen, attack.is_deaf);
     let target = targets.choose(random).unwrap();
     let request = match kind {
-        Kind::Native(_, shapes) => {
+        Kind::Native(_, path) => {
             return tokio::spawn(native::send(
                 attack,
                 credentials.clone(),
-                native::flood(shapes, count, targets, random),
+                native::flood(path, count, targets, random),
             ));
         }
         Kind::Kinesis(operation) => http::kinesis(operation, target, credentials.proof(), random),

@@ -1,6 +1,5 @@
 //! Floods of frames that decode, and so get past every check that noise meets.
 
-use std::collections::BTreeMap;
 use std::io::Write;
 
 use rand::Rng;
@@ -16,45 +15,43 @@ use super::{Attack, Target, connect};
 /// Few shapes get past every check, so a flood tries many.
 const SHAPES_IN_A_FLOOD: usize = 64;
 const BYTES_OF_A_SHAPE: usize = 64 << 10;
-const MAX_FLOOD_BYTES: usize = 8 << 20;
+/// `Call Admin Change Reshard` is this deep.
+const KIND_DEPTH: usize = 4;
 
-pub struct Shape {
-    seed: u64,
-    /// Of one frame.
-    bytes: usize,
-}
-
-/// Some shapes of every kind of frame, by the names of its variants.
-pub fn kinds(target: &Target, random: &mut Random) -> Vec<(String, Vec<Shape>)> {
-    let (mut kinds, mut inventor) = (BTreeMap::<_, Vec<_>>::new(), Inventor::new(target, 0));
-    for seed in (0..10_000).map(|_| random.random()) {
-        if let Some(message) = inventor.invent::<ClientFrame>(seed) {
-            inventor.variants.truncate(4);
-            kinds
-                .entry(inventor.variants.join(" "))
-                .or_default()
-                .push(Shape { seed, bytes: codec::encoded_bytes(&message) });
+/// Every kind of frame that begins with the variants of `path`: the names of its variants, and their numbers.
+pub fn kinds(target: &Target, path: &[usize]) -> Vec<(String, Vec<usize>)> {
+    let mut inventor = Inventor::new(target, path, 0);
+    inventor.invent::<ClientFrame>(0);
+    match inventor.choices.get(path.len()) {
+        Some(next) if path.len() < KIND_DEPTH => {
+            (0..next.len()).flat_map(|variant| kinds(target, &[path, &[variant]].concat())).collect()
+        }
+        _ => {
+            let names: Vec<_> =
+                inventor.choices.iter().zip(path).map(|(names, chosen)| names[*chosen]).collect();
+            vec![(names.join(" "), path.into())]
         }
     }
-    kinds.into_iter().collect()
 }
 
-/// Runs of up to `count` frames, each run of one of `shapes`. Short frames go first, since a few long ones fill a queue.
-pub fn flood(shapes: &[Shape], count: usize, targets: &[Target], random: &mut Random) -> Vec<u8> {
-    let mut shapes: Vec<_> = shapes.choose_multiple(random, SHAPES_IN_A_FLOOD).collect();
-    shapes.sort_by_key(|shape| shape.bytes > BYTES_OF_A_SHAPE);
-    let mut bytes = Vec::new();
-    for shape in shapes {
-        let mut inventor = Inventor::new(targets.choose(random).unwrap(), random.random::<u32>().into());
-        let end = MAX_FLOOD_BYTES.min(bytes.len() + BYTES_OF_A_SHAPE);
-        for _ in 0..count {
-            if bytes.len() >= end {
+/// Runs of up to `count` frames of one kind, each run of one shape. Short frames go first, since a few long ones
+/// fill a queue.
+pub fn flood(path: &[usize], count: usize, targets: &[Target], random: &mut Random) -> Vec<u8> {
+    let run = |_| {
+        let mut inventor =
+            Inventor::new(targets.choose(random).unwrap(), path, random.random::<u32>().into());
+        let (mut bytes, shape) = (Vec::new(), random.random());
+        for message in (0..count).map_while(|_| inventor.invent::<ClientFrame>(shape)) {
+            frame::write(&message, &mut bytes);
+            if bytes.len() >= BYTES_OF_A_SHAPE {
                 break;
             }
-            inventor.invent::<ClientFrame>(shape.seed).inspect(|message| frame::write(message, &mut bytes));
         }
-    }
-    bytes
+        bytes
+    };
+    let mut runs: Vec<_> = (0..SHAPES_IN_A_FLOOD).map(run).collect();
+    runs.sort_by_key(|run| run.len() > 2 * BYTES_OF_A_SHAPE);
+    runs.concat()
 }
 
 /// It goes on until it is cancelled, or the node hangs up.
