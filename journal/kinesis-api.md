@@ -15,8 +15,7 @@ closed parents, children), so most of it is only translation. Four things were n
 This showed a gap in our own protocol: a write that was denied came back as `Invalid`, the same as a malformed one. It
 now has an answer of its own. The price is a few connections for each active credential, of which 64 are kept.
 
-A signature is checked by signing the request again with `aws-sigv4`. The headers to sign are found by filtering the
-request's own. Following the list in `SignedHeaders` instead would let a stranger name one long header thousands of times.
+A signature is checked by signing the request again. At first `aws-sigv4` did all of that, [until it panicked](hostile-requests.md).
 
 ## Reading without a reader
 

@@ -50,11 +50,12 @@ def point_at(page, x, y):
     page.mouse.move(box["x"] + x * box["width"], box["y"] + y * box["height"])
 
 
-def number(shard_id):
-    return int(shard_id.removeprefix("shardId-"))
-
-
 def test_it_follows_splits_and_merges_and_finds_a_key(browser, nodes, kinesis, stream):
+    first = nodes.json("stream", "describe", stream)[0]["partitions"][0]["id"]
+
+    def number(shard_id):
+        return first + int(shard_id.removeprefix("shardId-"))
+
     def put():
         return number(kinesis.put_record(StreamName=stream, PartitionKey="van-7", Data=b"")["ShardId"])
 

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import itertools
 import json
 import os
 import subprocess
@@ -39,6 +40,23 @@ def test_keys_fall_where_md5_says_unless_a_hash_is_given(kinesis, stream):
                 StreamName=stream, PartitionKey="k", Data=b"", ExplicitHashKey=str(edge)
             )
             assert placed["ShardId"] == shard
+
+
+def test_shards_have_the_numbers_and_edges_that_kinesis_would_give_them(kinesis, stream):
+    def shard_at(key):
+        return kinesis.put_record(StreamName=six, PartitionKey="k", Data=b"", ExplicitHashKey=str(key))[
+            "ShardId"
+        ]
+
+    six, edges = f"{stream}-six", [n * (2**128 // 6) for n in range(6)] + [2**128]
+    kinesis.create_stream(StreamName=six, ShardCount=6)
+    assert ids(open_shards(kinesis, six)) == [f"shardId-{n:012}" for n in range(6)]
+    assert shard_at(0) == "shardId-000000000000"
+    edges.insert(1, edges[1] // 2 + 12345)
+    kinesis.split_shard(StreamName=six, ShardToSplit="shardId-000000000000", NewStartingHashKey=str(edges[1]))
+    for shard, (first, end) in zip(open_shards(kinesis, six), itertools.pairwise(edges), strict=True):
+        assert bounds(shard) == (first, end - 1)
+        assert shard_at(first) == shard_at(end - 1) == shard["ShardId"]
 
 
 def test_a_stream_that_does_not_hash_with_md5_takes_no_explicit_hash(nodes, kinesis, name):

@@ -96,7 +96,7 @@ def test_bad_arguments(nodes, stream):
             ),
         ],
         "LimitExceededException": [("create_stream", dict(StreamName="s", ShardCount=10_001))],
-        "UnknownOperationException": [("register_stream_consumer", dict(StreamARN=arn, ConsumerName="c"))],
+        "UnknownOperationException": [("get_resource_policy", dict(ResourceARN=arn))],
     }
     for code, requests in cases.items():
         for operation, fields in requests:
@@ -202,12 +202,18 @@ def test_a_credential_has_just_its_rights_until_it_is_revoked(secured, name):
     shard = writer.put_record(StreamName=name, **RECORD)["ShardId"]
     assert len(Consumer(reader, name).drain()) == 1
     place = iterator(reader, name, shard)
+    app = {"StreamARN": f"arn:aws:kinesis:eu-west-1:000000000000:stream/{name}", "ConsumerName": "app"}
+    subscription = {"ShardId": shard, "StartingPosition": {"Type": "LATEST"}}
+    subscription["ConsumerARN"] = reader.register_stream_consumer(**app)["Consumer"]["ConsumerARN"]
     for denied in [
         lambda: reader.put_record(StreamName=name, **RECORD),
         lambda: reader.put_records(StreamName=name, Records=[RECORD]),
         lambda: reader.describe_stream(StreamName=f"{name}-other"),
         lambda: reader.add_tags_to_stream(StreamName=name, Tags={"a": "b"}),
         lambda: reader.list_streams(),
+        lambda: reader.deregister_stream_consumer(**app),
+        lambda: writer.register_stream_consumer(**app),
+        lambda: writer.subscribe_to_shard(**subscription),
         lambda: writer.get_records(ShardIterator=place),
         lambda: iterator(writer, name, shard),
         lambda: writer.put_record(StreamName=f"{name}-other", **RECORD),

@@ -87,6 +87,14 @@ impl Admin {
         Ok(stream)
     }
 
+    /// The same, from the metadata group.
+    pub async fn stream_afresh(&self, name: &str) -> Result<Stream, Error> {
+        let Response::Resolve(stream, _) = self.call(Request::ResolveAfresh(name.into())).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(stream)
+    }
+
     /// A stream and its open partitions, and with `lineage` its sealed ones too.
     pub async fn describe(&self, stream: &str, lineage: bool) -> Result<Description, Error> {
         self.describe_some(stream, lineage, (PartitionId(0), usize::MAX), |_| true).await

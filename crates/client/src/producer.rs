@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{HashFunction, Instant, Now};
+use tidelog_protocol::{Instant, Now, StreamId};
 use tokio::sync::{Mutex, MutexGuard, oneshot};
 use tokio::task::{consume_budget, unconstrained};
 
@@ -84,9 +84,9 @@ impl Producer {
         Self::open(self.shared.clone(), stream).await
     }
 
-    /// How the stream places keys. `None` from when the stream is found to be deleted until its name is found again.
-    pub fn hash_function(&self) -> Option<HashFunction> {
-        self.shared.driver.peek(|Dispatcher(pool)| pool.hash_function(self.handle))
+    /// The stream that it writes to. `None` from when that is found to be deleted until its name is found again.
+    pub fn stream_id(&self) -> Option<StreamId> {
+        self.shared.driver.peek(|Dispatcher(pool)| pool.stream_id(self.handle))
     }
 
     /// Takes a record, waiting only while the buffer is full. Await the [`Delivery`] for its outcome.

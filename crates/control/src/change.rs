@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
-    BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, LogId, Member,
-    NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
+    BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, KinesisChange,
+    LogId, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
 };
 
 use crate::{Attempt, Map, Object, Remains};
@@ -126,6 +126,8 @@ pub enum Edit {
     Issue(Credential),
     /// Revokes one.
     Revoke(CredentialId),
+    /// Changes what a stream keeps for the Kinesis API, as asked at this time.
+    Kinesis(StreamId, KinesisChange, Timestamp),
     /// Names the object store.
     UseStore(String),
     /// Drops a node that has stopped, if nothing names it.

@@ -1,5 +1,8 @@
 //! JSON and CBOR. They carry the same shapes, and differ only in how they spell bytes and times.
 
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ciborium::tag::Accepted;
@@ -31,6 +34,10 @@ impl Encoding {
             Self::Json => "application/x-amz-json-1.1",
             Self::Cbor => "application/x-amz-cbor-1.1",
         }
+    }
+
+    pub fn response(self, body: impl Into<Body>) -> Response {
+        ([(CONTENT_TYPE, self.content_type())], body.into()).into_response()
     }
 
     /// An empty body is a request with no fields.

@@ -18,8 +18,10 @@ use crate::token;
 
 const FIELDS: &str = "StreamName StreamARN ResourceARN ShardCount StreamModeDetails StreamMode Tags TagKeys Limit \
     NextToken ExclusiveStartShardId ShardFilter Type ShardId Timestamp Records PartitionKey Data ExplicitHashKey \
-    ShardIteratorType StartingSequenceNumber ShardIterator ShardToSplit NewStartingHashKey RetentionPeriodHours";
-const WORDS: &str = "shardId-000000000001 arn:aws:kinesis:r:0:stream/s AT_TIMESTAMP ON_DEMAND aGk= 12345";
+    ShardIteratorType StartingSequenceNumber ShardIterator ShardToSplit NewStartingHashKey RetentionPeriodHours \
+    ConsumerARN ConsumerName StartingPosition SequenceNumber";
+const WORDS: &str = "shardId-000000000001 arn:aws:kinesis:r:0:stream/s AT_TIMESTAMP ON_DEMAND aGk= 12345 \
+    arn:aws:kinesis:r:0:stream/s/consumer/c:1";
 const AUTHORIZATION: &str = "AWS4-HMAC-SHA256 Credential=0/20270101/r/kinesis/aws4_request, \
     SignedHeaders=host;x-amz-date;x-amz-target;x-other, Signature=00";
 const DATE: &str = "20270101T000000Z";

@@ -7,7 +7,8 @@
 //! | module | knows |
 //! |---|---|
 //! | `signature` | who is asking |
-//! | `encoding`, `names`, `token`, `error` | how Kinesis spells things |
+//! | `encoding`, `events`, `names`, `token`, `error` | how Kinesis spells things |
+//! | `layout` | which partition and hashes a shard is |
 //! | `operations` | what each request means |
 //! | `view` | where a shard begins and ends, and what is in it |
 //! | `session`, `pages`, `room` | one caller's connections and memory |
@@ -16,8 +17,10 @@
 
 mod encoding;
 mod error;
+mod events;
 #[cfg(test)]
 mod fuzz;
+mod layout;
 mod names;
 mod operations;
 mod pages;
@@ -31,16 +34,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
-use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_security::{ClusterKey, NodeIdentity};
 
 use encoding::Encoding;
-use error::{Kind, Result};
+use error::{Error, Kind, Result};
 use operations::{Context, Operation, Subject};
 use room::{MAX_BODY_BYTES, Room};
 use session::Session;
@@ -80,17 +82,13 @@ async fn serve(State(service): State<Arc<Service>>, request: Request) -> Respons
         )),
     };
     let encoding = encoding.unwrap_or(Encoding::Json);
-    let (status, body) = match answer {
-        Ok(body) => (StatusCode::OK, body),
-        Err(error) => (error.status(), encoding.encode(&error).into()),
-    };
+    let refuse = |error: Error| (error.status(), encoding.response(encoding.encode(&error))).into_response();
     let request_id = format!("{:032x}", rand::random::<u128>());
-    (status, [("content-type", encoding.content_type()), ("x-amzn-requestid", &request_id)], body)
-        .into_response()
+    ([("x-amzn-requestid", request_id)], answer.unwrap_or_else(refuse)).into_response()
 }
 
 impl Service {
-    async fn answer(&self, encoding: Encoding, request: Request) -> Result<Body> {
+    async fn answer(&self, encoding: Encoding, request: Request) -> Result<Response> {
         let (head, body) = request.into_parts();
         let signature = Signature::parse(&head.headers);
         let claimed = self.key.as_ref().and(signature.as_ref().ok().and_then(Signature::claimed_by));

@@ -1,10 +1,10 @@
-//! How Kinesis spells streams, partitions, hashes and offsets.
+//! How Kinesis spells streams, consumers, shards, hashes and offsets.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{HashRange, KeyHash, Offset, PartitionId};
+use tidelog_protocol::{Offset, PartitionId, Timestamp};
 
 /// Gives a type the serde of its `Display` and `FromStr`.
 macro_rules! serde_as_text {
@@ -40,12 +40,24 @@ pub(crate) fn stream_in(arn: &str) -> Option<&str> {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ShardId(pub PartitionId);
+pub(crate) fn consumer_arn(stream_arn: &str, name: &str, registered_at: Timestamp) -> String {
+    format!("{stream_arn}/consumer/{name}:{}", registered_at.0 / 1000)
+}
+
+/// The stream and the consumer that an ARN names, and the second in which that was registered.
+pub(crate) fn consumer_in(arn: &str) -> Option<(&str, &str, u64)> {
+    let (stream, consumer) = stream_in(arn)?.split_once("/consumer/")?;
+    let (name, second) = consumer.split_once(':')?;
+    Some((stream, name, second.parse().ok()?))
+}
+
+/// A shard's number in its stream. [`Layout`](crate::layout::Layout) says which partition that is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ShardId(pub u64);
 
 impl fmt::Display for ShardId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "shardId-{:012}", self.0.0)
+        write!(f, "shardId-{:012}", self.0)
     }
 }
 
@@ -54,19 +66,13 @@ impl FromStr for ShardId {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let number = text.strip_prefix("shardId-").and_then(|digits| digits.parse().ok());
-        number.map(|id| Self(PartitionId(id))).ok_or("a shard's id looks like shardId-000000000001")
+        number.map(Self).ok_or("a shard's id looks like shardId-000000000000")
     }
 }
 
-/// A point in Kinesis's 128-bit hash space, of which ours is the top half of the bits.
+/// A point in Kinesis's 128-bit hash space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct HashKey(u128);
-
-impl HashKey {
-    pub fn hash(self) -> KeyHash {
-        KeyHash((self.0 >> 64) as u64)
-    }
-}
+pub(crate) struct HashKey(pub u128);
 
 impl fmt::Display for HashKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -85,17 +91,8 @@ impl FromStr for HashKey {
 #[derive(Debug, Serialize)]
 #[serde(rename_all = "PascalCase")]
 pub(crate) struct HashKeyRange {
-    starting_hash_key: HashKey,
-    ending_hash_key: HashKey,
-}
-
-impl From<HashRange> for HashKeyRange {
-    fn from(range: HashRange) -> Self {
-        Self {
-            starting_hash_key: HashKey(u128::from(range.first().0) << 64),
-            ending_hash_key: HashKey(u128::from(range.last().0) << 64 | u128::from(u64::MAX)),
-        }
-    }
+    pub starting_hash_key: HashKey,
+    pub ending_hash_key: HashKey,
 }
 
 /// A record, or the gap before it. It prints as `1`, the offset, `0` for the gap or `1` for the record, and

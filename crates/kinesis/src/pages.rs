@@ -11,7 +11,8 @@ use tidelog_client::machine::Endpoints;
 use tidelog_client::{Client, Driver};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Subscription, SubscriptionId};
-use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page};
+use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, Partition};
+use tokio::sync::oneshot;
 
 /// A holder that answers pings may yet be far behind, or have a stuck disk.
 const HOLDER_TIME: Duration = Duration::from_secs(2);
@@ -26,18 +27,35 @@ impl Pages {
     /// Pages that begin at the first of `offsets`, which must be saved already. They go on until they cover
     /// them all or have `max_bytes`. There are none if no holder serves the partition.
     pub async fn fetch(&self, located: &Located, offsets: Range<Offset>, max_bytes: u32) -> Vec<Page> {
-        let (partition, range) = (located.partition.id, located.partition.range);
         for holder in &located.holders {
-            let wanted = |id| Subscription { id, partition, range, from: offsets.start, credit: max_bytes };
-            let id =
-                self.0.with(|fetcher, now| fetcher.begin(now.instant, &holder.address, wanted, offsets.end));
-            let _forget = Forget(&self.0, id);
-            let pages = self.0.wait(|fetcher, _| fetcher.take_pages(id)).await;
+            let pages =
+                self.fetch_from(&holder.address, &located.partition, offsets.clone(), max_bytes).await;
             if pages.iter().any(|page| !page.bytes.is_empty()) {
                 return pages;
             }
         }
         Vec::new()
+    }
+
+    /// Returns once the partition may have a record at `offset`, or may have ended, and at the latest in a few seconds.
+    pub async fn wait_for(&self, located: &Located, offset: Offset) {
+        if let Some(holder) = located.holders.first() {
+            self.fetch_from(&holder.address, &located.partition, offset..offset + 1, 1).await;
+        }
+    }
+
+    async fn fetch_from(
+        &self,
+        holder: &Address,
+        partition: &Partition,
+        offsets: Range<Offset>,
+        credit: u32,
+    ) -> Vec<Page> {
+        let Partition { id: partition, range, .. } = *partition;
+        let wanted = |id| Subscription { id, partition, range, from: offsets.start, credit };
+        let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, offsets.end));
+        let _forget = Forget(&self.0, id);
+        pages.await.unwrap_or_default()
     }
 }
 
@@ -67,6 +85,8 @@ struct Fetch {
     conn: Option<ConnId>,
     pages: Vec<Page>,
     is_over: bool,
+    /// Thousands may be waiting, so each is woken only for its own pages.
+    waiter: Option<oneshot::Sender<Vec<Page>>>,
 }
 
 impl Fetcher {
@@ -80,17 +100,15 @@ impl Fetcher {
         holder: &Address,
         wanted: impl FnOnce(SubscriptionId) -> Subscription,
         until: Offset,
-    ) -> SubscriptionId {
+    ) -> (SubscriptionId, oneshot::Receiver<Vec<Page>>) {
         self.last_id += 1;
         let (id, holder, deadline) = (SubscriptionId(self.last_id), holder.clone(), now + HOLDER_TIME);
         let (conn, pages, is_over) = Default::default();
+        let (subscription, (waiter, answer)) = (wanted(id), oneshot::channel());
+        let waiter = Some(waiter);
         self.fetches
-            .insert(id, Fetch { holder, subscription: wanted(id), until, deadline, conn, pages, is_over });
-        id
-    }
-
-    fn take_pages(&mut self, id: SubscriptionId) -> Option<Vec<Page>> {
-        self.fetches.get_mut(&id).filter(|fetch| fetch.is_over).map(|fetch| std::mem::take(&mut fetch.pages))
+            .insert(id, Fetch { holder, subscription, until, deadline, conn, pages, is_over, waiter });
+        (id, answer)
     }
 
     fn forget(&mut self, id: SubscriptionId) {
@@ -144,6 +162,12 @@ impl Endpoint for Fetcher {
             });
             fetch.is_over = now >= fetch.deadline || !self.endpoints.is_open(conn);
             due = due.min(fetch.deadline);
+        }
+        for fetch in self.fetches.values_mut().filter(|fetch| fetch.is_over) {
+            if let Some(waiter) = fetch.waiter.take() {
+                // An error means only that its request has been cancelled.
+                let _ = waiter.send(std::mem::take(&mut fetch.pages));
+            }
         }
         due.min(self.endpoints.tend_reads(now, net))
     }

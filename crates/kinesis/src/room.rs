@@ -36,6 +36,10 @@ impl Room {
         Ok(Space(permit.map_err(|_| full())?.expect("it is never closed")))
     }
 
+    pub fn try_reserve(&self, bytes: usize) -> Result<Space> {
+        self.0.clone().try_acquire_many_owned(bytes as u32).map(Space).map_err(|_| full())
+    }
+
     /// Takes in a request's body, once there is space for it.
     pub async fn receive(&self, head: &Parts, body: Body) -> Result<(Bytes, Space)> {
         let header_bytes: usize = head.headers.iter().map(|(name, it)| name.as_str().len() + it.len()).sum();
@@ -43,9 +47,7 @@ impl Room {
         let bytes = REQUEST_BYTES + header_bytes + body_bytes;
         // In HTTP/2, a body that was left unread would stop those of its connection's other requests.
         let space = match head.version {
-            Version::HTTP_2 => {
-                Space(self.0.clone().try_acquire_many_owned(bytes as u32).map_err(|_| full())?)
-            }
+            Version::HTTP_2 => self.try_reserve(bytes)?,
             _ => self.reserve(bytes).await?,
         };
         match timeout(GREETING_TIME, axum::body::to_bytes(body, MAX_BODY_BYTES)).await {

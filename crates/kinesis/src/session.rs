@@ -2,51 +2,97 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use tidelog_client::{Admin, Client, Producer};
+use tidelog_protocol::Stream;
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 
 use crate::error::Result;
 use crate::pages::Pages;
 use crate::room::Room;
 
 /// With more streams than this in use, some are looked up again.
-const MAX_PRODUCERS: usize = 1024;
+const MAX_WRITERS: usize = 1024;
 
 pub(crate) struct Session {
     pub admin: Admin,
     pub pages: Pages,
     pub requests: Room,
     pub answers: Room,
+    pub subscriptions: Room,
     client: Client,
-    producers: Mutex<BTreeMap<String, Arc<Producer>>>,
+    writers: Mutex<BTreeMap<String, Arc<Writer>>>,
+}
+
+/// One for each stream, so that concurrent requests travel in the same batches.
+pub(crate) struct Writer {
+    pub producer: Producer,
+    /// The stream as it was last heard of, and when.
+    stream: Mutex<Option<(Arc<Stream>, Instant)>>,
 }
 
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
-        let (requests, answers, producers) = Default::default();
-        Self { admin: client.admin(), pages: Pages::new(&client), requests, answers, client, producers }
+        let (requests, answers, subscriptions, writers) = Default::default();
+        Self {
+            admin: client.admin(),
+            pages: Pages::new(&client),
+            requests,
+            answers,
+            subscriptions,
+            client,
+            writers,
+        }
     }
 }
 
 impl Session {
-    /// One producer for each stream, so that concurrent requests travel in the same batches.
-    pub async fn producer(&self, stream: &str) -> Result<Arc<Producer>> {
-        if let Some(known) = self.producers().get(stream) {
-            return Ok(known.clone());
+    /// Whoever has changed a stream may write to it at once.
+    pub fn on_stream_changed(&self, stream: &str) {
+        if let Some(writer) = lock(&self.writers).get(stream) {
+            *lock(&writer.stream) = None;
         }
-        let other = self.producers().values().next().cloned();
-        let producer = match other {
-            Some(other) => other.sibling(stream).await?,
-            None => self.client.producer(stream).await?,
-        };
-        let mut producers = self.producers();
-        if producers.len() >= MAX_PRODUCERS {
-            producers.pop_last();
-        }
-        Ok(producers.entry(stream.into()).or_insert(producer.into()).clone())
     }
 
-    fn producers(&self) -> MutexGuard<'_, BTreeMap<String, Arc<Producer>>> {
-        self.producers.lock().unwrap_or_else(PoisonError::into_inner)
+    pub async fn writer(&self, stream: &str) -> Result<Arc<Writer>> {
+        if let Some(known) = lock(&self.writers).get(stream) {
+            return Ok(known.clone());
+        }
+        let other = lock(&self.writers).values().next().cloned();
+        let producer = match other {
+            Some(other) => other.producer.sibling(stream).await?,
+            None => self.client.producer(stream).await?,
+        };
+        let mut writers = lock(&self.writers);
+        if writers.len() >= MAX_WRITERS {
+            writers.pop_last();
+        }
+        let writer = Writer { producer, stream: Mutex::default() };
+        Ok(writers.entry(stream.into()).or_insert(writer.into()).clone())
     }
+}
+
+impl Writer {
+    /// The stream that the producer writes to, as it was within the last second. If the producer's has been deleted,
+    /// it is the one that has the name now.
+    pub async fn stream(&self, name: &str, admin: &Admin) -> Result<Arc<Stream>> {
+        let is_ours = |stream: &Stream| Some(stream.id) == self.producer.stream_id();
+        let known = lock(&self.stream).clone();
+        if let Some((stream, _)) =
+            known.filter(|(stream, at)| is_ours(stream) && at.elapsed() < REQUEST_TIMEOUT)
+        {
+            return Ok(stream);
+        }
+        let stream = match admin.stream(name).await? {
+            stream if is_ours(&stream) => Arc::new(stream),
+            _ => Arc::new(admin.stream_afresh(name).await?),
+        };
+        *lock(&self.stream) = Some((stream.clone(), Instant::now()));
+        Ok(stream)
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -17,6 +17,7 @@ mod cipher;
 mod fast_map;
 mod hash;
 mod ids;
+mod kinesis;
 mod lineage;
 mod page;
 mod prefetch;
@@ -36,6 +37,7 @@ pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,
     StreamId,
 };
+pub use kinesis::{KinesisChange, KinesisState};
 pub use lineage::{Child, Decision, Digest, Ending, Intent, Located, LogPosition, Partition};
 pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::prefetch;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HashFunction, StreamId, Timestamp};
+use crate::{HashFunction, KinesisState, StreamId, Timestamp};
 
 /// A named log, whose open partitions tile the hash space.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Stream {
     pub settings: StreamSettings,
     /// Whether earlier settings let keys expire, so that some may have been forgotten.
     pub had_key_expiry: bool,
+    /// What the Kinesis API keeps.
+    pub kinesis: Box<KinesisState>,
 }
 
 impl Stream {

@@ -103,7 +103,15 @@ impl Model {
         let id = self.stream.filter(|_| name == STREAM).ok_or(Refusal::UnknownStream(name.into()))?;
         let (created_at, settings) = Default::default();
         Ok(Response::Resolve(
-            Stream { id, name: name.into(), hash: self.hash, created_at, settings, had_key_expiry: false },
+            Stream {
+                id,
+                name: name.into(),
+                hash: self.hash,
+                created_at,
+                settings,
+                had_key_expiry: false,
+                kinesis: Default::default(),
+            },
             self.routes(),
         ))
     }

@@ -181,7 +181,15 @@ impl Cluster {
             Request::Resolve(name) | Request::ResolveAfresh(name) => {
                 let (hash, created_at, settings) = Default::default();
                 Response::Resolve(
-                    Stream { id: STREAM, name, hash, created_at, settings, had_key_expiry: false },
+                    Stream {
+                        id: STREAM,
+                        name,
+                        hash,
+                        created_at,
+                        settings,
+                        had_key_expiry: false,
+                        kinesis: Default::default(),
+                    },
                     self.lineage.routes(epoch),
                 )
             }

@@ -1,7 +1,7 @@
 //! Checking what an administrator asks for, and turning it into an [`Edit`] of the map.
 
 use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
-use tidelog_protocol::{Address, Autoscale, Stream, StreamSettings};
+use tidelog_protocol::{Address, Autoscale, KinesisChange, Stream, StreamSettings};
 
 use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
@@ -50,6 +50,16 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
+        AdminChange::Kinesis(name, change) => {
+            if let KinesisChange::RegisterConsumer(consumer) | KinesisChange::DeregisterConsumer(consumer) =
+                &change
+            {
+                require(Stream::check_name(consumer).is_ok(), || {
+                    "a consumer is named as a stream is".into()
+                })?;
+            }
+            Ok(Edit::Kinesis(named(name)?.id, change, survey.time.latest))
+        }
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
     }
 }

@@ -1,7 +1,9 @@
 //! Applying changes. It is total and deterministic: a change that no longer fits does nothing.
 
 use tidelog_protocol::wire::{AdminResponse, Bootstrap, Nonce, Refusal};
-use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp};
+use tidelog_protocol::{
+    HashRange, KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp,
+};
 
 use super::{Entry, Lineage, Map};
 use crate::{Applied, Change, Edit, NewStream, Registration};
@@ -103,6 +105,7 @@ impl Map {
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
+            Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
             Err(refusal) => Err(refusal.clone()),
         };
@@ -125,9 +128,19 @@ impl Map {
         self.last_stream.0 += 1;
         let stream = self.last_stream;
         self.names.insert(name.clone(), stream);
+        let (first_partition, first_count) = (PartitionId(self.last_partition.0 + 1), replicas.len() as u32);
+        let kinesis = Box::new(KinesisState { first_partition, first_count, ..KinesisState::default() });
         self.streams.insert(
             stream,
-            Lineage::new(Stream { id: stream, name, hash, created_at: at, settings, had_key_expiry: false }),
+            Lineage::new(Stream {
+                id: stream,
+                name,
+                hash,
+                created_at: at,
+                settings,
+                had_key_expiry: false,
+                kinesis,
+            }),
         );
         for (range, replicas) in HashRange::ALL.slices(replicas.len() as u32).zip(replicas) {
             let id = self.allocate(&replicas, applied);

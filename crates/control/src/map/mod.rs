@@ -13,6 +13,7 @@ mod files;
 mod for_clients;
 mod force_seal;
 mod keyring;
+mod kinesis;
 mod lineage;
 mod listing;
 mod pages;

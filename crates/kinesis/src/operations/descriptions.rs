@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::Stream;
 use tidelog_protocol::wire::Description;
 
-use super::shards::Shard;
+use super::shards::{Shard, start_after};
 use super::streams::{Mode, ModeDetails};
-use super::{Context, page, page_size, retention};
+use super::{Context, LONG_ANSWER_BYTES, page, page_size, retention};
 use crate::encoding::Time;
 use crate::error::Result;
+use crate::layout::Layout;
 use crate::names::ShardId;
 use crate::token;
 
@@ -37,7 +38,7 @@ impl ListStreams {
             Some(token) => Some(token::decode("NextToken", token)?),
             None => self.exclusive_start_stream_name,
         };
-        context.make_room().await?;
+        context.make_room(LONG_ANSWER_BYTES).await?;
         let all = context.session.admin.streams().await?;
         let (streams, has_more_streams) = page(all.iter().filter(|it| Some(&it.name) > after.as_ref()), size);
         Ok(Streams {
@@ -128,12 +129,14 @@ pub(super) struct Shards {
 
 impl DescribeStream {
     pub(super) async fn run(self, context: &Context) -> Result<Described> {
-        let (size, after) = (page_size(self.limit, 100)?, self.exclusive_start_shard_id.map(|shard| shard.0));
-        context.make_room().await?;
-        let (admin, window) = (&context.session.admin, (after.unwrap_or_default(), size + 1));
+        let size = page_size(self.limit, 100)?;
+        let after = start_after(self.exclusive_start_shard_id, context.stream()?, context).await?;
+        context.make_room(LONG_ANSWER_BYTES).await?;
+        let (admin, window) = (&context.session.admin, (after, size + 1));
         let Description { stream, partitions, .. } =
             admin.describe_some(context.stream()?, true, window, |_| true).await?;
-        let (shards, has_more_shards) = page(partitions.iter().map(|it| Shard::from(&it.partition)), size);
+        let (shards, has_more_shards) =
+            page(partitions.iter().map(|it| Shard::new(&it.partition, Layout::of(&stream))), size);
         Ok(Described::StreamDescription(Details::of(&stream, context, Shards { shards, has_more_shards })))
     }
 }
@@ -146,13 +149,18 @@ pub(crate) struct DescribeStreamSummary {}
 pub(super) struct Counts {
     open_shard_count: usize,
     consumer_count: usize,
+    record_distribution_strategy: &'static str,
 }
 
 impl DescribeStreamSummary {
     pub(super) async fn run(self, context: &Context) -> Result<Described> {
         let Description { stream, partitions, .. } =
             context.session.admin.describe(context.stream()?, false).await?;
-        let counts = Counts { open_shard_count: partitions.len(), consumer_count: 0 };
+        let counts = Counts {
+            open_shard_count: partitions.len(),
+            consumer_count: stream.kinesis.consumers.len(),
+            record_distribution_strategy: "USER_PARTITION_KEY",
+        };
         Ok(Described::StreamDescriptionSummary(Details::of(&stream, context, counts)))
     }
 }

@@ -10,10 +10,12 @@ use super::iterators::ShardIterator;
 use super::{Context, LONG_ANSWER_BYTES, page_size};
 use crate::encoding::{Blob, Time};
 use crate::error::{Error, Kind, Result};
+use crate::layout::Layout;
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
 use crate::token;
 use crate::view::View;
 
+pub(super) const MAX_RECORDS: usize = 10_000;
 /// Keeps a small `Limit` from fetching a whole answer's worth.
 const BYTES_PER_WANTED_RECORD: usize = 16 << 10;
 
@@ -28,13 +30,14 @@ pub(crate) struct GetRecords {
 #[serde(rename_all = "PascalCase")]
 pub(super) struct Records {
     records: Vec<Record>,
-    millis_behind_latest: u64,
+    pub millis_behind_latest: u64,
     #[serde(flatten)]
-    sequel: Sequel,
+    pub sequel: Sequel,
 }
 
 #[derive(Serialize)]
-enum Sequel {
+pub(super) enum Sequel {
+    ContinuationSequenceNumber(SequenceNumber),
     NextShardIterator(String),
     ChildShards(Vec<ChildShard>),
 }
@@ -50,7 +53,7 @@ struct Record {
 
 #[derive(Serialize)]
 #[serde(rename_all = "PascalCase")]
-struct ChildShard {
+pub(super) struct ChildShard {
     shard_id: ShardId,
     parent_shards: Vec<ShardId>,
     hash_key_range: HashKeyRange,
@@ -58,37 +61,50 @@ struct ChildShard {
 
 impl GetRecords {
     pub(super) async fn run(self, context: &Context) -> Result<Records> {
-        let limit = page_size(self.limit, 10_000)?;
-        let ShardIterator { stream, partition, next, not_before } =
-            token::decode("ShardIterator", &self.shard_iterator)?;
-        context.check_stream_is(&stream)?;
-        let mut shard = match View::of(&context.session, &stream, partition).await {
-            Ok(shard) => shard,
-            Err(error) => return Err(explain(error, &stream, context).await),
-        };
+        let limit = page_size(self.limit, MAX_RECORDS)?;
+        let mut iterator: ShardIterator = token::decode("ShardIterator", &self.shard_iterator)?;
+        context.check_stream_is(&iterator.stream)?;
+        let max_bytes = LONG_ANSWER_BYTES.min(limit * BYTES_PER_WANTED_RECORD);
+        let sequel = |iterator: &ShardIterator| Sequel::NextShardIterator(token::encode(iterator));
+        match iterator.read((limit, max_bytes), sequel, context).await {
+            Ok(records) => Ok(records),
+            Err(error) => Err(explain(error, &iterator.stream, context).await),
+        }
+    }
+}
 
-        let from = next.max(shard.offsets.start);
+impl ShardIterator {
+    /// Moves past the next records. Unless the shard ends with them, `sequel` tells the client how to go on.
+    pub async fn read(
+        &mut self,
+        (limit, max_bytes): (usize, usize),
+        sequel: fn(&Self) -> Sequel,
+        context: &Context,
+    ) -> Result<Records> {
+        let mut shard = View::of(&context.session, &self.stream, self.partition).await?;
+        let from = self.next.max(shard.offsets.start);
         let offsets = from..shard.offsets.end.min(from.saturating_add(limit as u64));
-        let max_bytes = LONG_ANSWER_BYTES.min(limit * BYTES_PER_WANTED_RECORD) as u32;
-        let pages = if offsets.is_empty() {
-            Vec::new()
-        } else {
-            context.make_room().await?;
-            shard.read(offsets, max_bytes).await?
-        };
+        let mut pages = Vec::new();
+        if !offsets.is_empty() {
+            context.make_room(max_bytes).await?;
+            pages = shard.read(offsets, max_bytes as u32).await?;
+        }
         let read: Vec<_> = pages.iter().flat_map(Page::iter).map_while(|it| it.ok()).take(limit).collect();
-        let wanted = read.iter().skip_while(|saved| saved.saved_at < not_before);
-        let records: Vec<_> = wanted.map(|saved| Record::new(partition, saved)).collect();
+        let wanted = read.iter().skip_while(|saved| saved.saved_at < self.not_before);
+        let records: Vec<_> = wanted.map(|saved| Record::new(self.partition, saved)).collect();
 
-        let next = read.last().map_or(from, |last| last.offset + 1);
-        let is_caught_up = next >= shard.offsets.end;
+        self.next = read.last().map_or(from, |last| last.offset + 1);
+        if !records.is_empty() {
+            self.not_before = Timestamp(0);
+        }
+        let is_caught_up = self.next >= shard.offsets.end;
         let millis_behind_latest =
             read.last().filter(|_| !is_caught_up).map_or(0, |last| age_millis(last).max(1));
         let sequel = if is_caught_up && !shard.children.is_empty() {
-            Sequel::ChildShards(shard.children.iter().map(ChildShard::from).collect())
+            let stream = context.session.admin.stream(&self.stream).await?;
+            Sequel::ChildShards(ChildShard::all(&shard.children, Layout::of(&stream)))
         } else {
-            let not_before = if records.is_empty() { not_before } else { Timestamp(0) };
-            Sequel::NextShardIterator(token::encode(&ShardIterator { stream, partition, next, not_before }))
+            sequel(self)
         };
         Ok(Records { records, millis_behind_latest, sequel })
     }
@@ -117,12 +133,21 @@ impl Record {
     }
 }
 
-impl From<&Located> for ChildShard {
-    fn from(Located { partition, .. }: &Located) -> Self {
-        Self {
-            shard_id: ShardId(partition.id),
-            parent_shards: partition.parents.iter().copied().map(ShardId).collect(),
-            hash_key_range: partition.range.into(),
-        }
+impl ChildShard {
+    fn all(children: &[Located], layout: Layout) -> Vec<Self> {
+        // Kinesis has no rolls. The KCL takes an only child for a merge's, and stops for good unless it has two parents.
+        let parents_named = if children.len() == 1 { 2 } else { 1 };
+        let child = |Located { partition, .. }: &Located| Self {
+            shard_id: layout.shard(partition.id),
+            parent_shards: partition
+                .parents
+                .iter()
+                .cycle()
+                .take(parents_named)
+                .map(|it| layout.shard(*it))
+                .collect(),
+            hash_key_range: layout.range(partition.range),
+        };
+        children.iter().map(child).collect()
     }
 }

@@ -2,11 +2,12 @@
 //! partition is kept.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Offset, PartitionId, Timestamp};
+use tidelog_protocol::{Offset, PartitionId, Stream, Timestamp};
 
 use super::Context;
 use crate::encoding::Time;
 use crate::error::{Kind, Result};
+use crate::layout::Layout;
 use crate::names::{SequenceNumber, ShardId};
 use crate::token;
 use crate::view::View;
@@ -29,6 +30,15 @@ pub(crate) struct GetShardIterator {
     timestamp: Option<Time>,
 }
 
+/// Where in a shard to start.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Position {
+    r#type: Type,
+    sequence_number: Option<String>,
+    timestamp: Option<Time>,
+}
+
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
 enum Type {
@@ -47,17 +57,32 @@ pub(super) struct Token {
 
 impl GetShardIterator {
     pub(super) async fn run(self, context: &Context) -> Result<Token> {
-        let (stream, partition) = (context.stream()?, self.shard_id.0);
-        let mut shard = View::of(&context.session, stream, partition).await?;
+        let Self {
+            shard_id,
+            shard_iterator_type: r#type,
+            starting_sequence_number: sequence_number,
+            timestamp,
+        } = self;
+        let stream = context.session.admin.stream(context.stream()?).await?;
+        let iterator =
+            Position { r#type, sequence_number, timestamp }.find(&stream, shard_id, context).await?;
+        Ok(Token { shard_iterator: token::encode(&iterator) })
+    }
+}
+
+impl Position {
+    pub async fn find(&self, stream: &Stream, shard: ShardId, context: &Context) -> Result<ShardIterator> {
+        let partition = Layout::of(stream).partition(shard);
+        let mut shard = View::of(&context.session, &stream.name, partition).await?;
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
             let is_here = number.partition == partition && number.offset <= shard.offsets.end;
             Kind::InvalidArgument
-                .unless(is_here, "StartingSequenceNumber is not of this shard")
+                .unless(is_here, "that sequence number is not of this shard")
                 .map(|()| number)
         };
         let mut not_before = Timestamp(0);
-        let next = match (self.shard_iterator_type, &self.starting_sequence_number, self.timestamp) {
+        let next = match (self.r#type, &self.sequence_number, self.timestamp) {
             (Type::TrimHorizon, None, _) => shard.offsets.start,
             (Type::Latest, None, _) => shard.offsets.end,
             (Type::AtSequenceNumber, Some(text), _) => number(text)?.offset,
@@ -70,11 +95,10 @@ impl GetShardIterator {
             }
             _ => {
                 return Err(Kind::InvalidArgument.because(
-                    "StartingSequenceNumber goes with AT_ and AFTER_SEQUENCE_NUMBER, and AT_TIMESTAMP needs Timestamp",
+                    "a sequence number goes with AT_ and AFTER_SEQUENCE_NUMBER, and AT_TIMESTAMP needs Timestamp",
                 ));
             }
         };
-        let iterator = ShardIterator { stream: stream.into(), partition, next, not_before };
-        Ok(Token { shard_iterator: token::encode(&iterator) })
+        Ok(ShardIterator { stream: stream.name.clone(), partition, next, not_before })
     }
 }

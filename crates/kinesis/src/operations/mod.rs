@@ -1,5 +1,6 @@
 //! The operations. Each is a type with its request's fields, and a `run` that gives its answer.
 
+mod consumers;
 mod descriptions;
 mod get;
 mod iterators;
@@ -8,11 +9,13 @@ mod resharding;
 mod retention;
 mod shards;
 mod streams;
+mod subscribe;
 mod tags;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 
-use axum::body::Body;
+use axum::body::Bytes;
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Stream, StreamSettings};
 
@@ -20,7 +23,7 @@ use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
 use crate::names;
 use crate::room::Space;
-use crate::session::Session;
+use crate::session::{Session, lock};
 
 const TARGET_PREFIX: &str = "Kinesis_20131202.";
 /// For any request that carries no records. Short strings take many times their size once decoded.
@@ -45,14 +48,13 @@ macro_rules! operations {
                 }
             }
 
-            pub async fn run(self, context: Context, encoding: Encoding) -> Result<Body> {
-                let answer = match self {
-                    $($(Self::$name(request) => encoding.encode(&Box::pin(request.run(&context)).await?),)*)*
-                };
-                Ok(match context.space.into_inner() {
-                    Some(space) => space.hold(answer).into(),
-                    None => answer.into(),
-                })
+            pub async fn run(self, context: Context, encoding: Encoding) -> Result<Response> {
+                match self {
+                    $($(Self::$name(request) => {
+                        let answer = Box::pin(request.run(&context)).await?;
+                        Ok(answer.respond(context, encoding))
+                    })*)*
+                }
             }
         }
     };
@@ -65,6 +67,8 @@ operations! {
     put::{PutRecord, PutRecords},
     iterators::{GetShardIterator},
     get::{GetRecords},
+    consumers::{RegisterStreamConsumer, DeregisterStreamConsumer, DescribeStreamConsumer, ListStreamConsumers},
+    subscribe::{SubscribeToShard},
     resharding::{SplitShard, MergeShards, UpdateShardCount},
     retention::{IncreaseStreamRetentionPeriod, DecreaseStreamRetentionPeriod},
     tags::{AddTagsToStream, RemoveTagsFromStream, ListTagsForStream},
@@ -92,18 +96,27 @@ pub(crate) struct Subject {
     name: Option<String>,
     #[serde(rename = "StreamARN", alias = "ResourceARN")]
     arn: Option<String>,
+    #[serde(rename = "ConsumerARN")]
+    consumer_arn: Option<String>,
 }
 
 impl Subject {
+    fn consumer(&self) -> Result<Option<(&str, &str, u64)>> {
+        let not_an_arn =
+            || Kind::Validation.because("a consumer's ARN is its stream's, and then /consumer/NAME:TIME");
+        self.consumer_arn.as_deref().map(|arn| names::consumer_in(arn).ok_or_else(not_an_arn)).transpose()
+    }
+
     /// The stream's name, if the request gives one.
     pub fn stream(&self) -> Result<Option<&str>> {
         let not_an_arn =
             || Kind::Validation.because("a stream's ARN is arn:aws:kinesis:REGION:ACCOUNT:stream/NAME");
         let by_arn =
             self.arn.as_deref().map(|arn| names::stream_in(arn).ok_or_else(not_an_arn)).transpose()?;
-        let Some(name) = self.name.as_deref().or(by_arn) else { return Ok(None) };
-        let agree = by_arn.is_none_or(|other| other == name);
-        Kind::InvalidArgument.unless(agree, "StreamName and StreamARN name different streams")?;
+        let mut names = self.name.as_deref().into_iter().chain(by_arn).chain(self.consumer()?.map(|it| it.0));
+        let Some(name) = names.next() else { return Ok(None) };
+        Kind::InvalidArgument
+            .unless(names.all(|other| other == name), "the request names different streams")?;
         Stream::check_name(name).map_err(|rule| Kind::Validation.because(rule))?;
         Ok(Some(name))
     }
@@ -115,19 +128,27 @@ pub(crate) struct Context {
     subject: Subject,
     region: String,
     /// For an answer that may be long.
-    space: OnceLock<Space>,
+    space: Mutex<Option<Space>>,
 }
 
 impl Context {
     pub fn new(session: Arc<Session>, subject: Subject, region: &str) -> Self {
-        Self { session, subject, region: region.into(), space: OnceLock::new() }
+        Self { session, subject, region: region.into(), space: Mutex::default() }
     }
 
     /// An operation calls this before it fetches what may make a long answer.
-    async fn make_room(&self) -> Result<()> {
-        let space = self.session.answers.reserve(LONG_ANSWER_BYTES).await?;
-        self.space.get_or_init(|| space);
+    async fn make_room(&self, bytes: usize) -> Result<()> {
+        let space = self.session.answers.reserve(bytes).await?;
+        *lock(&self.space) = Some(space);
         Ok(())
+    }
+
+    /// Keeps that room until `answer` has been sent.
+    fn hold(&self, answer: Vec<u8>) -> Bytes {
+        match lock(&self.space).take() {
+            Some(space) => space.hold(answer),
+            None => answer.into(),
+        }
     }
 
     fn stream(&self) -> Result<&str> {
@@ -145,7 +166,7 @@ impl Context {
     }
 
     async fn settings(&self) -> Result<StreamSettings> {
-        Ok(self.session.admin.describe(self.stream()?, false).await?.stream.settings)
+        Ok(self.session.admin.stream_afresh(self.stream()?).await?.settings)
     }
 
     /// Reads the stream's settings and writes them back, so it may undo a change that is made in between.
@@ -154,6 +175,17 @@ impl Context {
         edit(&mut settings)?;
         self.session.admin.configure_stream(self.stream()?, settings).await?;
         Ok(Done {})
+    }
+}
+
+/// What an operation gives.
+trait Answer {
+    fn respond(self, context: Context, encoding: Encoding) -> Response;
+}
+
+impl<T: Serialize> Answer for T {
+    fn respond(self, context: Context, encoding: Encoding) -> Response {
+        encoding.response(context.hold(encoding.encode(&self)))
     }
 }
 

@@ -1,16 +1,20 @@
 //! Writing. The producer rides out reshards and failures, so a request's records are each stored once. What
 //! it cannot know is that a request is the repeat of one whose answer was lost.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use tidelog_client::{Outcome, Producer, Reason, Write};
+use tidelog_client::{Outcome, Reason, Write};
 use tidelog_protocol::wire::End;
-use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId};
+use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
 
 use super::Context;
 use crate::PATIENCE;
 use crate::encoding::Blob;
 use crate::error::{Error, Kind, Result};
+use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
+use crate::session::Writer;
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
@@ -42,8 +46,8 @@ impl PutRecord {
         Kind::Validation.unless(self.data.0.len() <= MAX_VALUE_BYTES, "Data is at most 1 MiB")
     }
 
-    fn write(&self) -> Write<'_> {
-        let hash = self.explicit_hash_key.map(HashKey::hash);
+    fn write(&self, layout: Layout) -> Write<'_> {
+        let hash = self.explicit_hash_key.map(|key| layout.hash(key));
         Write {
             hash,
             may_split_key: true,
@@ -96,45 +100,52 @@ impl PutRecords {
 
 async fn put(records: &[PutRecord], context: &Context) -> Result<Vec<Result<Placed>>> {
     records.iter().try_for_each(PutRecord::check)?;
-    let producer = context.session.producer(context.stream()?).await?;
-    let mut outcomes = send(records, &producer, context).await?;
+    let writer = context.session.writer(context.stream()?).await?;
+    let (mut stream, mut outcomes) = send(records, &writer, context).await?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
     let was_deleted = |it: &Outcome| {
         matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
     };
     if outcomes.iter().all(was_deleted) {
-        outcomes = send(records, &producer, context).await?;
+        (stream, outcomes) = send(records, &writer, context).await?;
     }
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
         let number = sequence_number(outcome, &mut bounds, context).await;
-        results.push(number.map(|it| Placed { shard_id: ShardId(it.partition), sequence_number: it }));
+        results.push(
+            number
+                .map(|it| Placed { shard_id: Layout::of(&stream).shard(it.partition), sequence_number: it }),
+        );
     }
     Ok(results)
 }
 
-async fn send(records: &[PutRecord], producer: &Producer, context: &Context) -> Result<Vec<Outcome>> {
-    if records.iter().any(|record| record.explicit_hash_key.is_some()) {
-        check_hashes_with_md5(producer, context).await?;
+async fn send(
+    records: &[PutRecord],
+    writer: &Writer,
+    context: &Context,
+) -> Result<(Arc<Stream>, Vec<Outcome>)> {
+    let (name, admin) = (context.stream()?, &context.session.admin);
+    let mut stream = writer.stream(name, admin).await?;
+    if stream.hash != HashFunction::Md5 && records.iter().any(|record| record.explicit_hash_key.is_some()) {
+        // A refusal stores nothing, so it would never show the producer that the stream has been made again.
+        stream = admin.stream_afresh(name).await?.into();
+        check_hashes_with_md5(&stream)?;
     }
     // Taken together, they all go to the same stream, even if it turns out to have been deleted.
-    let writes: Vec<_> = records.iter().map(PutRecord::write).collect();
-    let deliveries = producer.send_all(&writes).await;
-    Ok(futures_util::future::join_all(deliveries).await)
+    let writes: Vec<_> = records.iter().map(|record| record.write(Layout::of(&stream))).collect();
+    let deliveries = writer.producer.send_all(&writes).await;
+    Ok((stream, futures_util::future::join_all(deliveries).await))
 }
 
 /// The KPL gives some of a key's records an explicit hash, which it works out with MD5, and leaves the rest to us.
 /// Only on a stream that hashes the same way do they all meet in one shard.
-async fn check_hashes_with_md5(producer: &Producer, context: &Context) -> Result<()> {
-    let stream = context.stream()?;
-    // A refusal stores nothing, so it would never show the producer that the stream has been made again.
-    let is_md5 = producer.hash_function() == Some(HashFunction::Md5)
-        || context.session.admin.describe(stream, false).await?.stream.hash == HashFunction::Md5;
+fn check_hashes_with_md5(Stream { name, hash, .. }: &Stream) -> Result<()> {
     let complaint = format!(
-        "stream `{stream}` does not hash keys with MD5, so ExplicitHashKey would split a key between shards. \
+        "stream `{name}` does not hash keys with MD5, so ExplicitHashKey would split a key between shards. \
          Leave it out, or make the stream with CreateStream or `tidelog stream create --hash md5`, as the KPL needs"
     );
-    Kind::InvalidArgument.unless(is_md5, &complaint)
+    Kind::InvalidArgument.unless(*hash == HashFunction::Md5, &complaint)
 }
 
 async fn sequence_number(

@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidelog_client::{Admin, Error as ClientError};
-use tidelog_protocol::wire::{Description, Refusal, Reshard, ReshardOutcome};
-use tidelog_protocol::{HashRange, KeyHash, PartitionId};
+use tidelog_protocol::wire::{AdminChange, Description, Refusal, Reshard, ReshardOutcome};
+use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId};
 
 use super::streams::check_shard_count;
 use super::{Context, Done};
 use crate::error::{Kind, Result};
+use crate::layout::Layout;
 use crate::names::{HashKey, ShardId};
 
 const RESHARDS_AT_ONCE: usize = 32;
@@ -28,7 +29,16 @@ pub(crate) struct SplitShard {
 
 impl SplitShard {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
-        let (parent, at) = (self.shard_to_split.0, self.new_starting_hash_key.hash());
+        let (admin, key) = (&context.session.admin, self.new_starting_hash_key);
+        let stream = admin.stream_afresh(context.stream()?).await?;
+        let layout = Layout::of(&stream);
+        let (parent, mut at) = (layout.partition(self.shard_to_split), layout.hash(key));
+        if layout.edge(at) != key {
+            at = KeyHash((key.0 >> 64) as u64);
+            admin
+                .change(AdminChange::Kinesis(stream.name.clone(), KinesisChange::SetEdge(at, key.0 as u64)))
+                .await?;
+        }
         reshard(context, &[parent], Reshard::Split(parent, Some(at))).await
     }
 }
@@ -42,7 +52,9 @@ pub(crate) struct MergeShards {
 
 impl MergeShards {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
-        let (one, other) = (self.shard_to_merge.0, self.adjacent_shard_to_merge.0);
+        let stream = context.session.admin.stream_afresh(context.stream()?).await?;
+        let [one, other] =
+            [self.shard_to_merge, self.adjacent_shard_to_merge].map(|it| Layout::of(&stream).partition(it));
         reshard(context, &[one, other], Reshard::Merge(one, other)).await
     }
 }
@@ -50,7 +62,10 @@ impl MergeShards {
 async fn reshard(context: &Context, parents: &[PartitionId], reshard: Reshard) -> Result<Done> {
     let (admin, stream) = (&context.session.admin, context.stream()?);
     match admin.reshard(stream, reshard).await {
-        Ok(ReshardOutcome::Done(_)) => Ok(Done {}),
+        Ok(ReshardOutcome::Done(_)) => {
+            context.session.on_stream_changed(stream);
+            Ok(Done {})
+        }
         Ok(ReshardOutcome::RolledBack) => {
             Err(Kind::ServiceUnavailable.because("it was rolled back: try again"))
         }

@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::PartitionStatus;
 use tidelog_protocol::{Partition, PartitionId, Timestamp};
 
-use super::{Context, page, page_size};
+use super::{Context, LONG_ANSWER_BYTES, page, page_size};
 use crate::encoding::Time;
 use crate::error::{Kind, Result};
+use crate::layout::Layout;
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
 use crate::token;
 
@@ -30,14 +31,14 @@ struct SequenceNumberRange {
     ending_sequence_number: Option<SequenceNumber>,
 }
 
-impl From<&Partition> for Shard {
-    fn from(partition: &Partition) -> Self {
-        let mut parents = partition.parents.iter().copied().map(ShardId);
+impl Shard {
+    pub fn new(partition: &Partition, layout: Layout) -> Self {
+        let mut parents = partition.parents.iter().map(|parent| layout.shard(*parent));
         Self {
-            shard_id: ShardId(partition.id),
+            shard_id: layout.shard(partition.id),
             parent_shard_id: parents.next(),
             adjacent_parent_shard_id: parents.next(),
-            hash_key_range: partition.range.into(),
+            hash_key_range: layout.range(partition.range),
             sequence_number_range: SequenceNumberRange {
                 starting_sequence_number: SequenceNumber::before(partition.id, partition.start),
                 ending_sequence_number: partition
@@ -83,7 +84,7 @@ struct Listing {
     stream: String,
     created_at: Option<Timestamp>,
     wanted: Wanted,
-    after: Option<PartitionId>,
+    after: Option<ShardId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -107,17 +108,22 @@ impl ListShards {
     pub(super) async fn run(self, context: &Context) -> Result<Shards> {
         let size = page_size(self.max_results, 1000)?;
         let Listing { stream, created_at, wanted, after } = self.listing(context)?;
-        context.make_room().await?;
-        let (admin, window) = (&context.session.admin, (after.unwrap_or_default(), size + 1));
+        let after = start_after(after, &stream, context).await?;
+        context.make_room(LONG_ANSWER_BYTES).await?;
+        let (admin, window) = (&context.session.admin, (after, size + 1));
         let description =
             admin.describe_some(&stream, wanted != Wanted::Open, window, |it| wanted.includes(it)).await?;
         let is_same = created_at.is_none_or(|at| at == description.stream.created_at);
         Kind::ResourceNotFound.unless(is_same, "the stream of that name was made at another time")?;
 
-        let (shards, has_more) =
-            page(description.partitions.iter().map(|it| Shard::from(&it.partition)), size);
-        let (created_at, after) =
-            (Some(description.stream.created_at), shards.last().map(|it| it.shard_id.0));
+        let (shards, has_more) = page(
+            description
+                .partitions
+                .iter()
+                .map(|it| Shard::new(&it.partition, Layout::of(&description.stream))),
+            size,
+        );
+        let (created_at, after) = (Some(description.stream.created_at), shards.last().map(|it| it.shard_id));
         let next_token = has_more.then(|| token::encode(&Listing { stream, created_at, wanted, after }));
         Ok(Shards { shards, next_token })
     }
@@ -134,15 +140,25 @@ impl ListShards {
             stream: context.stream()?.into(),
             created_at: self.stream_creation_timestamp.map(|time| time.0),
             wanted,
-            after: after.max(self.exclusive_start_shard_id.map(|shard| shard.0)),
+            after: after.max(self.exclusive_start_shard_id),
         })
     }
 }
 
+/// The partition after which a listing starts.
+pub(super) async fn start_after(
+    shard: Option<ShardId>,
+    stream: &str,
+    context: &Context,
+) -> Result<PartitionId> {
+    let Some(shard) = shard else { return Ok(PartitionId::default()) };
+    Ok(Layout::of(&context.session.admin.stream_afresh(stream).await?).partition(shard))
+}
+
 impl ShardFilter {
-    fn meaning(&self) -> Result<(Wanted, Option<PartitionId>)> {
+    fn meaning(&self) -> Result<(Wanted, Option<ShardId>)> {
         Ok(match (&self.r#type, self.shard_id, self.timestamp) {
-            (FilterType::AfterShardId, Some(shard), None) => (Wanted::All, Some(shard.0)),
+            (FilterType::AfterShardId, Some(shard), None) => (Wanted::All, Some(shard)),
             (FilterType::FromTrimHorizon, None, None) => (Wanted::All, None),
             (FilterType::AtTrimHorizon, None, None) => (Wanted::OpenAt(Timestamp(0)), None),
             (FilterType::AtLatest, None, None) => (Wanted::Open, None),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Offset, Partition, PartitionId};
-use crate::{Credential, CredentialId, Hidden, Stream, StreamSettings};
+use crate::{Credential, CredentialId, Hidden, KinesisChange, Stream, StreamSettings};
 
 /// Drawn at random for each change that a client wants, and repeated when it asks again. It lets the
 /// controller give a retry the first attempt's answer.
@@ -67,6 +67,8 @@ pub enum AdminChange {
     Issue(Credential),
     /// Takes them away for good.
     Revoke(CredentialId),
+    /// Changes what a stream keeps for the Kinesis API.
+    Kinesis(String, KinesisChange),
     /// Begins to archive to the object store at this URL, which a node has [claimed](super::StorePlan).
     UseStore(String),
     /// Forgets the node at this address, which must have stopped and hold nothing.

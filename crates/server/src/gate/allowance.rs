@@ -42,7 +42,8 @@ impl Allowance {
 pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
     let beyond_any_call = match request {
         Request::Resolve(stream) | Request::ResolveAfresh(stream) => {
-            ROUTE_BYTES * map.count_partitions(stream, false)
+            map.stream_named(stream).map_or(0, codec::encoded_bytes)
+                + ROUTE_BYTES * map.count_partitions(stream, false)
         }
         Request::Members => DESCRIPTION_BYTES * 4 + map.nodes().len(),
         Request::Admin(AdminRequest::Describe { stream, lineage }) => {

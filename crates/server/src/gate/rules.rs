@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClientFrame, GroupChange, GroupRequest,
     NodeFrame, Push, Refusal, Request,
 };
-use tidelog_protocol::{Credential, CredentialId, Instant, PartitionId, Right, StreamId};
+use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId};
 
 use super::allowance::{Allowance, answer_bytes, redirect_bytes};
 
@@ -125,9 +125,15 @@ impl<'a> Bearer<'a> {
             Request::Group(GroupRequest::Change(group, _)) => self.on_stream(Right::Admin, group.stream),
             Request::Admin(AdminRequest::Change(
                 _,
+                AdminChange::Kinesis(name, KinesisChange::RegisterConsumer(_)),
+                _,
+            )) => self.on_name(Right::Consume, Some(name)),
+            Request::Admin(AdminRequest::Change(
+                _,
                 AdminChange::CreateStream { name, .. }
                 | AdminChange::ConfigureStream(name, _)
                 | AdminChange::DeleteStream(name)
+                | AdminChange::Kinesis(name, _)
                 | AdminChange::Reshard(name, _),
                 _,
             )) => self.on_name(Right::Admin, Some(name)),

@@ -25,7 +25,7 @@ use std::time::Duration;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{HashFunction, Instant, Now};
+use tidelog_protocol::{Instant, Now, StreamId};
 
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
@@ -129,9 +129,9 @@ impl<T> Pool<T> {
         }
     }
 
-    /// How the producer's stream places keys, while it knows its stream.
-    pub fn hash_function(&self, producer: ProducerHandle) -> Option<HashFunction> {
-        self.producers[producer].target().map(|target| target.hash)
+    /// The stream that the producer writes to, while it knows.
+    pub fn stream_id(&self, producer: ProducerHandle) -> Option<StreamId> {
+        self.producers[producer].target().map(|target| target.stream)
     }
 
     /// Takes a record. Exactly one outcome will come back with its token.

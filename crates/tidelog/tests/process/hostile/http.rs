@@ -66,6 +66,7 @@ pub fn kinesis(operation: &str, target: &Target, proof: &Proof, random: &mut Ran
         "ShardToMerge": shard(random), "AdjacentShardToMerge": shard(random),
         "TargetShardCount": 3, "ScalingType": "UNIFORM_SCALING", "RetentionPeriodHours": 25,
         "Tags": {"a": "b"}, "TagKeys": ["a"],
+        "ConsumerName": "another", "ConsumerARN": target.consumer, "StartingPosition": {"Type": "TRIM_HORIZON"},
     });
     let is_odd = random.random_bool(0.3);
     let odd = [

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidelog_client::{Client, ClientOptions, Producer, Write};
 use tidelog_local::NodeSpec;
 use tidelog_protocol::wire::Reshard;
@@ -45,6 +45,7 @@ pub struct Target {
     partitions: Vec<u64>,
     shards: Vec<String>,
     iterator: String,
+    consumer: Value,
     /// An honest one, whose records are what subscriptions feed on.
     producer: Producer,
 }
@@ -129,7 +130,7 @@ async fn no_request_brings_a_node_down_or_holds_up_another_stream() {
             slowest = slowest.max(check(&mut cluster, &victim).await);
 
             // These leave the other attacks nothing to work on.
-            let is_ruinous = ["Delete", "ConfigureStream", "Group Change Create"]
+            let is_ruinous = ["Delete", "Deregister", "ConfigureStream", "Group Change Create"]
                 .iter()
                 .any(|it| kind.name().contains(it));
             let ending = running.len().saturating_sub(if is_ruinous { 0 } else { ATTACKS_AT_ONCE });
@@ -262,7 +263,10 @@ impl Target {
         let wanted = json!({"StreamName": name, "ShardId": shards[0], "ShardIteratorType": "TRIM_HORIZON"});
         let iterator =
             call("GetShardIterator", wanted).await["ShardIterator"].as_str().context("no iterator")?.into();
-        Ok(Self { name, stream: first.stream.0, partitions, shards, iterator, producer })
+        let mut registered =
+            call("RegisterStreamConsumer", json!({"StreamName": name, "ConsumerName": "c"})).await;
+        let consumer = registered["Consumer"]["ConsumerARN"].take();
+        Ok(Self { name, stream: first.stream.0, partitions, shards, iterator, consumer, producer })
     }
 }
 
