@@ -14,7 +14,7 @@ use tidelog_protocol::{HashFunction, KeyHash, Random, Record};
 use super::Target;
 
 const EDGES: [u64; 8] = [0, 1, 2, 1 << 16, u32::MAX as u64, i64::MAX as u64, u64::MAX - 1, u64::MAX];
-const LENGTHS: [usize; 8] = [0, 1, 1, 1, 2, 3, 1000, 30_000];
+const LENGTHS: [usize; 16] = [0, 0, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 1000, 1000, 30_000];
 /// In all of one value's lists together.
 const MAX_ITEMS: usize = 60_000;
 

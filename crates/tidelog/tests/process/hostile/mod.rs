@@ -179,6 +179,8 @@ fn launch(
 ) -> JoinHandle<anyhow::Result<()>> {
     // To make thousands of streams is the right of the cluster's administrator.
     let count = if *who == "root" { 2 } else { *[100, 20_000, 20_000].choose(random).unwrap() };
+    // Few shapes get past every check, so whoever has the rights tries many.
+    let shapes = if *who == "owner" { 64 } else { 8 };
     let name = kind.name();
     println!("{who}: {count} of {name} at {}, deaf: {}", attack.node.listen, attack.is_deaf);
     let target = targets.choose(random).unwrap();
@@ -187,7 +189,7 @@ fn launch(
             return tokio::spawn(native::send(
                 attack,
                 credentials.clone(),
-                native::flood(path, count, targets, random),
+                native::flood(path, (shapes, count), targets, random),
             ));
         }
         Kind::Kinesis(operation) => http::kinesis(operation, target, credentials.proof(), random),

@@ -12,9 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::inventor::Inventor;
 use super::{Attack, Target, connect};
 
-/// Few shapes get past every check, so a flood tries many.
-const SHAPES_IN_A_FLOOD: usize = 64;
 const BYTES_OF_A_SHAPE: usize = 64 << 10;
+const MAX_FLOOD_BYTES: usize = 4 << 20;
 /// `Call Admin Change Reshard` is this deep.
 const KIND_DEPTH: usize = 4;
 
@@ -34,9 +33,14 @@ pub fn kinds(target: &Target, path: &[usize]) -> Vec<(String, Vec<usize>)> {
     }
 }
 
-/// Runs of up to `count` frames of one kind, each run of one shape. Short frames go first, since a few long ones
+/// `shapes` runs of up to `count` frames of one kind, each run of one shape. Short frames go first, since a few long ones
 /// fill a queue.
-pub fn flood(path: &[usize], count: usize, targets: &[Target], random: &mut Random) -> Vec<u8> {
+pub fn flood(
+    path: &[usize],
+    (shapes, count): (usize, usize),
+    targets: &[Target],
+    random: &mut Random,
+) -> Vec<u8> {
     let run = |_| {
         let mut inventor =
             Inventor::new(targets.choose(random).unwrap(), path, random.random::<u32>().into());
@@ -49,7 +53,13 @@ pub fn flood(path: &[usize], count: usize, targets: &[Target], random: &mut Rand
         }
         bytes
     };
-    let mut runs: Vec<_> = (0..SHAPES_IN_A_FLOOD).map(run).collect();
+    let mut total_bytes = 0;
+    let has_room = |run: &Vec<u8>| {
+        let had_room = total_bytes < MAX_FLOOD_BYTES;
+        total_bytes += run.len();
+        had_room
+    };
+    let mut runs: Vec<_> = (0..shapes).map(run).take_while(has_room).collect();
     runs.sort_by_key(|run| run.len() > 2 * BYTES_OF_A_SHAPE);
     runs.concat()
 }
