@@ -64,3 +64,8 @@ passed. A tally of the answers showed why. One early `DeleteStream` left the lat
 shape, of which few get past every check. It now makes its streams again, tries 64 shapes in a flood, and fails unless
 some attacks get as far as a commit, a page and an assignment. With the same four fixes out, one pass caught two, and
 showed a third as 368 MB instead of 229. It missed the overlapping heartbeat, which needs a member that already owns hashes.
+Kinds of frame had been found by chance, which gave heartbeats only a handful of shapes, so they are now enumerated.
+
+It has since found one new bug, within the hour of `SubscribeToShard` being written. A read reserved memory for the bytes that it
+asked for, but its last record may be 1 MiB whatever was asked, and a node went past 512 MiB in two seconds. `GetRecords`
+with a small `Limit` had the same hole.

@@ -1,5 +1,13 @@
 """Stream consumers and SubscribeToShard. The KCL's use of them is tested in tests/kinesis-clients."""
 
+import contextlib
+import json
+import re
+import socket
+import sys
+import time
+from pathlib import Path
+
 import pytest
 from botocore.exceptions import EventStreamError
 from shards import refused
@@ -82,3 +90,22 @@ def test_a_subscription_says_when_its_stream_is_deleted(kinesis, name, arn):
     kinesis.delete_stream(StreamName=name)
     with pytest.raises(EventStreamError, match="ResourceNotFoundException"):
         list(events)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+def test_subscribers_that_never_read_large_records_take_little_memory(nodes, kinesis, name, arn):
+    for _ in range(8):
+        kinesis.put_record(StreamName=name, PartitionKey="k", Data=bytes(2**20))
+    wanted = {"ConsumerARN": register(kinesis, arn, "app"), "ShardId": FIRST}
+    body = json.dumps({**wanted, "StartingPosition": {"Type": "TRIM_HORIZON"}})
+    headers = "Content-Type: application/x-amz-json-1.1\r\nX-Amz-Target: Kinesis_20131202.SubscribeToShard"
+    request = f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+    node = nodes.nodes[2]
+    with contextlib.ExitStack() as subscribers:
+        for _ in range(300):
+            subscribers.enter_context(socket.create_connection(tuple(node["http"].split(":")))).sendall(
+                request
+            )
+        time.sleep(4)
+    peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1])
+    assert peak_kib < 300 << 10

@@ -4,7 +4,7 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Located, Page, PartitionId, SavedRecord, Timestamp};
+use tidelog_protocol::{Located, MAX_VALUE_BYTES, Page, PartitionId, SavedRecord, Timestamp};
 
 use super::iterators::ShardIterator;
 use super::{Context, LONG_ANSWER_BYTES, page_size};
@@ -86,7 +86,8 @@ impl ShardIterator {
         let offsets = from..shard.offsets.end.min(from.saturating_add(limit as u64));
         let mut pages = Vec::new();
         if !offsets.is_empty() {
-            context.make_room(max_bytes).await?;
+            // The last record may be of any size.
+            context.make_room(max_bytes + MAX_VALUE_BYTES).await?;
             pages = shard.read(offsets, max_bytes as u32).await?;
         }
         let read: Vec<_> = pages.iter().flat_map(Page::iter).map_while(|it| it.ok()).take(limit).collect();
