@@ -18,15 +18,17 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use tidelog_client::{Client, ClientOptions, Producer, Write};
 use tidelog_local::NodeSpec;
-use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{HashFunction, KeyHash, MAX_VALUE_BYTES, Random, StreamSettings};
+use tidelog_protocol::wire::{ClientFrame, Reshard, Subscription, SubscriptionId};
+use tidelog_protocol::{
+    HashFunction, HashRange, KeyHash, MAX_VALUE_BYTES, PartitionId, Random, StreamSettings,
+};
 use tidelog_security::{Credentials, Proof, Secret, node_name};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use crate::support::secured::{file_of, issue, secured_with};
+use crate::support::secured::{Connection, file_of, issue, secured, secured_with};
 use crate::support::{PATIENCE, TestCluster};
 
 const MEMORY_MIB: u64 = 512;
@@ -147,6 +149,23 @@ async fn no_request_brings_a_node_down_or_holds_up_another_stream() {
         assert!(answers.has(depth), "no attack got as far as {depth}");
     }
     println!("the slowest write took {slowest:?}, and the nodes peaked at {:?} MiB", peaks_mib(&mut cluster));
+}
+
+/// The search finds this only now and then.
+#[test]
+fn subscriptions_that_share_a_connection_and_never_read_take_little_memory() {
+    let mut cluster = secured(3);
+    let partition = PartitionId(cluster.open()[0]["id"].as_u64().unwrap());
+    let mut deaf =
+        Connection::open(&cluster.nodes()[0].listen, &issue(&cluster, "c", "--consume s")).unwrap();
+    for id in (0..1000).map(SubscriptionId) {
+        let wanted = Subscription { id, partition, range: HashRange::ALL, from: 0, credit: 1 << 20 };
+        deaf.send(&ClientFrame::Subscribe(wanted)).unwrap();
+    }
+    cluster.tidelog("produce s").input(format!("van {}\n", "x".repeat(MAX_VALUE_BYTES))).succeeds();
+    std::thread::sleep(Duration::from_secs(3));
+    let peaks = peaks_mib(&mut cluster);
+    assert!(peaks[0] < 128, "the nodes have peaked at {peaks:?} MiB");
 }
 
 /// The test's own, and the attackers' by name. The first two of those are administrators.
