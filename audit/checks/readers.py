@@ -11,6 +11,8 @@ CHECKPOINT_EVERY_S = 1
 PIPE_S = 0.5
 # No time is promised for a lone reader. This is what a group gets to replace a dead member.
 CARRY_ON_S = 15
+# Records have their times in milliseconds, and ours come from another clock of the same machine.
+ROUNDING_S = 0.01
 
 
 def _places(deliveries):
@@ -33,7 +35,7 @@ def readers_agree_on_each_key(h):
     """Each reader gets an unbroken run of each key's records, at the same partitions and offsets as the log."""
     log = _places(h.log)
     index = {place: n for places in log.values() for n, place in enumerate(places)}
-    for reader in h.in_role("reader", "newcomer", "historian"):
+    for reader in h.in_role("reader", "newcomer", "latecomer", "historian"):
         for key, places in _places(reader.deliveries).items():
             start = index.get(places[0], 0)
             if places != log.get(key, [])[start : start + len(places)]:
@@ -106,6 +108,19 @@ def from_end_starts_at_the_end(h):
                 yield f"{reader.name}, started at {reader.facts['t']:.2f} s, got {write}"
             if skipped and skipped.sent_at > reader.output[0].at:
                 yield f"{reader.name} skipped {skipped}"
+
+
+@check("I19")
+def from_a_time_starts_there(h):
+    """All clocks are one here. A record's time lies between its sending and its answer."""
+    writes = [write for write in h.saved if write.key_seq is None]
+    for reader in h.in_role("latecomer"):
+        since, got = reader.facts["since"], {each.value for each in reader.deliveries}
+        for write in writes:
+            if write.answered_at < since - ROUNDING_S and write.value in got:
+                yield f"{reader.name}, from {since:.2f} s, got {write}"
+            if since + ROUNDING_S < write.sent_at and write.answered_at < reader.facts["t"] and write.value not in got:
+                yield f"{reader.name}, from {since:.2f} s, missed {write}"
 
 
 @check("I10")

@@ -5,8 +5,10 @@ import random
 import signal
 import threading
 import time
+from functools import partial
 
 from .group import PATIENCE_S, Group, await_exit
+from .hashing import key_hash
 from .record import within
 from .sink import Sink
 
@@ -45,9 +47,9 @@ class Traffic:
         if cli.api != "cli":
             self._add_library_recipes()
 
-    def _begin(self, work, *args):
+    def _begin(self, work, *args, **options):
         seed = f"{self._seed} {work.__name__} {[arg for arg in args if not isinstance(arg, threading.Event)]}"
-        return self._record.background(work, random.Random(seed), *args)
+        return self._record.background(partial(work, **options), random.Random(seed), *args)
 
     def _keep_checkpoint(self, line):
         if line.startswith('{"checkpoint"'):
@@ -65,9 +67,19 @@ class Traffic:
                 self._begin(self._produce, "p", 4, "--pool"),
                 self._begin(self._produce, "q", 2, "--pool", "--deadline", 0.7),
             ]
+        else:
+            self._writers.append(self._begin(self._produce, "c", 4, "--callbacks"))
 
     def add_eager_reader(self):
         self._readers.append(self._begin(self._read_in_stints, "eager", 0, LAST_HASH, "--eager"))
+
+    def add_picky_readers(self):
+        """One reads a single key, and one stops after so many records."""
+        key = "all-00000007"
+        self._readers += [
+            self._begin(self._read_in_stints, "key", key_hash(key), key_hash(key), scope=("--key", key)),
+            self._begin(self._read_in_stints, "counted", 0, LAST_HASH, limit=("-n", 1777)),
+        ]
 
     def _produce(self, rng, name, per_tick, *flags):
         producer = self._cli.spawn("producer", "produce", STREAM, *flags, has_deadline="--deadline" in flags)
@@ -120,7 +132,7 @@ class Traffic:
         for gateway in gateways:
             drain(self._record, gateway.client)
 
-    def _read_in_stints(self, rng, chain, first, last, *manner):
+    def _read_in_stints(self, rng, chain, first, last, *manner, scope=None, limit=()):
         """One logical reader, which ends in every way and resumes from its last checkpoint."""
         resume = []
 
@@ -133,8 +145,7 @@ class Traffic:
                 "reader",
                 "consume",
                 STREAM,
-                "--range",
-                f"{first:016x}..{last:016x}",
+                *(scope or ("--range", f"{first:016x}..{last:016x}")),
                 *manner,
                 *resume,
                 *flags,
@@ -145,7 +156,7 @@ class Traffic:
 
         while not self._stop_reading.is_set():
             ending = rng.choice([signal.SIGKILL, signal.SIGTERM, None])
-            reader = begin() if ending else begin("--until-end")
+            reader = begin(*limit) if ending else begin("--until-end")
             if ending:
                 time.sleep(rng.uniform(0.3, 3))
                 reader.signal(ending)

@@ -1,5 +1,6 @@
 """A new cluster from the object store. The old one first gets the whole audit, so that its log is known."""
 
+import itertools
 import json
 import time
 from functools import partial
@@ -118,7 +119,8 @@ def _restore_each_salvage(s):
 def salvage_in_mid_reshard(s):
     """Every node dies under load, at a step of a split or merge. Each salvage is put aside, and the nodes go on."""
     s.salvages = []
-    for step in ("begun", "sealing", "sealed", "opened") * 2:
+    for fault, step in itertools.product((None, "read-only"), ("begun", "sealing", "sealed", "opened")):
+        s.store.fault = fault
         time.sleep(2)
         with open(s.cluster.at(s.any_partition()["leader"]).log) as log:
             log.read()

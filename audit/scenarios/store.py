@@ -9,7 +9,7 @@ from harness.stage import scenario
 from harness.store import LATE_S
 from harness.traffic import STREAM
 
-from .crashes import LONG_S
+from .crashes import LONG_S, kills_and_pauses
 
 WITH_A_STORE = {"has_store": True, "stream_flags": ("--local-retention", "10s"), "is_long": True}
 CATCH_UP_S = 60
@@ -50,8 +50,9 @@ def store_outages(s):
             s.cluster.start(node)
             time.sleep(LONG_S)
             if fault in ("stopped", "refusing"):
-                is_told = within(20, lambda: "store" in str(s.cluster.status().get("problems")), every_s=1)
-                s.expect("H2", is_told, "status gives the store's error", (fault, s.cluster.status().get("problems")))
+                is_told = within(20, lambda: "store" in str(s.cluster.status().get("warnings")), every_s=1)
+                s.expect("H2", is_told, "status gives the store's error", (fault, s.cluster.status()))
+                s.cluster.await_healthy("H2")
         await_exit(s.record, historian, 2 * PATIENCE_S)
         s.cluster.await_healthy()
     _expect_to_catch_up(s)
@@ -69,6 +70,20 @@ def erratic_store(s):
             time.sleep(3)
     s.cluster.await_healthy()
     _expect_to_catch_up(s)
+
+
+@scenario(**WITH_A_STORE)
+def ways_to_read(s):
+    """By key, by count and from a time, which may lie in an open partition, a sealed one, or the store."""
+    s.traffic.add_picky_readers()
+    faults = s.record.background(kills_and_pauses, s)
+    while faults.is_alive():
+        time.sleep(2)
+        unix_time, now = time.time(), s.record.now()
+        second = int(unix_time - s.random.uniform(0, s.random.choice([3, now])))
+        flags = ("--from", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second)), "--until-end")
+        reader = s.cli.spawn("latecomer", "consume", STREAM, *flags, since=now - (unix_time - second))
+        await_exit(s.record, reader, PATIENCE_S)
 
 
 def _flip_a_bit(content, _, random):

@@ -33,11 +33,13 @@ def arguments():
     parser.add_argument("--deadline", type=float)
     for name in ("--from", "--checkpoint", "--range", "--group"):
         parser.add_argument(name)
-    for name in ("--json", "--until-end", "--manual", "--never-commit"):
+    for name in ("--json", "--until-end", "--manual", "--never-commit", "--callbacks"):
         parser.add_argument(name, action="store_true")
     args = parser.parse_args()
     if args.recipe == "consume":
         args.recipe = "share" if args.group else "read"
+    if args.callbacks:
+        args.recipe = "produce_with_callbacks"
     return args
 
 

@@ -5,6 +5,7 @@ import contextlib
 import json
 import signal
 import sys
+from functools import partial
 
 import common
 import tidelog
@@ -78,6 +79,15 @@ async def produce(client, args):
             await asyncio.sleep(0)
         is_done = True
         await asyncio.gather(flusher, *sends)
+
+
+async def produce_with_callbacks(client, args):
+    """It exits as soon as `close` returns, so a callback that was not waited for leaves its line unanswered."""
+    producer, line = await patiently(client.producer, args.stream), 0
+    async for reading in input_lines():
+        await producer.send(**reading, on_delivery=partial(common.answer, line))
+        line += 1
+    await has_failed(producer.close)
 
 
 async def load(client, args):

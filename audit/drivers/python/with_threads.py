@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import common
 import tidelog
@@ -77,6 +78,15 @@ def produce(client, args):
             caller.shutdown()
         while not answered.empty():
             answered.get().result()
+
+
+def produce_with_callbacks(client, args):
+    """It exits as soon as `close` returns, so a callback that was not waited for leaves its line unanswered."""
+    producer = patiently(client.producer, args.stream)
+    for line, reading in enumerate(map(json.loads, sys.stdin)):
+        producer.send(**reading, on_delivery=partial(common.answer, line))
+    while impatiently(producer.close, timeout=patience_s()) is CUT_SHORT:
+        pass
 
 
 def answer(line, delivery):
