@@ -242,6 +242,15 @@ class Cluster:
             # One more fault now could be more than the system promises to survive.
             assert within(30, is_healthy), "the cluster stays unhealthy, so the scenario ends here"
 
+    def await_step(self, step):
+        """Returns as soon as any node logs this step of a reshard."""
+        with contextlib.ExitStack() as files:
+            logs = [files.enter_context(open(node.log)) for node in self.nodes]
+            for log in logs:
+                log.read()
+            has_come = within(30, lambda: any(f"step={step}" in log.read() for log in logs), every_s=0.0005)
+        assert has_come, f"no reshard reached '{step}'"
+
     def note_memory(self, node):
         """The most that the process has ever had resident."""
         if node.process.poll() is None:

@@ -31,10 +31,7 @@ def _both_ways(left, right):
 
 
 def _hold(s, links, seconds):
-    """The cut falls between two reshards, as the README admits that a seal may not survive it. Reshards then go on."""
-    with s.resharder.paused:
-        time.sleep(0.5)
-        s.cluster.sever(links, spared="all")
+    s.cluster.sever(links, spared="all")
     _heal_after(s, seconds)
 
 
@@ -69,23 +66,20 @@ def bridged_cuts(s):
 def shifting_cuts(s):
     """Each cut gives way to another at once, so what clients have learnt of the last one misleads them."""
     cuts = [s.random.choice([_both_ways, _one_way])(*_sides(s, size)) for size in (3, 2, 3, 1)]
-    with s.resharder.paused:
-        time.sleep(0.5)
-        for links in cuts:
-            s.cluster.heal(*s.cluster.nodes)
-            s.cluster.sever(links, spared="all")
-            time.sleep(LONG_S)
+    for links in cuts:
+        s.cluster.heal(*s.cluster.nodes)
+        s.cluster.sever(links, spared="all")
+        time.sleep(LONG_S)
     _heal_after(s, 0)
 
 
 @scenario(nodes=6)
 def cuts_in_mid_reshard(s):
-    """Each falls as a reshard is asked for. Here the 5 s run only from the healing."""
-    for shape in (_both_ways, _one_way) * 2:
-        links, partition = shape(*_sides(s, 3)), s.any_partition()
-        asking = s.record.background(s.cli.call, "partition", "split", "vans", partition["id"], "--timeout", 4)
-        time.sleep(s.random.uniform(0, 0.03))
-        s.cluster.sever(links, spared=())
-        _heal_after(s, 3)
-        asking.join()
-        time.sleep(LONG_S - 1)
+    """Each falls as a node's log shows a step of a reshard. Syncs take 50 ms, so that the step is not over by then."""
+    for node in s.cluster.nodes:
+        (node.dir / "sync-delay-ms").write_text("50")
+    for step, shape in itertools.product(("begun", "sealing", "sealed"), (_both_ways, _one_way)):
+        links = shape(*_sides(s, 3))
+        s.cluster.await_step(step)
+        s.cluster.sever(links, spared="all")
+        _heal_after(s, LONG_S)

@@ -122,9 +122,7 @@ def salvage_in_mid_reshard(s):
     for fault, step in itertools.product((None, "read-only"), ("begun", "sealing", "sealed", "opened")):
         s.store.fault = fault
         time.sleep(2)
-        with open(s.cluster.at(s.any_partition()["leader"]).log) as log:
-            log.read()
-            within(5, lambda: f"step={step}" in log.read(), every_s=0.0002)
+        s.cluster.await_step(step)
         killed_at = s.record.now()
         _salvage(s, s.cluster.nodes)
         s.salvages.append((killed_at, dict(s.store.objects)))
