@@ -164,6 +164,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
   - [What the audit found on a starved machine](bugs/what-the-audit-still-finds.md)
+  - [Auditing the libraries and the object store](auditing-the-libraries.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
