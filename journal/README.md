@@ -119,6 +119,9 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 
 - [The first version](first-version.md)
 - [The node as parts that own their state](parts-of-a-node.md)
+- [One way to route and one to batch: cells, and aligned intervals](cells-and-intervals.md)
+- [Timeouts in one place, and zones that are far apart](timeouts.md)
+- [Nodes that stutter](stuttering-nodes.md)
 - [The beat: wait once](the-beat.md)
 - [The beat, rounds and `--pace`: are three too many?](beat-or-rounds.md)
 - [Waves: what nine nodes do at the same moment](waves.md)

@@ -43,3 +43,11 @@ Four of 218 failed at first, apart from one that was about the old beat itself. 
 - One needed a node to be quarantined that might hold no partition. It failed on the old code too, on its fourth seed.
 - The fourth had 18 entry nodes with one slow producer each. None was busy enough to batch, so their leader got a trickle. The
   interval now follows the size of the cluster, which all nodes know.
+
+## What could not be done
+
+**The node did not get smaller.** Without tests, the node and the shell had 9,037 lines before this change and 9,832 after it. Mechanisms went, and the
+edges between parts cost more than that: a method for what used to be a field, and two more arguments for each host. `dispatch.rs` is long, because the
+way of a request touches every part.
+
+The detector's measurements are still three: silence, delay and the disk. They answer different questions, and only the status that they lead to is one.

@@ -1,8 +1,8 @@
 //! A schedule in which a write waits once.
 //!
 //! Intervals begin at multiples of the wall clock. All entry nodes pass their clients' writes on at that moment, so
-//! each later step gets its work in one burst, and waits only for that burst to arrive. Whatever comes late goes at
-//! once. Clocks that disagree therefore cost packets, and nothing else.
+//! each later step gets its work in one burst, and waits only for that burst to arrive. Whatever comes late waits
+//! for no more than a fifth of an interval. Clocks that disagree therefore cost packets, and nothing else.
 //!
 //! | part of the interval | what goes |
 //! |---|---|
@@ -30,14 +30,24 @@ pub(crate) struct Aligned {
     hops: u32,
     now: Instant,
     began_at: Instant,
+    step_after_last_turn: Instant,
     /// What the wall clock is ahead of the monotonic one, modulo 2^64.
     wall_offset_us: u64,
 }
 
 impl Aligned {
     pub fn new(longest: Duration, full_connections: usize) -> Self {
-        let (interval, now, began_at) = Default::default();
-        Self { longest, full_connections, interval, hops: 1, now, began_at, wall_offset_us: 0 }
+        let (interval, now, began_at, step_after_last_turn) = Default::default();
+        Self {
+            longest,
+            full_connections,
+            interval,
+            hops: 1,
+            now,
+            began_at,
+            step_after_last_turn,
+            wall_offset_us: 0,
+        }
     }
 
     /// Intervals halve, so that nodes with different ones still send together. A node with few connections has little
@@ -59,6 +69,12 @@ impl Aligned {
         self.began_at + self.interval * number / STEPS
     }
 
+    /// The same for what may come late. Relays multiply late bursts, so behind them one goes in each step at most.
+    fn step_or_later(&self, number: u32) -> Instant {
+        let later = if self.hops > 1 { self.step_after_last_turn } else { Instant(0) };
+        self.step(number).max(later)
+    }
+
     /// The next time that the step comes round.
     fn next(&self, number: u32) -> Instant {
         self.step(if self.now < self.step(number) { number } else { number + STEPS })
@@ -67,6 +83,10 @@ impl Aligned {
 
 impl Schedule for Aligned {
     fn advance(&mut self, now: Now, connections: usize, hops: u32) {
+        if now.instant > self.now {
+            let mut steps = (1..=STEPS).map(|number| self.step(number));
+            self.step_after_last_turn = steps.find(|at| self.now < *at).unwrap_or_default();
+        }
         self.now = now.instant;
         self.read_wall_clock(now);
         if now.instant >= self.step(STEPS) {
@@ -82,8 +102,8 @@ impl Schedule for Aligned {
             // In the first step it can still catch up with the others.
             Traffic::Write => self.step(if self.now < self.step(1) { 0 } else { STEPS }),
             Traffic::Request(Leg::BetweenCells) => self.step(0),
-            Traffic::Request(Leg::WithinCell) => self.step(self.hops - 1),
-            Traffic::Proposal => self.step(self.hops),
+            Traffic::Request(Leg::WithinCell) => self.step_or_later(self.hops - 1),
+            Traffic::Proposal => self.step_or_later(self.hops),
             // One cell has so few links that the packets saved are not worth the wait.
             Traffic::Ack(_) if self.hops == 1 => self.step(0),
             Traffic::Ack(Leg::BetweenCells) => self.next(0),

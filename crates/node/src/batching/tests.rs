@@ -96,6 +96,14 @@ fn a_leader_waits_one_step_for_each_hop_and_what_comes_later_goes_at_once() {
 }
 
 #[test]
+fn behind_relays_late_requests_share_the_next_step() {
+    let mut batcher = busy(2);
+    [115, 116].into_iter().for_each(|millis| set_time(&mut batcher, millis));
+    assert!(batcher.hold_proposal(write(ME)).is_none());
+    assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), 119);
+}
+
+#[test]
 fn a_late_request_does_not_overtake_those_that_wait() {
     let mut batcher = busy(1);
     batcher.hold_proposal(write(ME));

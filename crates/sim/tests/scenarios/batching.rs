@@ -1,4 +1,4 @@
-//! Writes that wait for the batch interval, and those that must not: `journal/parts-of-a-node.md`.
+//! Writes that wait for the batch interval, and those that must not: `journal/cells-and-intervals.md`.
 
 use std::time::Duration;
 
