@@ -12,7 +12,7 @@ only for panics. Every finding but the first was a *well-formed* request, sent m
 | a revoked `admin.toml`, at a node that has just been added | issued itself a new administrator | refused |
 | heartbeats that cut a group into many runs, and then walk them | another stream's writes waited 17 to 119 s (the audit's figures) | 0.04 s |
 | 20,000 nested subscriptions, and one small record | 3,175 MB | 31 MB |
-| 3,000 subscriptions that never read, and one record of 1 MB | 2,907 MB | a few MB for the connection |
+| 3,000 subscriptions that never read, and one record of 1 MB | 2,907 MB | 51 MB |
 | one frame of empty batches for a partition that is gone | 1,204 MB | 154 MB |
 | producer ids that collide | another stream's writes waited 1.9 s | 0.05 s |
 | 140 keep-alive HTTP clients | `/healthz` timed out | answered |
@@ -69,3 +69,6 @@ Kinds of frame had been found by chance, which gave heartbeats only a handful of
 It has since found one new bug, within the hour of `SubscribeToShard` being written. A read reserved memory for the bytes that it
 asked for, but its last record may be 1 MiB whatever was asked, and a node went past 512 MiB in two seconds. `GetRecords`
 with a small `Limit` had the same hole.
+
+After that fix, two searches of 547 rounds each passed on a busy machine. The slowest write to the other stream took 1.9 s, and
+the highest peak was 440 MiB of 512. That is close: each credential has its own memory for HTTP, and nothing limits their sum.
