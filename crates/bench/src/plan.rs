@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tidelog_protocol::StreamSettings;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -22,7 +23,7 @@ const THREADS: usize = 2;
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Plan {
     /// Use a running cluster, instead of starting one here
-    #[arg(long, value_name = "A,B,C", conflicts_with_all = ["pin", "node_flags", "dir", "keep"])]
+    #[arg(long, value_name = "A,B,C", conflicts_with_all = ["pin", "node_flags", "dir", "keep", "disk_ceiling"])]
     pub cluster: Option<String>,
     /// Multiply every rate, and partition_rate, by this
     #[arg(long, value_name = "F", value_parser = positive)]
@@ -33,6 +34,9 @@ pub struct Plan {
     /// Give each node so many cores of its own, and keep the generator off them
     #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
     pub pin: Option<u16>,
+    /// First measure what the disk allows for a synced copy on each replica, and report how near the run came
+    #[arg(long)]
+    pub disk_ceiling: bool,
     /// More flags for each node
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
     pub node_flags: Option<String>,
@@ -73,6 +77,12 @@ impl Plan {
                 .map(String::from)
                 .collect(),
         };
+        let copies = workload
+            .stream
+            .replicas
+            .map_or(workload.cluster.nodes.min(StreamSettings::default().replicas.into()), usize::from);
+        let ceiling = self.disk_ceiling.then(|| nodes::disk_ceiling(&hosting.dir, copies));
+        let ceiling = ceiling.transpose().context("cannot measure the disk")?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
         runtime.block_on(async {
@@ -91,10 +101,11 @@ impl Plan {
             let program = std::env::current_exe()?;
             let options = Options { program, hosting, workers: self.workers, listener, show_progress };
             let scale = self.rate_scale.unwrap_or(1.0);
-            match self.find_max_rate {
+            let report = match self.find_max_rate {
                 Some(limit_ms) => run::find_max_rate(workload, &options, scale, limit_ms).await,
                 None => run::run(workload, &options, scale).await,
-            }
+            };
+            report.map(|report| report.beside_ceiling(ceiling))
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The cluster under test: node processes of our own, or somebody else's that we only watch.
 
 mod accounts;
+mod ceiling;
 pub mod folder;
 mod scratch;
 mod sockets;
@@ -14,6 +15,7 @@ use tidelog_local::{Cluster, NodeSpec, Signal};
 use tidelog_protocol::Timestamp;
 
 pub use accounts::{Footprint, Statement, Usage};
+pub use ceiling::disk_ceiling;
 pub use scratch::{clear_up_and_exit, folder_for_run};
 
 use crate::workload::{Action, Workload};

@@ -67,6 +67,7 @@ impl Report {
             delivery_ms: total.delivery.percentiles(),
             records_per_server_cpu_s: usage.and_then(|usage| ratio(total.saved as f64, usage.cpu_s)),
             disk_bytes_per_saved_byte: usage.and_then(|usage| per_saved_byte(usage.disk_bytes)),
+            disk_ceiling: None,
             network_bytes_per_saved_byte: usage.and_then(|usage| per_saved_byte(usage.network_bytes)),
             scanned_bytes_per_delivered_byte: usage
                 .and_then(|usage| ratio(usage.scanned_bytes, usage.yielded_bytes)),
@@ -111,6 +112,7 @@ impl Gathered<'_> {
             seconds: spec.seconds,
             offered_per_s: per_s(counts.offered as f64),
             saved_per_s: per_s(counts.saved as f64),
+            saved_mb_per_s: per_s(counts.saved_bytes as f64 / 1e6),
             delivered_per_s: per_s(counts.delivered as f64),
             ack_ms: counts.ack.percentiles(),
             delivery_ms: counts.delivery.percentiles(),

@@ -42,6 +42,8 @@ pub struct Report {
     pub(crate) delivery_ms: Percentiles,
     pub(crate) records_per_server_cpu_s: Option<f64>,
     pub(crate) disk_bytes_per_saved_byte: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) disk_ceiling: Option<DiskCeiling>,
     pub(crate) network_bytes_per_saved_byte: Option<f64>,
     pub(crate) scanned_bytes_per_delivered_byte: Option<f64>,
     pub(crate) lineage_depth: u32,
@@ -65,6 +67,13 @@ pub struct Trial {
     pub held: bool,
 }
 
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct DiskCeiling {
+    mb_per_s: f64,
+    /// The share of it that the fastest phase saved, in keys and values.
+    reached: f64,
+}
+
 #[derive(Debug, Serialize)]
 pub struct Workers {
     producers: usize,
@@ -78,6 +87,7 @@ pub struct Phase {
     seconds: f64,
     offered_per_s: f64,
     saved_per_s: f64,
+    saved_mb_per_s: f64,
     delivered_per_s: f64,
     ack_ms: Percentiles,
     delivery_ms: Percentiles,
@@ -132,6 +142,13 @@ impl Report {
         self.errors.total() == 0
             && self.failures.is_empty()
             && self.expect.iter().all(|expected| expected.held)
+    }
+
+    pub(crate) fn beside_ceiling(self, bytes_per_s: Option<f64>) -> Self {
+        let fastest = self.phases.iter().map(|phase| phase.saved_mb_per_s).fold(0.0, f64::max);
+        let ceiling =
+            |mb_per_s| DiskCeiling { mb_per_s: round(mb_per_s), reached: round(fastest / mb_per_s) };
+        Self { disk_ceiling: bytes_per_s.map(|bytes| ceiling(bytes / 1e6)), ..self }
     }
 
     /// The delivery p99 of the worst phase, or its acknowledgement p99 if nobody was reading.

@@ -85,6 +85,9 @@ impl Report {
             (self.redelivered > 0)
                 .then(|| format!("redelivered\t{} after members' deaths", self.redelivered)),
         );
+        rows.extend(self.disk_ceiling.map(|it| {
+            format!("disk ceiling\t{:.0} MB/s, of which {:.0}% was reached", it.mb_per_s, it.reached * 100.0)
+        }));
         rows.extend(self.max_rate_scale.map(|scale| format!("highest rate scale\t{scale:.3}")));
         table(f, Alignment::Left, rows)
     }
