@@ -35,8 +35,8 @@ impl Default for Options {
         Self {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
-            large_entry_bytes: 64 << 10,
-            placing_after_bytes: 2 << 20,
+            large_entry_bytes: 8 << 10,
+            placing_after_bytes: 0,
             wal_bytes: 128 << 20,
             cache_bytes: 32 << 20,
             inline_snapshot_bytes: 16 << 10,
