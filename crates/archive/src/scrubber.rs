@@ -39,6 +39,7 @@ pub struct Scrubber {
     is_waiting: bool,
     /// Files that are as they should be, and are to be stamped so.
     sound: Vec<PartitionId>,
+    has_stamped_shared: bool,
 }
 
 /// Files to read from end to end.
@@ -72,6 +73,7 @@ impl Scrubber {
             options: *options,
             is_waiting: true,
             sound: Vec::new(),
+            has_stamped_shared: false,
         }
     }
 
@@ -143,6 +145,9 @@ impl Scrubber {
 
     pub fn turn(&mut self, now: Instant, store: &mut Store) -> Instant {
         self.sound.drain(..).for_each(|partition| store.stamp(partition));
+        if self.suspects.files.is_empty() && !std::mem::replace(&mut self.has_stamped_shared, true) {
+            store.stamp_shared();
+        }
         if self.is_waiting {
             return Instant::NEVER;
         }

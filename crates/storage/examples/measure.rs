@@ -1,4 +1,4 @@
-//! The figures in `journal/storage-layout.md`: `cargo run --release -p tidelog-storage --example measure DIR`.
+//! The figures in `journal/storage-layout.md`: `cargo run --release -p tidelog-storage --example measure DIR [PART]`.
 
 #![allow(clippy::disallowed_methods, reason = "it measures real time on real threads")]
 
@@ -11,22 +11,80 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use common::{ended, entries, open, read_all, seeded, settle};
-use tidelog_protocol::{HashRange, LogId, PartitionId};
+use tidelog_protocol::{HashRange, LogId, Partition, PartitionId};
 use tidelog_storage::{Entry, Job, Lane, MemoryDisk, Options, RealDisk, Store};
 
 const ID: PartitionId = PartitionId(1);
 
 fn main() {
     let folder = PathBuf::from(std::env::args().nth(1).expect("name a folder to measure in"));
-    for (records, chunk_kib) in
-        [(50_000, 64), (50_000, 256), (50_000, 1024), (2000, 256), (500, 256), (100, 256)]
-    {
-        scan_amplification(records, chunk_kib);
+    let folder = || tempfile::tempdir_in(&folder).unwrap();
+    let is_wanted = |part| std::env::args().nth(2).is_none_or(|only| only == part);
+    if is_wanted("scans") {
+        for (records, chunk_kib) in
+            [(50_000, 64), (50_000, 256), (50_000, 1024), (2000, 256), (500, 256), (100, 256)]
+        {
+            scan_amplification(records, chunk_kib);
+        }
     }
-    for (logs, records_an_entry) in [(16, 1), (256, 1), (16, 300), (256, 300)] {
-        throughput(tempfile::tempdir_in(&folder).unwrap().path(), logs, records_an_entry);
+    if is_wanted("writes") {
+        for (logs, records_an_entry) in [(16, 1), (256, 1), (16, 300), (256, 300)] {
+            throughput(folder().path(), logs, records_an_entry);
+        }
     }
-    many_sealed_files(tempfile::tempdir_in(&folder).unwrap().path());
+    if is_wanted("files") {
+        many_sealed_files(folder().path());
+    }
+    for least_shared_percent in [101, Options::default().least_shared_percent] {
+        let options = Options { least_shared_percent, ..Options::default() };
+        for (records, value_bytes) in [(72, 200), (240, 40)].into_iter().filter(|_| is_wanted("peak")) {
+            peak(folder().path(), options, records, value_bytes);
+        }
+    }
+}
+
+/// One node's share of a day's peak, as fast as one thread can do it, and then its history read from a cold disk.
+fn peak(folder: &Path, options: Options, records_an_entry: usize, value_bytes: usize) {
+    const LOGS: u64 = 85;
+    let start = || open(&Arc::new(RealDisk::open(folder).unwrap()), options, &mut seeded(0));
+    let (mut store, entries) = (start(), entries(1000, records_an_entry, value_bytes, &mut seeded(1)));
+    let (ids, began) = ((1..=LOGS).map(PartitionId), cpu_time());
+    for entry in &entries {
+        for log in ids.clone().map(|id| store.log(LogId::Partition(id))) {
+            log.append(vec![Entry { block: Bytes::copy_from_slice(&entry.block), ..entry.clone() }]);
+            log.commit_to(entry.index - 1);
+        }
+        settle(&mut store);
+    }
+    let partition = ended(ID, &entries);
+    ids.skip(1)
+        .for_each(|id| _ = store.seal(&Partition { id, ..partition.clone() }, Vec::new(), Bytes::new()));
+    settle(&mut store);
+    let (counters, bytes) = (store.counters(), entries.iter().map(Entry::bytes).sum::<usize>() as f64);
+    print!(
+        "{value_bytes} B, sharing from {}%: {:.0} ns a record, written {:.2}x;",
+        options.least_shared_percent,
+        (cpu_time() - began).as_nanos() as f64 / (LOGS as usize * entries.len() * records_an_entry) as f64,
+        (counters.wal_bytes + counters.file_bytes) as f64 / bytes / LOGS as f64
+    );
+    drop(store);
+    let began = Instant::now();
+    let mut store = start();
+    print!(" restart {:.0?};", began.elapsed());
+    let mut read = |id, readers: usize, count| {
+        let began = Instant::now();
+        for range in HashRange::ALL.slices(readers as _).take(count) {
+            read_all(&mut store, PartitionId(id), range, 0, 1 << 20).unwrap();
+        }
+        bytes / began.elapsed().as_secs_f64() / 1e6
+    };
+    let (wide, narrow, crowd) = (read(20, 1, 1), read(40, 125, 1), read(60, 125, 125));
+    println!(" MB/s of log: one reader of all {wide:.0}, one of 1/125 {narrow:.0}, 125 of those {crowd:.0}");
+}
+
+fn cpu_time() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(text.split(' ').next().unwrap().parse().unwrap())
 }
 
 fn start(folder: &Path) -> Store {

@@ -1,10 +1,11 @@
-//! What a store remembers apart from its logs: who it is, when it has run, and its owner's notes.
+//! What a store remembers apart from its logs: who it is, when it has run, its owner's notes, and which shared
+//! files it needs.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, NodeId};
+use tidelog_protocol::{BootId, NodeId, PartitionId};
 
 const MAX_BOOTS: usize = 256;
 
@@ -23,6 +24,27 @@ pub struct Basics {
     /// Oldest first.
     boots: Vec<Boot>,
     pub notes: BTreeMap<String, Bytes>,
+    /// A sealed file is the same on all replicas, and so cannot hold its own.
+    pub references: BTreeMap<PartitionId, References>,
+}
+
+/// What the stubs in one partition's file may refer to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct References {
+    /// The numbers of the first and last shared files.
+    pub first: u64,
+    pub last: u64,
+    /// There is no stub before this place in the file.
+    pub from: u64,
+    /// About the size of the chunks that the stubs stand for.
+    pub bytes: u64,
+}
+
+impl References {
+    pub fn and(self, other: Self) -> Self {
+        let (first, last) = (self.first.min(other.first), self.last.max(other.last));
+        Self { first, last, from: self.from.min(other.from), bytes: self.bytes + other.bytes }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +59,14 @@ pub struct Boot {
 
 impl Basics {
     pub fn new(node: NodeId, notes: BTreeMap<String, Bytes>) -> Self {
-        Self { node, boots: Vec::new(), notes }
+        Self { node, boots: Vec::new(), notes, references: BTreeMap::new() }
+    }
+
+    pub fn set_references(&mut self, partition: PartitionId, references: Option<References>) {
+        match references {
+            Some(references) => self.references.insert(partition, references),
+            None => self.references.remove(&partition),
+        };
     }
 
     pub fn last_boot(&self) -> Option<&Boot> {
@@ -61,6 +90,7 @@ impl Basics {
 
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.boots)
+            + self.references.len() * size_of::<References>()
             + self.notes.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>()
     }
 }

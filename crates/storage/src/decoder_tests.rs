@@ -160,7 +160,7 @@ proptest! {
 
 #[test]
 fn a_folder_of_another_version_is_refused() {
-    let mut manifest = b"tidelog\n\x02".to_vec();
+    let mut manifest = b"tidelog\n\x63".to_vec();
     piece::close(&mut manifest, 0, 0);
-    assert!(matches!(Manifest::decode(&manifest), Err(crate::OpenError::Version(2))));
+    assert!(matches!(Manifest::decode(&manifest), Err(crate::OpenError::Version(99))));
 }

@@ -26,6 +26,10 @@ impl Entry {
         self.command.len() + self.block.len()
     }
 
+    pub(crate) fn position(&self) -> LogPosition {
+        LogPosition { term: self.term, index: self.index }
+    }
+
     /// What stands for it in the write-ahead log, once it is in its segment.
     pub(crate) fn out_of_line(&self) -> Self {
         Self { command: Bytes::new(), block: Bytes::from_static(OUT_OF_LINE), ..*self }

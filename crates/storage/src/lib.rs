@@ -2,7 +2,8 @@
 //!
 //! Every change goes first to one write-ahead log (`wal`), so that one sync covers all of a node's Raft
 //! groups. Committed entries of a partition then move to its segment file (`segment`), in chunks sorted
-//! by hash. Large entries go there at once, and are written only once. Sealing adds a footer and renames the
+//! by hash. A busy node leaves them in the write-ahead log's files instead, and writes only a stub for each
+//! chunk. Large entries go to the segment at once. Either way they are written only once. Sealing adds a footer and renames the
 //! file. `docs/storage-format.md` has the bytes.
 //!
 //! The [`Store`] lives on the node's loop and hands out anything slow as a [`Job`]. It knows nothing of
@@ -44,7 +45,7 @@ pub use segment::{Part, Progress, Repair};
 pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Step, Store, Upkeep};
 
 /// The version of everything that this crate writes.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// A disk whose syncs take this long has nothing to spare, and elections and writes are waiting for it.
 pub const SLOW_SYNC: std::time::Duration = std::time::Duration::from_millis(50);

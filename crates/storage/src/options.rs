@@ -15,6 +15,10 @@ pub struct Options {
     pub large_entry_bytes: usize,
     /// That makes it wait for two syncs in a row, so it is done only while this much is unsynced.
     pub placing_after_bytes: usize,
+    /// Entries of this size are worth leaving in the write-ahead log's files, instead of writing them again.
+    pub shared_entry_bytes: usize,
+    /// That is done while they make up this much of what the log writes. Above 100 it never is.
+    pub least_shared_percent: u64,
     /// Roughly the most that the write-ahead log keeps, and so the most that a restart reads. Its files
     /// start at a small fraction of this and grow with the load.
     pub wal_bytes: u64,
@@ -35,8 +39,10 @@ impl Default for Options {
         Self {
             chunk_bytes: 256 << 10,
             chunk_entries: 4096,
-            large_entry_bytes: 8 << 10,
-            placing_after_bytes: 0,
+            large_entry_bytes: 64 << 10,
+            placing_after_bytes: 2 << 20,
+            shared_entry_bytes: 4 << 10,
+            least_shared_percent: 66,
             wal_bytes: 128 << 20,
             cache_bytes: 32 << 20,
             inline_snapshot_bytes: 16 << 10,
@@ -54,6 +60,8 @@ impl Options {
         chunk_entries: 8,
         large_entry_bytes: 160,
         placing_after_bytes: 0,
+        shared_entry_bytes: 16,
+        least_shared_percent: 66,
         wal_bytes: 64 << 10,
         cache_bytes: 2 << 10,
         inline_snapshot_bytes: 64,

@@ -42,6 +42,7 @@ struct Model {
 struct World {
     random: Random,
     faults: Faults,
+    options: Options,
     disk: Arc<MemoryDisk>,
     store: Store,
     model: Model,
@@ -61,7 +62,15 @@ fn seeds() -> std::ops::Range<u64> {
 #[test]
 fn a_crash_keeps_all_that_was_durable_and_demotes_nothing() {
     let ((), reached) = marks::watch(|| seeds().for_each(|seed| World::run(seed, Faults::Crashes)));
-    for rare in ["large entry written once", "placed chunk given up", "out-of-line entry refilled"] {
+    for rare in [
+        "large entry written once",
+        "placed chunk given up",
+        "out-of-line entry refilled",
+        "chunk left in shared files",
+        "stub replaced by its chunk",
+        "shared files compacted",
+        "shared file deleted",
+    ] {
         assert!(reached.contains_key(&*format!("storage: {rare}")), "no run had a {rare}");
     }
 }
@@ -86,12 +95,15 @@ impl World {
     fn run(seed: u64, faults: Faults) {
         println!("seed {seed}");
         let (mut random, disk) = (seeded(seed), Arc::new(MemoryDisk::new()));
-        let store = open(&disk, Options::TINY, &mut random);
+        let least_shared_percent = [0, 0, 5, 101][seed as usize % 4];
+        let options = Options { least_shared_percent, ..Options::TINY };
+        let store = open(&disk, options, &mut random);
         let history = [(store.written(), Model::default())].into();
         let (model, sealing, waiting, finished) = Default::default();
         let mut world = Self {
             random,
             faults,
+            options,
             disk,
             store,
             model,
@@ -123,6 +135,7 @@ impl World {
                 let room = self.random.random_bool(0.7).then(|| self.random.random_range(0..4000));
                 self.disk.set_capacity(room.map(|room| self.disk.used_bytes() + room));
             }
+            95..98 => self.read_narrowly(),
             _ => self.store.tick(),
         }
         let store = &self.store;
@@ -132,6 +145,13 @@ impl World {
             self.history.pop_front();
         }
         Ok(())
+    }
+
+    /// It makes the store write out stubs. The answer is not waited for.
+    fn read_narrowly(&mut self) {
+        let partition = PartitionId(self.random.random_range(0..=self.last_partition));
+        let range = HashRange::ALL.slices(64).next().unwrap();
+        self.store.read(1, partition, range, self.random.random_range(0..30), 1000);
     }
 
     fn run_a_job(&mut self) {
@@ -210,12 +230,12 @@ impl World {
         if self.random.random_bool(0.3) {
             // Only the process dies at first, and the power goes while it is starting again.
             self.disk.fail_after(self.random.random_range(0..12));
-            drop(Store::open(self.disk.clone(), Options::TINY, &mut self.random));
+            drop(Store::open(self.disk.clone(), self.options, &mut self.random));
         }
         self.disk.crash(&mut self.random);
         let damaged = self.faults == Faults::CrashesAndDamage && self.random.random_bool(0.5);
         let victim = damaged.then(|| self.damage());
-        self.store = open(&self.disk, Options::TINY, &mut self.random);
+        self.store = open(&self.disk, self.options, &mut self.random);
         assert_eq!(self.store.node(), node);
         match victim {
             Some(victim) => self.check_damaged(victim),
@@ -227,7 +247,7 @@ impl World {
     fn damage(&mut self) -> FileName {
         let mut files = self.disk.list().unwrap();
         let wal_only = self.random.random_bool(0.6);
-        files.retain(|file| !wal_only || matches!(file, FileName::Wal(_)));
+        files.retain(|file| !wal_only || matches!(file, FileName::Wal(_) | FileName::Shared(_)));
         let victim = *files.choose(&mut self.random).unwrap();
         match self.random.random_range(0..6) {
             0 => self.disk.flip(victim, &mut self.random),
@@ -290,8 +310,7 @@ impl World {
             let log = self.store.log(*id);
             let mut models = history.iter().map(|(_, model)| &model.logs[id]);
             let is_unreadable = log.entries(log.first_index(), u64::MAX, u64::MAX).is_err();
-            let is_reported =
-                |partition| victim == FileName::Segment(partition) || victim == FileName::Sealed(partition);
+            let is_reported = |partition| has_records_of(victim, partition);
             assert!(!is_unreadable || matches!(id, LogId::Partition(partition) if is_reported(*partition)));
             assert!(
                 log.is_demoted() || is_unreadable || models.any(|model| is_like(&log, model)),
@@ -308,11 +327,12 @@ impl World {
             match read_all(&mut self.store, *partition, HashRange::ALL, 0, 700) {
                 _ if !self.store.has_sealed(*partition) => {}
                 Ok((seen, _)) => assert_eq!(seen, records_of(entries, HashRange::ALL, 0)),
-                Err(_) => assert_eq!(victim, FileName::Sealed(*partition)),
+                Err(_) => assert!(has_records_of(victim, *partition)),
             }
         }
         // Garbage in an unused part of the write-ahead log is noticed only when the log grows up to it.
-        let may_be_noticed_late = !self.store.was_damaged() && matches!(victim, FileName::Wal(_));
+        let may_be_noticed_late =
+            !self.store.was_damaged() && matches!(victim, FileName::Wal(_) | FileName::Shared(_));
         if self.is_damaged_at_next_start() {
             assert!(may_be_noticed_late, "it was judged twice, or for no reason");
             assert!(!self.is_damaged_at_next_start(), "it was judged twice");
@@ -322,9 +342,14 @@ impl World {
     fn is_damaged_at_next_start(&mut self) -> bool {
         self.store.set_note("heeded", self.random.random::<[u8; 8]>().to_vec().into());
         common::settle(&mut self.store);
-        self.store = open(&self.disk, Options::TINY, &mut self.random);
+        self.store = open(&self.disk, self.options, &mut self.random);
         self.store.was_damaged()
     }
+}
+
+fn has_records_of(file: FileName, partition: PartitionId) -> bool {
+    [FileName::Segment(partition), FileName::Sealed(partition)].contains(&file)
+        || matches!(file, FileName::Shared(_))
 }
 
 fn append(log: &Log, model: &mut ModelLog, random: &mut Random) {

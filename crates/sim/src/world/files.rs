@@ -2,7 +2,6 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::PartitionId;
-use tidelog_storage::{Disk, FileName};
 
 use super::World;
 
@@ -27,7 +26,7 @@ impl World {
         let Standing::Sealed(partition) = self.map().standing(id) else { return None };
         let holders = partition.replicas.iter().filter_map(|holder| self.node_of(*holder));
         let files: Vec<_> = holders
-            .map(|node| (node, self.servers[node].disk.read(FileName::Sealed(id), 0, usize::MAX).ok()))
+            .map(|node| (node, self.servers[node].disk.sealed_file(id).ok().filter(|it| !it.is_empty())))
             .collect();
         let (first, expected) = files.first()?;
         files.iter().find_map(|(node, file)| match file {

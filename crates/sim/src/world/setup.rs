@@ -77,6 +77,8 @@ impl Setup {
             chunk_entries: random.magnitude(2, 64) as usize,
             large_entry_bytes: random.magnitude(32, 4 << 10) as usize,
             placing_after_bytes: random.one_of([0, 0, 200, 2000]),
+            shared_entry_bytes: random.magnitude(4, 64) as usize,
+            least_shared_percent: random.one_of([0, 0, 1, 5, 101]),
             wal_bytes: random.magnitude(64 << 10, 512 << 10),
             cache_bytes: random.magnitude(256, 64 << 10) as usize,
             inline_snapshot_bytes: random.magnitude(16, 4096) as usize,

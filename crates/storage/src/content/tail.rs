@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use tidelog_protocol::{Block, Offset, PageWriter};
+use tidelog_protocol::{Block, LogPosition, Offset, PageWriter};
 
 use crate::Entry;
 use crate::segment::{Query, Scanned};
+use crate::wal::Location;
 
 /// About what an entry costs beyond its bytes: its slot here and the allocator's overheads.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Held>() + 48;
@@ -21,6 +22,8 @@ pub struct Tail {
 struct Held {
     entry: Entry,
     totals: Totals,
+    /// Where it is in a shared file, once it is durable there.
+    location: Option<Location>,
 }
 
 /// Counted up to and including one entry.
@@ -48,8 +51,23 @@ impl Tail {
         let Totals { bytes, end_offset } = self.totals(self.last_index());
         let end_offset =
             Block::parse(&entry.block).map_or(end_offset, |block| block.end_offset().max(end_offset));
-        self.held
-            .push_back(Held { totals: Totals { bytes: bytes + entry.bytes() as u64, end_offset }, entry });
+        self.held.push_back(Held {
+            totals: Totals { bytes: bytes + entry.bytes() as u64, end_offset },
+            entry,
+            location: None,
+        });
+    }
+
+    /// Notes where an entry is, unless it has been replaced.
+    pub fn locate(&mut self, position: LogPosition, location: Location) {
+        let held = position.index.checked_sub(self.before + 1).and_then(|at| self.held.get_mut(at as usize));
+        if let Some(held) = held.filter(|held| held.entry.term == position.term) {
+            held.location = Some(location);
+        }
+    }
+
+    pub fn location(&self, index: u64) -> Option<Location> {
+        self.held[(index - self.before - 1) as usize].location
     }
 
     pub fn drop_after(&mut self, index: u64) {
@@ -95,12 +113,16 @@ impl Tail {
                     page.push(offset, block.saved_at, encoded);
                     next = offset + 1;
                     if page.bytes() >= query.max_bytes {
-                        return Some(Scanned { page: page.finish(next), bytes });
+                        return Some(Scanned { page: page.finish(next), bytes, wasted_at: None });
                     }
                 }
             }
         }
-        Some(Scanned { page: page.finish(next.max(self.totals(committed).end_offset)), bytes })
+        Some(Scanned {
+            page: page.finish(next.max(self.totals(committed).end_offset)),
+            bytes,
+            wasted_at: None,
+        })
     }
 
     fn totals(&self, index: u64) -> Totals {

@@ -75,6 +75,9 @@ pub trait Disk: Send + Sync {
     /// Writes to the write-ahead log are aligned to this, on disk and in memory. It is a multiple of 512.
     fn page_bytes(&self) -> usize;
 
+    /// Hints that these bytes are about to be read.
+    fn prefetch(&self, _file: FileName, _bytes: Range<u64>) {}
+
     /// Hints that these synced bytes will not be read soon.
     fn evict(&self, _file: FileName, _bytes: Range<u64>) {}
 }

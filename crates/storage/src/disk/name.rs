@@ -11,6 +11,9 @@ pub enum FileName {
     Manifest(u8),
     /// Part of the write-ahead log. The numbers say nothing of their order.
     Wal(u64),
+    /// Part of the write-ahead log that is written only once, and then kept for the chunks that were left in it.
+    /// These are numbered in order.
+    Shared(u64),
     /// A log's snapshot.
     Snapshot(u64),
     /// The committed entries of an open partition.
@@ -21,6 +24,8 @@ pub enum FileName {
     Incoming(PartitionId),
     /// A sealed file found in a folder that no longer says whose it is. Only an operator can tell.
     Orphan(PartitionId),
+    /// A shared file that was found with them.
+    OrphanShared(u64),
     /// Holds room for a start on a full disk, and nothing else.
     Spare,
 }
@@ -31,11 +36,13 @@ impl FileName {
         if text == "spare" {
             return Some(Self::Spare);
         }
-        let (kind, number) = text.split_once('-')?;
+        let (kind, number) = text.rsplit_once('-')?;
         let number: u64 = number.parse().ok()?;
         let name = match kind {
             "manifest" => Self::Manifest(number.try_into().ok()?),
             "wal" => Self::Wal(number),
+            "shared" => Self::Shared(number),
+            "orphan-shared" => Self::OrphanShared(number),
             "snapshot" => Self::Snapshot(number),
             "segment" => Self::Segment(PartitionId(number)),
             "sealed" => Self::Sealed(PartitionId(number)),
@@ -52,6 +59,8 @@ impl fmt::Display for FileName {
         match self {
             Self::Manifest(copy) => write!(f, "manifest-{copy}"),
             Self::Wal(number) => write!(f, "wal-{number}"),
+            Self::Shared(number) => write!(f, "shared-{number}"),
+            Self::OrphanShared(number) => write!(f, "orphan-shared-{number}"),
             Self::Snapshot(number) => write!(f, "snapshot-{number}"),
             Self::Segment(partition) => write!(f, "segment-{partition}"),
             Self::Sealed(partition) => write!(f, "sealed-{partition}"),

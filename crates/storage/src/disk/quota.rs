@@ -1,5 +1,6 @@
 //! An operator's limit on a data folder: a file named `quota` in it, holding a number of bytes.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -7,6 +8,11 @@ use super::Space;
 use super::real::unless_missing;
 
 pub const FILE: &str = "quota";
+
+/// A file's length, less its holes.
+pub fn used_by(file: &fs::Metadata) -> u64 {
+    file.len().min(file.blocks() * 512)
+}
 
 /// The limit, and how much of it is used. Without a limit nothing is counted.
 #[derive(Default)]
@@ -22,7 +28,7 @@ impl Quota {
         let limit_bytes = text.trim().parse().ok();
         if limit_bytes.is_some() && limit_bytes != self.limit_bytes {
             let files = fs::read_dir(folder)?.filter_map(|file| file.ok()?.metadata().ok());
-            self.used_bytes = files.map(|file| file.len()).sum();
+            self.used_bytes = files.map(|file| used_by(&file)).sum();
         }
         self.limit_bytes = limit_bytes;
         Ok(())
@@ -32,14 +38,18 @@ impl Quota {
         self.limit_bytes.is_some()
     }
 
-    /// Counts a file's change of size, unless it would grow past the limit.
-    pub fn resize(&mut self, old_bytes: u64, new_bytes: u64) -> io::Result<()> {
-        let used_bytes = self.used_bytes.saturating_sub(old_bytes) + new_bytes;
-        if new_bytes > old_bytes && self.limit_bytes.is_some_and(|limit| used_bytes > limit) {
+    /// Counts what is about to be written, unless it would pass the limit.
+    pub fn reserve(&mut self, bytes: u64) -> io::Result<()> {
+        if bytes > 0 && self.limit_bytes.is_some_and(|limit| self.used_bytes + bytes > limit) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.used_bytes = used_bytes;
+        self.used_bytes += bytes;
         Ok(())
+    }
+
+    /// A file was counted as taking up one amount, and takes up another.
+    pub fn correct(&mut self, counted_bytes: u64, bytes: u64) {
+        self.used_bytes = self.used_bytes.saturating_sub(counted_bytes) + bytes;
     }
 
     /// What the limit leaves of `space`.

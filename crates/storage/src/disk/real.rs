@@ -98,8 +98,10 @@ impl RealDisk {
         drop(files);
         let file =
             Arc::new(OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name))?);
-        if matches!(name, FileName::Wal(_)) {
-            system::bypass_cache(&file);
+        match name {
+            FileName::Wal(_) => system::bypass_cache(&file),
+            FileName::Shared(_) => system::read_no_further(&file),
+            _ => {}
         }
         let mut files = lock(&self.files);
         if files.forgotten == forgotten {
@@ -132,14 +134,26 @@ impl RealDisk {
         file.write_all_at(&aligned[start..], at)
     }
 
-    /// Counts a change of size against the quota, if there is one.
-    fn charge(&self, name: FileName, new_bytes: impl FnOnce(u64) -> u64) -> io::Result<()> {
-        let mut quota = lock(&self.quota);
-        if !quota.is_set() {
-            return Ok(());
+    /// Makes a change to a file, and counts it against the quota if there is one. `growth` is given the file's length
+    /// and what it takes up, and says the most that the change adds to that.
+    fn charge(
+        &self,
+        name: FileName,
+        growth: impl FnOnce(u64, u64) -> u64,
+        change: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        if !lock(&self.quota).is_set() {
+            return change();
         }
-        let old_bytes = self.metadata(name)?.map_or(0, |file| file.len());
-        quota.resize(old_bytes, new_bytes(old_bytes))
+        let sizes = || {
+            io::Result::Ok(self.metadata(name)?.map_or((0, 0), |file| (file.len(), quota::used_by(&file))))
+        };
+        let (length, before) = sizes()?;
+        let expected = before + growth(length, before);
+        lock(&self.quota).reserve(expected - before)?;
+        let result = change();
+        lock(&self.quota).correct(expected, sizes()?.1);
+        result
     }
 
     /// Closes a file whose name has changed hands. Closing a removed file is slow, so not under the lock.
@@ -197,21 +211,24 @@ impl Disk for RealDisk {
 
     fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> Result<(), WriteError> {
         self.change("write", name, || {
-            self.charge(name, |old_bytes| old_bytes.max(at + bytes.len() as u64))?;
-            let file = self.file_to_change(name)?;
-            let is_aligned = at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
-            if is_aligned && matches!(name, FileName::Segment(_)) {
-                return self.write_past_cache(name, at, bytes);
-            }
-            file.write_all_at(bytes, at)
+            let growth =
+                |length: u64, used: u64| (length.max(at + bytes.len() as u64) - used).min(bytes.len() as u64);
+            self.charge(name, growth, || {
+                let file = self.file_to_change(name)?;
+                let is_aligned =
+                    at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
+                if is_aligned && matches!(name, FileName::Segment(_) | FileName::Shared(_)) {
+                    return self.write_past_cache(name, at, bytes);
+                }
+                file.write_all_at(bytes, at)
+            })
         })
     }
 
     fn resize(&self, name: FileName, bytes: u64) -> Result<(), WriteError> {
-        self.change("resize", name, || {
-            self.charge(name, |_| bytes)?;
-            set_len_with_room(&*self.file_to_change(name)?, bytes)
-        })
+        let growth = |length, used| if bytes > length { bytes - used } else { 0 };
+        let resize = || set_len_with_room(&*self.file_to_change(name)?, bytes);
+        self.change("resize", name, || self.charge(name, growth, resize))
     }
 
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
@@ -225,8 +242,10 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError> {
         self.change("rename", from, || {
-            self.charge(to, |_| 0)?;
+            // Only a file that it replaces changes what the folder holds.
+            let replaced = self.metadata(to)?.map_or(0, |file| quota::used_by(&file));
             fs::rename(self.path_of(from), self.path_of(to))?;
+            lock(&self.quota).correct(replaced, 0);
             self.forget(from);
             self.forget(to);
             Ok(())
@@ -235,8 +254,7 @@ impl Disk for RealDisk {
 
     fn remove(&self, name: FileName) -> Result<(), WriteError> {
         self.change("remove", name, || {
-            self.charge(name, |_| 0)?;
-            let result = fs::remove_file(self.path_of(name));
+            let result = self.charge(name, |_, _| 0, || fs::remove_file(self.path_of(name)));
             self.forget(name);
             unless_missing(result).map(drop)
         })
@@ -261,6 +279,12 @@ impl Disk for RealDisk {
 
     fn page_bytes(&self) -> usize {
         PAGE_BYTES
+    }
+
+    fn prefetch(&self, name: FileName, bytes: std::ops::Range<u64>) {
+        if let Ok(file) = self.file(name, false) {
+            system::prefetch(&file, bytes);
+        }
     }
 
     fn evict(&self, name: FileName, bytes: std::ops::Range<u64>) {
@@ -320,7 +344,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Both calls only make things faster, so a file system that refuses them is used as it is.
+/// These calls only make things faster, so a file system that refuses them is used as it is.
 #[cfg(target_os = "linux")]
 mod system {
     use std::fs::File;
@@ -333,9 +357,21 @@ mod system {
         let _ = fcntl_setfl(file, OFlags::DIRECT);
     }
 
+    pub fn read_no_further(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
+    }
+
+    pub fn prefetch(file: &File, bytes: Range<u64>) {
+        advise(file, bytes, Advice::WillNeed);
+    }
+
     pub fn evict(file: &File, bytes: Range<u64>) {
+        advise(file, bytes, Advice::DontNeed);
+    }
+
+    fn advise(file: &File, bytes: Range<u64>, advice: Advice) {
         if let Some(length) = NonZeroU64::new(bytes.end.saturating_sub(bytes.start)) {
-            let _ = fadvise(file, bytes.start, Some(length), Advice::DontNeed);
+            let _ = fadvise(file, bytes.start, Some(length), advice);
         }
     }
 }
@@ -346,6 +382,10 @@ mod system {
     use std::ops::Range;
 
     pub fn bypass_cache(_: &File) {}
+
+    pub fn read_no_further(_: &File) {}
+
+    pub fn prefetch(_: &File, _: Range<u64>) {}
 
     pub fn evict(_: &File, _: Range<u64>) {}
 }

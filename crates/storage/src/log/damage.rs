@@ -18,6 +18,10 @@ impl Damage {
         self.places.insert(partition, at);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
     pub fn is_reported(&self) -> bool {
         self.unreported.is_empty()
     }

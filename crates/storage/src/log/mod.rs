@@ -13,10 +13,10 @@ use std::rc::Rc;
 
 pub use cutter::Cutter;
 pub use state::{Shared, State};
-use tidelog_protocol::LogId;
+use tidelog_protocol::{LogId, LogPosition};
 
 use crate::content::{Content, Lost, StoredSnapshot};
-use crate::wal::Op;
+use crate::wal::{Location, Op};
 use crate::{Entry, HardState, Snapshot, Unavailable};
 
 /// A handle on a log. Once the log has been sealed or removed, changes through it go nowhere.
@@ -190,6 +190,10 @@ impl Log {
                 state.record(Op::Demoted(state.id, demoted), shared);
             }
         });
+    }
+
+    pub(crate) fn locate(&self, position: LogPosition, location: Location) {
+        self.state.borrow_mut().content.tail.locate(position, location);
     }
 
     pub(crate) fn state(&self) -> Ref<'_, State> {

@@ -97,6 +97,9 @@ pub struct State {
     pub holds: Vec<Hold>,
     /// The segment may not be added to until this write is durable.
     file_after_write: u64,
+    known_durable: u64,
+    /// A write, and an entry that will be durable with it.
+    awaited: (u64, u64),
     /// The snapshot of a log that cannot do without it.
     pub held_snapshot: Option<Snapshot>,
     pub unsaved_snapshot: Option<Snapshot>,
@@ -125,6 +128,8 @@ impl State {
             last_large: 0,
             holds: Vec::new(),
             file_after_write: 0,
+            known_durable: 0,
+            awaited: (0, 0),
             held_snapshot: None,
             unsaved_snapshot: None,
             sealing: None,
@@ -187,7 +192,21 @@ impl State {
     /// Frees the log of all that refers to bytes after its last chunk, before those are written over.
     pub fn checkpoint_before_writing_file(&mut self, shared: &Shared) {
         self.checkpoint(shared);
+        self.hold_file(shared);
+    }
+
+    /// Starts no more work on the segment until all changes so far are durable.
+    pub fn hold_file(&mut self, shared: &Shared) {
         self.file_after_write = shared.wal.borrow().written();
+    }
+
+    /// The last committed entry that is known to be durable here, and so to have its location if it ever will.
+    pub fn last_durable(&mut self, shared: &Shared) -> u64 {
+        let (wal, committed) = (shared.wal.borrow(), self.content.outline.committed);
+        if self.awaited.0 <= wal.durable() {
+            self.known_durable = std::mem::replace(&mut self.awaited, (wal.written(), committed)).1;
+        }
+        if wal.written() == wal.durable() { committed } else { self.known_durable }
     }
 
     /// The first chunk must come after the deletion of any earlier log's segment.

@@ -16,6 +16,7 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp};
 
 use super::splice::splice;
+use super::stub::{self, Effort};
 use super::{Pieces, Region, SegmentFile};
 use crate::error::ReadError;
 use crate::{Entry, piece};
@@ -118,6 +119,10 @@ impl Chunk {
 
     /// The entries that the chunk was made of.
     pub fn read_entries(&self, file: &SegmentFile) -> Result<Vec<Entry>, ReadError> {
+        // In this order, a stub that is being replaced is found as the one or the other.
+        if let Some(rebuilt) = stub::rebuild(file, self.region, Effort::Read)? {
+            return Ok(rebuilt.entries);
+        }
         Ok(self.decode(file, &file.read(self.region.at, self.region.bytes as usize)?)?)
     }
 

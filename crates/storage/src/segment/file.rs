@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::PartitionId;
 use twox_hash::XxHash3_64;
 
+use super::stub::{self, Effort};
 use crate::error::ReadError;
 use crate::{Disk, Fatal, FileName, piece};
 
@@ -85,6 +86,9 @@ impl SegmentFile {
 
     /// A region's bytes, which are certainly those that it was made of.
     pub fn read_region(&self, region: Region) -> Result<Vec<u8>, ReadError> {
+        if let Some(rebuilt) = stub::rebuild(self, region, Effort::Read)? {
+            return Ok(rebuilt.bytes);
+        }
         let read = self.read(region.at, region.bytes as usize)?;
         if region.holds(&read) { Ok(read) } else { Err(ReadError::Damaged) }
     }

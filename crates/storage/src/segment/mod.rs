@@ -5,14 +5,17 @@
 //! ```
 //!
 //! Every byte is a function of the log alone, so all replicas write the same file, and any of them can
-//! repair another's. Everything here blocks, and runs in jobs.
+//! repair another's. A replica may leave a [stub](Stub) in place of a chunk, which no other node can tell.
+//! Everything here blocks, and runs in jobs.
 
 mod chunk;
 mod file;
 mod footer;
 mod records;
 mod repair;
+mod rewrite;
 mod splice;
+mod stub;
 mod write;
 
 pub use chunk::{Chunk, Index};
@@ -20,4 +23,6 @@ pub use file::{Pieces, Region, SegmentFile};
 pub use footer::{Footer, ProducerCounts};
 pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
 pub use repair::{Part, Progress, Repair};
-pub use write::{Appending, Closing, append, seal};
+pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};
+pub use stub::{Effort, Stub, fill_in};
+pub use write::{Appended, Appending, Closing, append, seal};

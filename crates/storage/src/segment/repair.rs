@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Digest, Ending, PartitionId, marks};
 
 use super::splice::splice;
+use super::stub::{self, Effort};
 use super::{Chunk, Footer, Region, SegmentFile};
 use crate::error::{WriteError, if_intact};
 use crate::{Fatal, FileName, Options};
@@ -74,12 +75,20 @@ impl std::fmt::Debug for Repair {
 }
 
 impl Part {
-    /// The bytes as they are here, damaged or not.
-    pub(crate) fn read(self, file: &SegmentFile) -> Result<Vec<u8>, Fatal> {
-        match self {
-            Self::Footer => Footer::read_end(file),
-            Self::Bytes { at, bytes } => file.read(at, MAX_PART_BYTES.min(bytes as usize)),
-        }
+    /// Those of `chunks` that lie wholly in it.
+    pub(crate) fn chunks_in(self, chunks: &[Chunk]) -> Vec<Chunk> {
+        let Self::Bytes { at, bytes } = self else { return Vec::new() };
+        let end = at.saturating_add(MAX_PART_BYTES.min(bytes as usize) as u64);
+        let rest = &chunks[chunks.partition_point(|chunk| chunk.region.at < at)..];
+        rest[..rest.partition_point(|chunk| chunk.region.end() <= end)].to_vec()
+    }
+
+    /// The bytes as they are here, damaged or not. Those of its `chunks` that are stubs are rebuilt.
+    pub(crate) fn read(self, file: &SegmentFile, chunks: &[Chunk]) -> Result<Vec<u8>, Fatal> {
+        let Self::Bytes { at, bytes } = self else { return Footer::read_end(file) };
+        let mut read = file.read(at, MAX_PART_BYTES.min(bytes as usize))?;
+        stub::fill_in(file, chunks, at, &mut read, Effort::Recover)?;
+        Ok(read)
     }
 }
 
@@ -238,6 +247,16 @@ impl Repair {
         let (file, is_good) = (&self.file, |bytes: &[u8]| region.holds(bytes));
         if is_good(ours) {
             return Ok(true);
+        }
+        if chunk.is_some() && !self.is_copy() {
+            if stub::rebuild(file, region, Effort::Read)?.is_some() {
+                return Ok(true);
+            }
+            if let Some(rebuilt) = stub::rebuild(file, region, Effort::Recover)? {
+                marks::reached("storage: damaged stub repaired without help");
+                stub::replace(file, &[(region, rebuilt.bytes)])?;
+                return Ok(true);
+            }
         }
         let Some(theirs) = theirs else { return Ok(false) };
         if let Some(chunk) = chunk.filter(|_| !is_good(theirs)) {

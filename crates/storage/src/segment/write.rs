@@ -1,10 +1,11 @@
 //! Adding to a partition's file, and sealing it.
 
 use bytes::Bytes;
-use tidelog_protocol::{Ending, Partition, codec};
+use tidelog_protocol::{Ending, Partition, codec, marks};
 
-use super::{Chunk, Footer, Pieces, ProducerCounts, Region, SegmentFile};
+use super::{Chunk, Footer, Pieces, ProducerCounts, Region, SegmentFile, Stub};
 use crate::error::WriteError;
+use crate::wal::Location;
 use crate::{Entry, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;
@@ -21,9 +22,21 @@ pub struct Appending {
     pub previous: Option<Chunk>,
     /// The entries of each new chunk.
     pub chunks: Vec<Vec<Entry>>,
+    /// For those that may be stubs, where their entries are.
+    pub locations: Vec<Option<Vec<Location>>>,
     /// How much of the file has been synced.
     pub synced_bytes: u64,
     pub options: Options,
+}
+
+/// The chunks that have been added.
+#[derive(Default)]
+pub struct Appended {
+    pub chunks: Vec<Chunk>,
+    /// The size of those that are stubs.
+    pub shared_bytes: u64,
+    /// What was written for them all.
+    pub disk_bytes: u64,
 }
 
 /// What sealing adds after the last chunk.
@@ -36,7 +49,7 @@ pub struct Closing {
 }
 
 /// Writes the chunks, adding to `written` those that found room, and syncs if asked, room or no room.
-pub fn append(appending: &Appending, sync: bool, written: &mut Vec<Chunk>) -> Result<(), WriteError> {
+pub fn append(appending: &Appending, sync: bool, written: &mut Appended) -> Result<(), WriteError> {
     let Appending { file, previous, synced_bytes, .. } = appending;
     let result = write_chunks(appending, written);
     if sync && !matches!(result, Err(WriteError::Fatal(_))) {
@@ -44,24 +57,32 @@ pub fn append(appending: &Appending, sync: bool, written: &mut Vec<Chunk>) -> Re
         if *synced_bytes == 0 {
             file.disk.sync_folder()?;
         }
-        let end = written.last().or(previous.as_ref()).map_or(0, |chunk| chunk.region.end());
+        let end = written.chunks.last().or(previous.as_ref()).map_or(0, |chunk| chunk.region.end());
         let cold = |bytes: u64| bytes.saturating_sub(CACHED_TAIL_BYTES);
         file.disk.evict(file.name, cold(*synced_bytes)..cold(end));
     }
     result
 }
 
-fn write_chunks(appending: &Appending, written: &mut Vec<Chunk>) -> Result<(), WriteError> {
+fn write_chunks(appending: &Appending, written: &mut Appended) -> Result<(), WriteError> {
     let (file, mut previous, mut bytes) = (&appending.file, appending.previous, Vec::new());
-    for entries in &appending.chunks {
+    for (at, entries) in appending.chunks.iter().enumerate() {
         let entry_bytes: usize = entries.iter().map(Entry::bytes).sum();
         // Allocators tend to put such sizes on a page boundary, which saves the disk a copy.
         bytes.clear();
         bytes.reserve_exact((entry_bytes * 9 / 8).next_power_of_two());
         let alignment = appending.options.alignment_for(entry_bytes);
         let chunk = Chunk::encode(file, previous.as_ref(), entries, alignment, &mut bytes);
-        file.disk.write(file.name, chunk.region.at, &bytes)?;
-        written.push(chunk);
+        let locations = appending.locations.get(at).cloned().flatten();
+        let stub = locations.and_then(|entries| Stub::new(&chunk, previous.as_ref(), entries).encode(file));
+        let out = stub.as_ref().unwrap_or(&bytes);
+        file.disk.write(file.name, chunk.region.at, out)?;
+        written.disk_bytes += out.len() as u64;
+        if stub.is_some() {
+            marks::reached("storage: chunk left in shared files");
+            written.shared_bytes += u64::from(chunk.region.bytes);
+        }
+        written.chunks.push(chunk);
         previous = Some(chunk);
     }
     Ok(())
@@ -69,9 +90,11 @@ fn write_chunks(appending: &Appending, written: &mut Vec<Chunk>) -> Result<(), W
 
 /// Finishes the file that has `chunks` so far. The rename is the one step that turns a log into a sealed
 /// file, and until then nothing that the log relies on has changed.
-pub fn seal(appending: &Appending, mut chunks: Vec<Chunk>, closing: Closing) -> Result<Footer, WriteError> {
+pub fn seal(appending: &Appending, chunks: Vec<Chunk>, closing: Closing) -> Result<Footer, WriteError> {
     let file = &appending.file;
-    write_chunks(appending, &mut chunks)?;
+    let mut written = Appended { chunks, ..Appended::default() };
+    write_chunks(appending, &mut written)?;
+    let chunks = written.chunks;
     let Closing {
         partition: Partition { id, stream, range, parents, start, .. },
         ending,

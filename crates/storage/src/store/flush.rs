@@ -1,11 +1,11 @@
 //! Writing the write-ahead log, and keeping it short.
 
-use tidelog_protocol::{LogId, marks};
+use tidelog_protocol::LogId;
 
 use super::Store;
 use crate::Lane;
 use crate::error::WriteError;
-use crate::wal::{Op, Subject, Writer};
+use crate::wal::{Op, Subject, Written};
 
 /// The log is allowed to grow to this many times what it would cost to checkpoint everything in it.
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
@@ -44,19 +44,22 @@ impl Store {
         };
         let write = self.durable() + 1;
         self.syncs_of_write = writer.syncs_for(&batch);
+        let may_share = self.may_share();
         let work = move || {
-            let result = writer.write(write, &batch);
+            let result = writer.write(write, &batch, may_share);
             // Otherwise the batch is freed here, off the loop.
             let unwritten = result.is_err().then_some(batch);
             (writer, result, unwritten)
         };
         self.spawn(Lane::Wal, work, move |store, (writer, result, unwritten)| {
-            store.wal_capacity_bytes = writer.capacity_bytes();
+            store.wal_capacity_bytes = writer.files.recycled_bytes();
+            store.sharing.is_on = writer.files.head.file.is_shared;
             store.writer = Some(writer);
-            if let Some(disk_bytes) = store.unless_full(result)? {
+            if let Some(Written { disk_bytes, entries }) = store.unless_full(result)? {
                 store.shared.wal.borrow_mut().on_durable(bytes, disk_bytes);
                 store.counters.wal_syncs += 1;
                 store.counters.wal_bytes += disk_bytes;
+                store.on_located(entries);
             }
             if let Some(batch) = unwritten {
                 store.shared.wal.borrow_mut().put_back(batch, bytes);
@@ -69,15 +72,26 @@ impl Store {
     /// Adds a file to the write-ahead log if it may soon need one, so that no write waits for that. The file
     /// may never be used, so this is worth calling only while syncs are slow.
     pub fn grow_wal_ahead(&mut self) {
-        let has_room = !self.is_full();
-        let Some(work) = self.writer.as_mut().filter(|_| has_room).and_then(Writer::grow_ahead) else {
+        self.tend_wal_files(!self.is_full());
+    }
+
+    /// Shared files are always made ahead, since each is certain to be used.
+    pub(super) fn tend_wal_files(&mut self, grows_ahead: bool) {
+        let may_share = self.may_share();
+        let Some(change) = self.writer.as_mut().and_then(|writer| writer.tend(may_share, grows_ahead)) else {
             return;
         };
-        marks::reached("storage: write-ahead log grown ahead of need");
-        self.spawn(Lane::Chunks, work, |_, result| match result {
-            Err(WriteError::Fatal(fatal)) => Err(fatal),
-            // Nothing waits for it, so a lack of room refuses nothing.
-            Ok(_) | Err(WriteError::Full) => Ok(()),
+        let disk = self.shared.disk.clone();
+        let work =
+            move || change().inspect(|retired| retired.iter().for_each(|file| disk.stamp(file.name())));
+        self.spawn(Lane::Chunks, work, |store, result| {
+            match result {
+                Ok(retired) => store.sharing.on_retired(&retired),
+                Err(WriteError::Fatal(fatal)) => return Err(fatal),
+                // Nothing waits for it, so a lack of room refuses nothing.
+                Err(WriteError::Full) => {}
+            }
+            Ok(())
         });
     }
 

@@ -1,5 +1,6 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
+mod compaction;
 mod exports;
 mod flush;
 mod job;
@@ -16,6 +17,7 @@ mod salvage;
 mod scrub;
 mod sealing;
 mod segments;
+mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -23,6 +25,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
 
+use self::compaction::Compaction;
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
 use self::reads::Shelf;
@@ -31,6 +34,7 @@ use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
 pub use self::scrub::{Glance, Scrubbed};
+use self::sharing::Sharing;
 use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
 use crate::log::Shared;
@@ -97,6 +101,8 @@ pub struct Store {
     shelf: Shelf,
     recent: Recent,
     room: Room,
+    sharing: Sharing,
+    compaction: Compaction,
     next_snapshot_file: u64,
     jobs: Vec<Job>,
     events: VecDeque<Event>,
@@ -217,6 +223,9 @@ impl Store {
         self.free_old_writes();
         self.start_segment_jobs();
         self.forget_oldest_entries();
+        self.start_compaction();
+        self.delete_unshared_files();
+        self.tend_wal_files(false);
         self.start_wal_write();
         self.start_counts();
         self.delete_doomed_files();

@@ -13,6 +13,7 @@ use super::Store;
 use super::reads::Shelf;
 use super::room::with_spare_room;
 use super::salvage::Salvage;
+use super::sharing::Sharing;
 use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
 use crate::log::Shared;
@@ -28,6 +29,7 @@ impl Store {
         let (writer, wal) =
             with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
 
+        let sharing = Sharing::open(&*disk, &basics, |file| writer.files.has(file), &salvage.manifest)?;
         let shared = Rc::new(Shared::new(disk, options, wal));
         let logs = salvage.replay.logs.into_iter().map(|(id, content)| {
             let log = Log::new(id, content, &shared);
@@ -42,7 +44,9 @@ impl Store {
             shelf: Shelf::new(&options),
             recent: Default::default(),
             syncs_of_write: 1,
-            wal_capacity_bytes: writer.capacity_bytes(),
+            wal_capacity_bytes: writer.files.recycled_bytes(),
+            sharing,
+            compaction: Default::default(),
             writer: Some(writer),
             shared,
             basics,
@@ -68,8 +72,14 @@ impl Store {
             self.logs.values().filter_map(|log| log.state().snapshot_file()).collect();
         for file in disk.list()? {
             let is_used = match file {
-                FileName::Manifest(_) | FileName::Sealed(_) | FileName::Orphan(_) | FileName::Spare => true,
-                FileName::Wal(number) => self.writer.as_ref().is_some_and(|writer| writer.uses(number)),
+                FileName::Manifest(_)
+                | FileName::Sealed(_)
+                | FileName::Orphan(_)
+                | FileName::OrphanShared(_)
+                | FileName::Spare => true,
+                // Those that are not go once the store is running.
+                FileName::Shared(_) => true,
+                FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),
                 FileName::Snapshot(_) => snapshots.contains(&file),
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),
                 FileName::Incoming(_) => false,
@@ -90,7 +100,9 @@ impl Store {
     fn note_short_segments(&self) -> Result<(), Fatal> {
         for state in self.logs.values().map(Log::state) {
             if let (Some(partition), Some(last)) = (state.partition(), state.content.outline.chunks.last())
-                && self.shared.disk.size(FileName::Segment(partition))? < last.region.end()
+                // A stub ends sooner than its chunk would.
+                && let least = if self.references(partition).is_some() { last.region.at + 1 } else { last.region.end() }
+                && self.shared.disk.size(FileName::Segment(partition))? < least
             {
                 self.shared.damage.borrow_mut().note(partition, 0);
             }
@@ -111,6 +123,7 @@ fn begin_boot(salvage: &mut Salvage, id: BootId) -> (Basics, Boot) {
     let unheeded = basics.last_boot().is_some_and(|boot| boot.saw_damage && boot.first_write == found);
     let boot = Boot { id, found, first_write, saw_damage: !*is_new && (*is_broken || unheeded) };
     basics.add_boot(boot);
+    salvage.review_references(&mut basics);
     (basics, boot)
 }
 
@@ -140,6 +153,6 @@ fn record_boot(
     ops.extend(replay.placed.keys().map(|id| Op::Log(*id, Box::new(replay.logs[id].image()))));
     ops.extend(salvage.superseded.iter().copied().map(Op::Remove));
     let (batch, bytes) = wal.take_all(ops);
-    wal.on_durable(bytes, writer.write(write, &batch)?);
+    wal.on_durable(bytes, writer.write(write, &batch, false)?.disk_bytes);
     Ok((writer, wal))
 }

@@ -14,7 +14,7 @@ use tidelog_protocol::{LogPosition, PartitionId, marks};
 use super::Store;
 use crate::Lane;
 use crate::log::{Cutter, Shared, State};
-use crate::segment::{self, Chunk};
+use crate::segment::{self, Appended, Chunk};
 use crate::wal::{Hold, Op};
 
 impl Store {
@@ -39,14 +39,14 @@ impl Store {
             after = end;
         }
         let work = move || {
-            let mut written = Vec::new();
+            let mut written = Appended::default();
             (segment::append(&appending, true, &mut written), written)
         };
         self.spawn_for(Lane::Chunks, state, work, move |store, log, (result, written)| {
             store.unless_full(result)?;
-            store.count_written(&written);
+            store.counters.file_bytes += written.disk_bytes;
             log.inspect(|log| {
-                log.change(|state, shared| state.on_placed(ends.into_iter().zip(written), shared))
+                log.change(|state, shared| state.on_placed(ends.into_iter().zip(written.chunks), shared))
             });
             drop(holds);
             Ok(())

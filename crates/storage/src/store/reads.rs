@@ -102,11 +102,15 @@ impl Store {
     }
 
     fn on_read(&mut self, ticket: u64, partition: PartitionId, result: Result<Scanned, u64>) {
-        let result = result.map_err(|at| self.on_damage(partition, at)).map(|Scanned { page, bytes }| {
-            self.counters.scanned_bytes += bytes;
-            self.counters.delivered_bytes += page.bytes.len() as u64;
-            page
-        });
+        let result =
+            result.map_err(|at| self.on_damage(partition, at)).map(|Scanned { page, bytes, wasted_at }| {
+                if let Some(at) = wasted_at {
+                    self.compaction.wanted.entry(partition).or_insert(at);
+                }
+                self.counters.scanned_bytes += bytes;
+                self.counters.delivered_bytes += page.bytes.len() as u64;
+                page
+            });
         self.events.push_back(Event::Read { ticket, result });
     }
 

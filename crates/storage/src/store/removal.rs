@@ -17,6 +17,7 @@ impl Store {
             if self.sealed.remove(&partition) || was_sealing {
                 self.delete(FileName::Sealed(partition));
             }
+            self.release_references(partition);
         }
     }
 

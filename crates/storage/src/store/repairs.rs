@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidelog_protocol::{Ending, LogId, PartitionId};
 
 use super::{Event, Glance, Scrubbed, Store};
+use crate::error::if_intact;
 use crate::segment::{Part, Progress, Repair, SegmentFile};
 use crate::{FileName, Lane, Unavailable};
 
@@ -35,7 +36,15 @@ impl Store {
     /// Reads part of a partition's file for another replica.
     pub fn lend(&mut self, ticket: u64, partition: PartitionId, part: Part) {
         let file = self.file_of(partition).filter(|_| part != Part::Footer || self.has_sealed(partition));
-        let work = move || file.map(|file| part.read(&file)).transpose();
+        let open_chunks = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
+        let open_chunks = open_chunks.map(|log| part.chunks_in(&log.state().content.outline.chunks));
+        let may_have_stubs = open_chunks.is_none() && self.references(partition).is_some();
+        let footer = file.as_ref().filter(|_| may_have_stubs).map(|file| self.shelf.footer_of(file));
+        let work = move || {
+            let footer = footer.map(|footer| if_intact(footer())).transpose()?.flatten();
+            let chunks = open_chunks.or(footer.map(|footer| part.chunks_in(&footer.chunks)));
+            file.map(|file| part.read(&file, &chunks.unwrap_or_default())).transpose()
+        };
         self.spawn(Lane::Read, work, move |store, read| {
             let result = read?.filter(|bytes| !bytes.is_empty()).map(Bytes::from).ok_or(Unavailable);
             store.events.push_back(Event::Upkeep(Upkeep::Lent { ticket, result }));
@@ -86,6 +95,7 @@ impl Store {
             let is_installed = progress == Progress::Finished && repair.is_copy();
             if let Some(footer) = repair.footer.take_if(|_| is_installed) {
                 store.on_sealed(Arc::new(footer));
+                store.set_references(partition, None);
             }
             store.events.push_back(Event::Upkeep(Upkeep::Advanced(repair, progress)));
             Ok(())

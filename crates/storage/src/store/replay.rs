@@ -64,6 +64,9 @@ impl Replay {
                     .map_or(&mut self.stray_notes, |basics| &mut basics.notes)
                     .insert(key, value);
             }
+            Op::References(partition, references) => {
+                self.basics.iter_mut().for_each(|basics| basics.set_references(partition, references))
+            }
             Op::Log(log, image) => {
                 self.pins.insert(Subject::Log(log), (write, self.travelled_bytes));
                 self.forget(log);

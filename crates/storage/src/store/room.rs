@@ -67,6 +67,7 @@ impl Store {
         }
         self.measure(|store| {
             (store.room.refused, store.room.wal_refused) = (false, false);
+            store.compaction.is_stuck = false;
             let waiting = store.logs.values().map(|log| log.state());
             waiting.filter(|state| state.has_work()).for_each(|state| {
                 state.ask_for_attention(&store.shared);

@@ -7,9 +7,10 @@ use tidelog_protocol::{LogId, NodeId, PartitionId, marks};
 
 use super::refill::refill;
 use super::replay::Replay;
+use crate::basics::{Basics, References};
 use crate::error::WriteError;
 use crate::segment::SegmentFile;
-use crate::wal::{Manifest, Scan};
+use crate::wal::{Manifest, Scan, WalFile};
 use crate::{Disk, Fatal, FileName, OpenError, Options, Snapshot};
 
 /// All that could be made of a folder. Logs that may have lost something are demoted, in memory so far.
@@ -24,6 +25,8 @@ pub struct Salvage {
     pub scan: Scan,
     pub replay: Replay,
     pub sealed: BTreeSet<PartitionId>,
+    /// The numbers of the shared files, in order.
+    shared: Vec<u64>,
     /// Logs whose sealed file was in place, with the crash coming before their removal.
     pub superseded: Vec<LogId>,
     /// The snapshots that stand in for entries.
@@ -33,25 +36,28 @@ pub struct Salvage {
 impl Salvage {
     pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
         let files = disk.list()?;
-        make_durable(&**disk, &files)?;
         let loaded = Manifest::load(&**disk)?;
         let wal_files = match &loaded {
             Some((manifest, _)) => manifest.files.clone(),
-            None => Scan::unlisted(&**disk, &files)?,
+            None => Scan::unlisted(&**disk, &files, options)?,
         };
+        make_durable(&**disk, &files, &wal_files)?;
         let scan = Scan::new(disk.clone(), &wal_files)?;
         let mut replay = Replay::run(&scan, options)?;
         let mut sealed: BTreeSet<_> = files.iter().filter_map(sealed_partition).collect();
+
+        let mut shared: Vec<_> = files.iter().filter_map(shared_number).collect();
 
         let named_in_wal = replay.basics.as_ref().map(|basics| basics.node);
         let is_new = loaded.is_none() && named_in_wal.is_none();
         if is_new {
             replay = Replay::default();
-            set_aside(&**disk, std::mem::take(&mut sealed))?;
+            set_aside(&**disk, std::mem::take(&mut sealed), std::mem::take(&mut shared))?;
         }
         let node = named_in_wal.unwrap_or(new_node);
-        let (manifest, manifests_agree) =
-            loaded.unwrap_or((Manifest { revision: 0, node, files: wal_files }, false));
+        let (mut manifest, manifests_agree) =
+            loaded.unwrap_or((Manifest { revision: 0, node, files: wal_files, next_shared: 0 }, false));
+        manifest.next_shared = manifest.next_shared.max(shared.last().map_or(0, |last| last + 1));
 
         let is_sealed = |id: &LogId| matches!(id, LogId::Partition(partition) if sealed.contains(partition));
         let superseded = replay.logs.extract_if(.., |id, _| is_sealed(id)).map(|(id, _)| id).collect();
@@ -60,13 +66,42 @@ impl Salvage {
         demote(&mut replay, scan.is_suspect());
         let lost_a_write = scan.is_suspect() || replay.last_lost.is_some();
         let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
-        Ok(Self { manifest, manifests_agree, is_new, is_broken, scan, replay, sealed, superseded, snapshots })
+        Ok(Self {
+            manifest,
+            manifests_agree,
+            is_new,
+            is_broken,
+            scan,
+            replay,
+            sealed,
+            shared,
+            superseded,
+            snapshots,
+        })
+    }
+
+    /// Drops the references of files that are gone. If some may have been lost, any file may need any shared one.
+    pub fn review_references(&self, basics: &mut Basics) {
+        let open = self
+            .replay
+            .logs
+            .keys()
+            .filter_map(|id| if let LogId::Partition(id) = id { Some(*id) } else { None });
+        let partitions: BTreeSet<_> = open.chain(self.sealed.iter().copied()).collect();
+        basics.references.retain(|partition, _| partitions.contains(partition));
+        if let (true, Some(&first), Some(&last)) = (self.is_broken, self.shared.first(), self.shared.last()) {
+            let any = References { first, last, from: 0, bytes: 0 };
+            for partition in partitions {
+                basics.references.entry(partition).and_modify(|known| *known = known.and(any)).or_insert(any);
+            }
+        }
     }
 }
 
 /// A process that was killed leaves changes that can be read but would not survive a loss of power.
-fn make_durable(disk: &dyn Disk, files: &[FileName]) -> Result<(), WriteError> {
-    for file in files.iter().filter(|file| matches!(file, FileName::Manifest(_) | FileName::Wal(_))) {
+fn make_durable(disk: &dyn Disk, files: &[FileName], wal_files: &[WalFile]) -> Result<(), WriteError> {
+    let is_in_wal = |file: &FileName| wal_files.iter().any(|it| it.name() == *file);
+    for file in files.iter().filter(|file| matches!(file, FileName::Manifest(_)) || is_in_wal(file)) {
         disk.sync(*file)?;
     }
     Ok(disk.sync_folder()?)
@@ -76,9 +111,16 @@ fn sealed_partition(file: &FileName) -> Option<PartitionId> {
     if let FileName::Sealed(partition) = file { Some(*partition) } else { None }
 }
 
+fn shared_number(file: &FileName) -> Option<u64> {
+    if let FileName::Shared(number) = file { Some(*number) } else { None }
+}
+
 /// Sealed files of unknown origin may be another cluster's, and may be the last copies. So they are neither
 /// served nor deleted.
-fn set_aside(disk: &dyn Disk, sealed: BTreeSet<PartitionId>) -> Result<(), WriteError> {
+fn set_aside(disk: &dyn Disk, sealed: BTreeSet<PartitionId>, shared: Vec<u64>) -> Result<(), WriteError> {
+    for number in shared {
+        disk.rename(FileName::Shared(number), FileName::OrphanShared(number))?;
+    }
     for partition in sealed {
         disk.rename(FileName::Sealed(partition), FileName::Orphan(partition))?;
     }

@@ -1,10 +1,12 @@
 //! Checking files that nobody is reading, a little at a time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidelog_protocol::{LogId, PartitionId, marks};
 
 use super::{Event, Store, Upkeep};
+use crate::basics::References;
 use crate::error::if_intact;
 use crate::segment::{Footer, Region, SegmentFile};
 use crate::{Fatal, FileName, Lane};
@@ -16,7 +18,7 @@ pub struct Glance {
     pub partition: PartitionId,
     /// Its size.
     pub bytes: u64,
-    /// Whether nothing has written to it since [`Store::stamp`].
+    /// Whether nothing has written to it, or to the shared files that it needs, since they were stamped.
     pub is_stamped: bool,
 }
 
@@ -59,12 +61,27 @@ impl Store {
         }
     }
 
+    /// Stamps the shared files, unless damage is known. Call it once all files that lacked a stamp have been read.
+    pub fn stamp_shared(&mut self) {
+        let (disk, files): (_, Vec<_>) = (self.shared.disk.clone(), self.sharing.retired().collect());
+        if !files.is_empty() && self.shared.damage.borrow().is_empty() {
+            let work =
+                move || files.into_iter().filter(|it| !disk.is_stamped(*it)).for_each(|it| disk.stamp(it));
+            self.spawn(Lane::Read, work, |_, ()| Ok(()));
+        }
+    }
+
     /// Looks at every sealed file, and opens none. [`Upkeep::Glanced`] answers.
     pub fn glance_at_sealed(&mut self) {
-        let (disk, sealed) = (self.shared.disk.clone(), self.sealed.clone());
-        let glance = move |partition| {
+        let disk = self.shared.disk.clone();
+        let sealed: Vec<_> = self.sealed().map(|partition| (partition, self.references(partition))).collect();
+        let mut stamps = BTreeMap::new();
+        let glance = move |(partition, references): (_, Option<References>)| {
+            let shared = references.into_iter().flat_map(|it| it.first..=it.last).map(FileName::Shared);
             let file = FileName::Sealed(partition);
-            Ok(Glance { partition, bytes: disk.size(file)?, is_stamped: disk.is_stamped(file) })
+            let is_stamped =
+                shared.chain([file]).all(|file| *stamps.entry(file).or_insert_with(|| disk.is_stamped(file)));
+            Ok(Glance { partition, bytes: disk.size(file)?, is_stamped })
         };
         let work = move || sealed.into_iter().map(glance).collect::<Result<_, Fatal>>();
         self.spawn(Lane::Read, work, |store, glances| {

@@ -6,7 +6,7 @@ use tidelog_protocol::PartitionId;
 use super::Store;
 use crate::content::{Content, StoredSnapshot};
 use crate::log::{Shared, State};
-use crate::segment::{self, Appending, Chunk, SegmentFile};
+use crate::segment::{self, Appended, Appending, Chunk, SegmentFile};
 use crate::{Fatal, Lane, Log, Snapshot};
 
 /// Bounds how long one log holds up the others' jobs.
@@ -34,10 +34,14 @@ impl Store {
             }
             let waiting_snapshot = state.unsaved_snapshot.is_some() && !state.wants_sync;
             let is_ready = has_room && state.sealing.is_none() && state.has_chunk_ready();
-            let writes = is_ready && state.may_write_file(shared);
+            // Others may commit an entry before it is durable here, and only then can it be left in a shared file.
+            let through = match is_ready && self.sharing.is_on {
+                true => state.last_durable(shared),
+                false => state.content.outline.committed,
+            };
+            let writes = is_ready && state.may_write_file(shared) && state.cutter.ends[0] <= through;
             if (state.wants_sync || writes) && !(has_room && waiting_snapshot) {
-                let through = if writes { state.content.outline.committed } else { 0 };
-                return self.start_append(partition, state, through);
+                return self.start_append(partition, state, if writes { through } else { 0 });
             }
             if is_ready {
                 state.ask_for_attention(shared);
@@ -49,20 +53,22 @@ impl Store {
     }
 
     fn start_append(&mut self, partition: PartitionId, state: &mut State, through: u64) {
-        let appending = self.plan_chunks(partition, state, through, MAX_CHUNKS_A_JOB);
+        let mut appending = self.plan_chunks(partition, state, through, MAX_CHUNKS_A_JOB);
+        self.plan_stubs(partition, state, &mut appending);
         let sync = state.wants_sync || self.is_nearly_overdue(state.id);
         let work = move || {
-            let mut written = Vec::new();
+            let mut written = Appended::default();
             (segment::append(&appending, sync, &mut written), written)
         };
         self.spawn_for(state.lane_for_chunks(), state, work, move |store, log, (result, written)| {
             store.unless_full(result)?;
-            store.count_written(&written);
+            store.counters.file_bytes += written.disk_bytes;
             let Some(log) = log else { return Ok(()) };
+            store.change_references(partition, |references| references.bytes += written.shared_bytes);
             log.change(|state, shared| {
                 let chunks = &mut state.content.outline.chunks;
-                state.cutter.ends.drain(..written.len());
-                chunks.extend(written);
+                state.cutter.ends.drain(..written.chunks.len());
+                chunks.extend(written.chunks);
                 if sync {
                     (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
                     state.checkpoint(shared);
@@ -73,10 +79,6 @@ impl Store {
         // A log has one job at a time, and one with large entries may soon need it to place them.
         let can_wait = state.job == Some(Lane::Chunks) && state.last_large <= state.content.outline.settled();
         self.jobs.last_mut().into_iter().for_each(|job| job.can_wait = can_wait);
-    }
-
-    pub(super) fn count_written(&mut self, chunks: &[Chunk]) {
-        self.counters.file_bytes += chunks.iter().map(|chunk| u64::from(chunk.region.bytes)).sum::<u64>();
     }
 
     fn start_snapshot(&mut self, state: &mut State, snapshot: Snapshot) {
@@ -124,6 +126,7 @@ impl Store {
             file: SegmentFile::open(&self.shared.disk, partition),
             previous: state.last_chunk().copied(),
             chunks: Vec::new(),
+            locations: Vec::new(),
             synced_bytes: end_of(&state.content.outline.chunks[..state.synced_chunks]),
             options: self.shared.options,
         }

@@ -1,66 +1,93 @@
-//! Adding a file to the write-ahead log, which takes three syncs in a row and two of the folder.
+//! Changing the write-ahead log's list of files. Adding one takes three syncs in a row and two of the folder.
 //!
-//! The writer does it when it must. On a slow disk another job does it sooner, so that no write waits. The
-//! two share the manifest, and whichever adds a file holds its lock until both copies are synced.
+//! The writer does it when it must. Another job does it sooner where it can, so that no write waits. The
+//! two share the manifest, and whichever changes it holds its lock until both copies are synced.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::Manifest;
 use super::manifest::WalFile;
 use crate::error::WriteError;
 use crate::{Disk, FileName};
 
+/// What to do to the list.
+#[derive(Clone, Copy)]
+pub struct Change {
+    /// A file to add, unless more than `known` have been added by then.
+    pub add: Option<NewFile>,
+    pub known: usize,
+    /// The shared files with lower numbers than this leave the log.
+    pub retire_below: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct NewFile {
+    pub is_shared: bool,
+    pub least_bytes: u64,
+}
+
 #[derive(Clone)]
 pub struct Growth {
     disk: Arc<dyn Disk>,
     wal_bytes: u64,
     listing: Arc<Mutex<Listing>>,
+    /// New files that both copies list, for the writer to take. It has a lock of its own that is never held for long.
+    ready: Arc<Mutex<Vec<WalFile>>>,
 }
 
 struct Listing {
     manifest: Manifest,
-    /// The files that both copies are known to list. Only these may be written to.
-    usable: Vec<WalFile>,
+    /// How many files have been made ready.
+    added: usize,
+    /// Shared files that the manifest has dropped, though a copy on disk may still list them.
+    retiring: Vec<WalFile>,
 }
 
 impl Growth {
     pub fn new(disk: Arc<dyn Disk>, wal_bytes: u64, manifest: Manifest) -> Self {
-        let listing = Listing { usable: manifest.files.clone(), manifest };
-        Self { disk, wal_bytes, listing: Arc::new(Mutex::new(listing)) }
+        let listing = Listing { manifest, added: 0, retiring: Vec::new() };
+        Self { disk, wal_bytes, listing: Arc::new(Mutex::new(listing)), ready: Arc::default() }
     }
 
-    /// Whether the file after the first `known` is there already, and large enough. It never blocks.
-    pub fn is_ready(&self, known: usize, needed_bytes: u64) -> bool {
-        let is_enough = |file: &WalFile| file.bytes >= needed_bytes;
-        self.listing.try_lock().is_ok_and(|listing| listing.usable.get(known).is_some_and(is_enough))
+    /// The files that have been added since the last call.
+    pub fn take_ready(&self) -> Vec<WalFile> {
+        std::mem::take(&mut lock(&self.ready))
     }
 
-    /// Gives the usable file after the first `known`, and makes one of at least `needed_bytes` if there is
-    /// none. It blocks, so only a job may call it.
-    pub fn file_after(&self, known: usize, needed_bytes: u64) -> Result<WalFile, WriteError> {
-        let mut listing = self.listing.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(file) = listing.usable.get(known) {
-            return Ok(*file);
+    /// Makes the change, and gives the shared files that are now out of the log. It blocks, so only a job may call it.
+    pub fn change(&self, change: Change) -> Result<Vec<WalFile>, WriteError> {
+        let listing = &mut *lock(&self.listing);
+        let manifest = &mut listing.manifest;
+        let is_retired = |file: &mut WalFile| file.is_shared && file.number < change.retire_below;
+        listing.retiring.extend(manifest.files.extract_if(.., is_retired));
+        let wanted = change.add.filter(|_| listing.added == change.known);
+        let added = wanted.map(|wanted| self.make_file(manifest, wanted)).transpose()?;
+        // A file stays listed even if saving fails half way, since one copy may list it already.
+        manifest.files.extend(added);
+        if added.is_some() || !listing.retiring.is_empty() {
+            manifest.revision += 1;
+            manifest.save(&*self.disk)?;
         }
-        let least = least_file_bytes(self.wal_bytes);
-        let capacity: u64 = listing.manifest.files.iter().map(|file| file.bytes).sum();
-        let doubling = capacity.min(self.wal_bytes / 8).max(least);
-        match listing.add_file(&*self.disk, doubling.max(needed_bytes)) {
-            Err(WriteError::Full) => listing.add_file(&*self.disk, least.max(needed_bytes)),
+        listing.added += usize::from(added.is_some());
+        lock(&self.ready).extend(added);
+        // The writer asks for none, and would not know what to do with them.
+        Ok(if change.retire_below > 0 { std::mem::take(&mut listing.retiring) } else { Vec::new() })
+    }
+
+    /// Files double in size with the load. Shared ones go further, because they pile up.
+    fn make_file(&self, manifest: &mut Manifest, wanted: NewFile) -> Result<WalFile, WriteError> {
+        let counts = |file: &&WalFile| wanted.is_shared || !file.is_shared;
+        let capacity: u64 = manifest.files.iter().filter(counts).map(|file| file.bytes).sum();
+        let (name, most) = match wanted.is_shared {
+            true => (FileName::Shared(manifest.next_shared), self.wal_bytes / 4),
+            false => (FileName::Wal(manifest.next_recycled()), self.wal_bytes / 8),
+        };
+        let least = least_file_bytes(self.wal_bytes).max(wanted.least_bytes);
+        let file = match create(&*self.disk, name, capacity.min(most).max(least)) {
+            Err(WriteError::Full) => create(&*self.disk, name, least),
             result => result,
-        }
-    }
-}
-
-impl Listing {
-    fn add_file(&mut self, disk: &dyn Disk, bytes: u64) -> Result<WalFile, WriteError> {
-        let number = self.manifest.files.iter().map(|file| file.number + 1).max().unwrap_or(0);
-        let file = create(disk, number, bytes)?;
-        // The file stays listed even if saving fails half way, since one copy may list it already.
-        self.manifest.files.push(file);
-        self.manifest.revision += 1;
-        self.manifest.save(disk)?;
-        self.usable.push(file);
+        }?;
+        manifest.next_shared += u64::from(wanted.is_shared);
         Ok(file)
     }
 }
@@ -69,8 +96,8 @@ pub fn least_file_bytes(wal_bytes: u64) -> u64 {
     (wal_bytes / 512).max(16 << 10)
 }
 
-pub fn create(disk: &dyn Disk, number: u64, bytes: u64) -> Result<WalFile, WriteError> {
-    let (name, bytes) = (FileName::Wal(number), bytes.next_multiple_of(disk.page_bytes() as u64));
+pub fn create(disk: &dyn Disk, name: FileName, bytes: u64) -> Result<WalFile, WriteError> {
+    let bytes = bytes.next_multiple_of(disk.page_bytes() as u64);
     disk.remove(name)?;
     if let Err(error) = disk.resize(name, bytes) {
         disk.remove(name)?;
@@ -78,5 +105,9 @@ pub fn create(disk: &dyn Disk, number: u64, bytes: u64) -> Result<WalFile, Write
     }
     disk.sync(name)?;
     disk.sync_folder()?;
-    Ok(WalFile { number, bytes, fingerprint: disk.fingerprint(name)? })
+    Ok(WalFile::new(name, bytes, disk.fingerprint(name)?).expect("it has a write-ahead file's name"))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

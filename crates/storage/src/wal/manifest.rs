@@ -19,6 +19,8 @@ pub struct Manifest {
     pub revision: u64,
     pub node: NodeId,
     pub files: Vec<WalFile>,
+    /// The number that the next shared file will have.
+    pub next_shared: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +29,26 @@ pub struct WalFile {
     /// Fixed when the file is made.
     pub bytes: u64,
     pub fingerprint: u64,
+    pub is_shared: bool,
+}
+
+impl WalFile {
+    pub fn new(name: FileName, bytes: u64, fingerprint: u64) -> Option<Self> {
+        let (FileName::Wal(number) | FileName::Shared(number)) = name else { return None };
+        Some(Self { number, bytes, fingerprint, is_shared: name == FileName::Shared(number) })
+    }
+
+    pub fn name(&self) -> FileName {
+        if self.is_shared { FileName::Shared(self.number) } else { FileName::Wal(self.number) }
+    }
 }
 
 impl Manifest {
+    /// The number that the next file of the other kind will have.
+    pub fn next_recycled(&self) -> u64 {
+        self.files.iter().filter(|file| !file.is_shared).map(|file| file.number + 1).max().unwrap_or(0)
+    }
+
     /// The newest intact copy, and whether the other is the same.
     pub fn load(disk: &dyn Disk) -> Result<Option<(Self, bool)>, OpenError> {
         let [first, second] = COPIES.map(|copy| Self::decode(&disk.read(copy, 0, MAX_BYTES)?));

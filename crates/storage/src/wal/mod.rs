@@ -6,9 +6,11 @@
 //!
 //! Nothing stays in it for long. Each log is *checkpointed* now and then, as one op that replaces all its
 //! earlier ones, and each write names the oldest write that is still needed. Files older than that are
-//! written over.
+//! written over, or retired and kept for the sake of the entries in them.
 
+mod files;
 mod growth;
+mod location;
 mod manifest;
 mod op;
 mod queue;
@@ -16,8 +18,9 @@ mod scan;
 pub mod sectors;
 mod writer;
 
-pub use manifest::Manifest;
+pub use location::Location;
+pub use manifest::{Manifest, WalFile};
 pub use op::{Batch, Op};
 pub use queue::{Hold, Queue, Subject};
 pub use scan::Scan;
-pub use writer::Writer;
+pub use writer::{Writer, Written};

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::LogId;
+use tidelog_protocol::{LogId, PartitionId};
 
-use crate::basics::Basics;
+use crate::basics::{Basics, References};
 use crate::content::{Image, StoredSnapshot};
 use crate::segment::Chunk;
 use crate::{Entry, HardState};
@@ -15,6 +15,7 @@ pub enum Op {
     /// Checkpoints all that belongs to no log.
     Basics(Basics),
     Note(String, Bytes),
+    References(PartitionId, Option<References>),
     /// Creates or checkpoints a log.
     Log(LogId, Box<Image>),
     /// Adds entries, in place of any from the same index on. As in Raft, `previous_term` proves that they
@@ -58,7 +59,7 @@ impl Op {
             Self::Append { entries, .. } => entries.iter().map(Entry::bytes).sum(),
             Self::Snapshot(_, snapshot) => snapshot.inline_bytes(),
             Self::Placed(_, chunks) | Self::Settled { chunks, .. } => size_of_val(&chunks[..]),
-            Self::HardState(..) | Self::Demoted(..) | Self::Remove(_) => 0,
+            Self::References(..) | Self::HardState(..) | Self::Demoted(..) | Self::Remove(_) => 0,
         }
     }
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use tidelog_protocol::{FastMap, codec, marks};
 
+use super::files::{Files, Head};
 use super::manifest::WalFile;
 use super::sectors::{self, Sector};
-use super::writer::Head;
 use super::{Batch, Manifest, Writer};
 use crate::disk::SECTOR_BYTES;
 use crate::{Disk, Fatal, FileName, Options};
@@ -58,13 +58,17 @@ impl Scan {
         Ok(scan)
     }
 
-    /// The files to scan when no manifest lists them.
-    pub fn unlisted(disk: &dyn Disk, names: &[FileName]) -> Result<Vec<WalFile>, Fatal> {
-        let numbers =
-            names.iter().filter_map(|name| if let FileName::Wal(n) = name { Some(*n) } else { None });
-        numbers
-            .map(|number| Ok(WalFile { number, bytes: disk.size(FileName::Wal(number))?, fingerprint: 0 }))
-            .collect()
+    /// The files to scan when no manifest lists them. Only the newest of the shared ones can be part of the log.
+    pub fn unlisted(disk: &dyn Disk, names: &[FileName], options: &Options) -> Result<Vec<WalFile>, Fatal> {
+        let (mut files, mut shared_bytes) = (Vec::new(), 0);
+        for file in names.iter().rev().filter_map(|name| WalFile::new(*name, 0, 0)) {
+            if !file.is_shared || shared_bytes < 4 * options.wal_bytes {
+                let bytes = disk.size(file.name())?;
+                shared_bytes += if file.is_shared { bytes } else { 0 };
+                files.push(WalFile { bytes, ..file });
+            }
+        }
+        Ok(files)
     }
 
     /// Whether writes after the last whole one may have been durable.
@@ -92,20 +96,17 @@ impl Scan {
         let (last, extent, oldest_needed) = self.last?;
         let mut newest_writes = FastMap::default();
         for (write, extents) in self.extents.range(..=last) {
-            newest_writes.extend(extents.iter().map(|extent| (extent.file.number, *write)));
+            newest_writes.extend(extents.iter().map(|extent| (extent.file.name(), *write)));
         }
-        Some(Writer::resume(
-            self.disk.clone(),
-            options,
-            manifest.clone(),
-            extent.end(),
-            newest_writes,
-            oldest_needed,
-        ))
+        let Head { file, at } = extent.end();
+        let head = Head { file, at: at.next_multiple_of(self.disk.page_bytes() as u64) };
+        let files =
+            Files::new(self.disk.clone(), options, manifest.clone(), head, newest_writes, oldest_needed);
+        Some(Writer::new(self.disk.clone(), options, files))
     }
 
     fn index(&mut self, file: WalFile) -> Result<(), Fatal> {
-        let name = FileName::Wal(file.number);
+        let name = file.name();
         if self.disk.fingerprint(name)? != file.fingerprint {
             marks::reached("storage: write-ahead file missing or replaced");
             self.suspect = true;
@@ -129,11 +130,7 @@ impl Scan {
 
     fn find(&self, write: u64) -> Result<Option<(Batch, Extent)>, Fatal> {
         for extent in self.extents.get(&write).into_iter().flatten() {
-            let mut read = self.sectors(extent)?;
-            let payload = sectors::gather(write, extent.sectors, &read).or_else(|| {
-                sectors::correct(write, &mut read);
-                sectors::gather(write, extent.sectors, &read)
-            });
+            let payload = sectors::recover(write, extent.sectors, &mut self.sectors(extent)?);
             if let Some(batch) = payload.and_then(|payload| codec::decode(&payload).ok()) {
                 return Ok(Some((batch, *extent)));
             }
@@ -162,6 +159,6 @@ impl Scan {
     }
 
     fn sectors(&self, extent: &Extent) -> Result<Vec<u8>, Fatal> {
-        self.disk.read(FileName::Wal(extent.file.number), extent.at, extent.bytes())
+        self.disk.read(extent.file.name(), extent.at, extent.bytes())
     }
 }

@@ -15,7 +15,7 @@ use crate::disk::SECTOR_BYTES;
 use crate::piece::{self, CHECKSUM_BYTES};
 
 const LABEL_BYTES: usize = 16;
-const BODY_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
+pub const BODY_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
 const SEED: u64 = crate::FORMAT_VERSION as u64;
 /// With more bad bytes than this, trying them in pairs would take too long.
 const MAX_BAD_BYTES: usize = 64;
@@ -85,6 +85,21 @@ pub fn classify(sector: &[u8; SECTOR_BYTES]) -> Sector {
     let label =
         Label { write: checked.get_u64_le(), place: checked.get_u32_le(), sectors: checked.get_u32_le() };
     if label.place < label.sectors { Sector::Written(label) } else { Sector::Garbled }
+}
+
+/// The bodies of some sectors, end to end and unchecked.
+pub fn bodies(read: &[u8]) -> Vec<u8> {
+    let mut bodies = Vec::with_capacity(read.len());
+    read.chunks_exact(SECTOR_BYTES).for_each(|it| bodies.extend_from_slice(&it[LABEL_BYTES..][..BODY_BYTES]));
+    bodies
+}
+
+/// The payload of a write, if what was read of its sectors is whole or can be made so.
+pub fn recover(write: u64, sectors: u32, read: &mut [u8]) -> Option<Vec<u8>> {
+    gather(write, sectors, read).or_else(|| {
+        correct(write, read);
+        gather(write, sectors, read)
+    })
 }
 
 /// The payload of a write, from what was read of its sectors, unless more than one of them is amiss.

@@ -1,12 +1,13 @@
 //! The disk's side of the write-ahead log. It travels with the one write that is in flight.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use tidelog_protocol::{FastMap, codec, marks};
+use tidelog_protocol::{FastMap, LogId, LogPosition, codec};
 
-use super::growth::{Growth, create, least_file_bytes};
-use super::manifest::WalFile;
-use super::{Batch, Manifest, sectors};
+use super::files::{Files, Head};
+use super::growth::{create, least_file_bytes};
+use super::{Batch, Location, Manifest, Op, WalFile, sectors};
 use crate::error::WriteError;
 use crate::{Disk, FileName, Options};
 
@@ -15,50 +16,28 @@ const KEPT_BUFFER_BYTES: usize = 8 << 20;
 /// The file's own, and that of each copy of the manifest.
 const SYNCS_TO_ADD_A_FILE: u32 = 3;
 
-/// Where the next write goes if it fits.
-#[derive(Clone, Copy, Debug)]
-pub struct Head {
-    pub file: WalFile,
-    pub at: u64,
+/// A write that is durable.
+pub struct Written {
+    pub disk_bytes: u64,
+    /// Its partitions' entries, if it went to a shared file.
+    pub entries: Vec<(LogId, LogPosition, Location)>,
 }
 
 pub struct Writer {
     disk: Arc<dyn Disk>,
-    growth: Growth,
-    /// The files that it has taken up, in the order in which they were added.
-    files: Vec<WalFile>,
-    head: Head,
-    has_grown_ahead: bool,
-    /// The newest write in each file, by the file's number.
-    newest_writes: FastMap<u64, u64>,
-    /// As the last durable write has it.
-    oldest_needed: u64,
+    options: Options,
+    pub files: Files,
+    /// What it has written lately, and how much of that was entries worth leaving in a shared file.
+    recent_bytes: u64,
+    shareable_bytes: u64,
     payload: Vec<u8>,
     sectors: Vec<u8>,
 }
 
 impl Writer {
-    /// Carries on after the last durable write.
-    pub(super) fn resume(
-        disk: Arc<dyn Disk>,
-        options: &Options,
-        manifest: Manifest,
-        head: Head,
-        newest_writes: FastMap<u64, u64>,
-        oldest_needed: u64,
-    ) -> Self {
-        let (payload, sectors) = Default::default();
-        Self {
-            files: manifest.files.clone(),
-            growth: Growth::new(disk.clone(), options.wal_bytes, manifest),
-            disk,
-            head,
-            has_grown_ahead: false,
-            newest_writes,
-            oldest_needed,
-            payload,
-            sectors,
-        }
+    pub(super) fn new(disk: Arc<dyn Disk>, options: &Options, files: Files) -> Self {
+        let (recent_bytes, shareable_bytes, payload, sectors) = Default::default();
+        Self { disk, options: *options, files, recent_bytes, shareable_bytes, payload, sectors }
     }
 
     /// Starts a log whose first write checkpoints everything, in files that nothing refers to until that
@@ -70,56 +49,31 @@ impl Writer {
         write: u64,
         batch: &Batch,
     ) -> Result<Self, WriteError> {
-        let number = manifest.files.iter().map(|file| file.number + 1).max().unwrap_or(0);
-        let needed =
-            sectors::disk_bytes(sectors::PREFIX_BYTES + codec::encode(batch).len(), disk.page_bytes());
-        let least = least_file_bytes(options.wal_bytes);
-        let file = create(&*disk, number, least + needed as u64)?;
+        let (number, least) = (manifest.next_recycled(), least_file_bytes(options.wal_bytes));
+        let file = create(&*disk, FileName::Wal(number), least + disk_bytes(batch, &*disk))?;
         // A spare, so that the log can go round even if the disk fills at once.
-        manifest.files = vec![file, create(&*disk, number + 1, least)?];
+        manifest.files = vec![file, create(&*disk, FileName::Wal(number + 1), least)?];
         manifest.revision += 1;
-        let mut writer =
-            Self::resume(disk, options, manifest.clone(), Head { file, at: 0 }, FastMap::default(), write);
-        writer.write(write, batch)?;
+        let head = Head { file, at: 0 };
+        let files = Files::new(disk.clone(), options, manifest.clone(), head, FastMap::default(), write);
+        let mut writer = Self::new(disk, options, files);
+        writer.write(write, batch, false)?;
         manifest.save(&*writer.disk)?;
         Ok(writer)
     }
 
-    /// The size of all its files.
-    pub fn capacity_bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.bytes).sum()
-    }
-
-    pub fn uses(&self, file_number: u64) -> bool {
-        self.files.iter().any(|file| file.number == file_number)
-    }
-
     /// How many files' syncs, one after another, it will take to [`write`](Self::write) `batch`.
-    pub fn syncs_for(&self, batch: &Batch) -> u32 {
-        let payload_bytes = sectors::PREFIX_BYTES + codec::encoded_bytes(batch);
-        let bytes = sectors::disk_bytes(payload_bytes, self.disk.page_bytes()) as u64;
-        let has_file = || self.free_file(bytes).is_some() || self.growth.is_ready(self.files.len(), bytes);
-        if self.head_has_room(bytes) || has_file() { 1 } else { 1 + SYNCS_TO_ADD_A_FILE }
+    pub fn syncs_for(&mut self, batch: &Batch) -> u32 {
+        if self.files.has_room(disk_bytes(batch, &*self.disk)) { 1 } else { 1 + SYNCS_TO_ADD_A_FILE }
     }
 
-    fn head_has_room(&self, bytes: u64) -> bool {
-        self.head.at.next_multiple_of(self.disk.page_bytes() as u64) + bytes <= self.head.file.bytes
-    }
-
-    /// Makes `batch` durable, and says how many bytes that took.
-    pub fn write(&mut self, write: u64, batch: &Batch) -> Result<u64, WriteError> {
-        assert!(batch.oldest_needed <= write, "replay starts at or before the newest write");
-        self.payload.clear();
-        self.payload.resize(sectors::PREFIX_BYTES, 0);
-        codec::encode_into(batch, &mut self.payload);
+    /// Makes `batch` durable. It adds no shared file unless it `may_share`.
+    pub fn write(&mut self, write: u64, batch: &Batch, may_share: bool) -> Result<Written, WriteError> {
+        let entries = encode(batch, &mut self.payload);
         let page_bytes = self.disk.page_bytes();
         let bytes = sectors::disk_bytes(self.payload.len(), page_bytes);
-        self.head.at = self.head.at.next_multiple_of(page_bytes as u64);
-        if !self.head_has_room(bytes as u64) {
-            self.head = Head { file: self.next_file(bytes as u64)?, at: 0 };
-            self.has_grown_ahead = false;
-        }
-        assert!(self.head_has_room(bytes as u64), "a write fits in one file");
+        self.count(bytes, entries.iter().map(|(.., within)| within.len()));
+        self.files.make_room(bytes as u64, may_share && self.wants_shared())?;
 
         if self.sectors.len() < bytes + page_bytes {
             self.sectors = vec![0; bytes * 5 / 4 + page_bytes];
@@ -127,49 +81,64 @@ impl Writer {
         let misalignment = self.sectors.as_ptr().addr().wrapping_neg() % page_bytes;
         let out = &mut self.sectors[misalignment..][..bytes];
         sectors::spread(write, &mut self.payload, out);
-        let name = FileName::Wal(self.head.file.number);
-        self.disk.write(name, self.head.at, out)?;
-        self.disk.sync(name)?;
+        let Head { file, at } = self.files.head;
+        self.disk.write(file.name(), at, out)?;
+        self.disk.sync(file.name())?;
 
-        self.head.at += bytes as u64;
-        let earlier = self.newest_writes.insert(self.head.file.number, write);
-        assert!(earlier < Some(write), "writes are numbered in order");
-        self.oldest_needed = batch.oldest_needed;
+        self.files.on_written(write, bytes as u64, batch.oldest_needed);
         if bytes > KEPT_BUFFER_BYTES {
             (self.payload, self.sectors) = Default::default();
         }
-        Ok(bytes as u64)
+        let locate = |(log, position, within)| Some((log, position, Location::new(file.number, at, within)?));
+        let entries = entries.into_iter().filter(|_| file.is_shared).filter_map(locate).collect();
+        Ok(Written { disk_bytes: bytes as u64, entries })
     }
 
-    /// The file that has been free the longest.
-    fn free_file(&self, needed_bytes: u64) -> Option<WalFile> {
-        let newest_write = |file: &WalFile| self.newest_writes.get(&file.number).copied().unwrap_or(0);
-        let is_free = |file: &WalFile| file.bytes >= needed_bytes && newest_write(file) < self.oldest_needed;
-        self.files.iter().copied().filter(is_free).min_by_key(newest_write)
+    /// Work on the list of files that no write need wait for. It gives the shared files that it retired.
+    pub fn tend(
+        &mut self,
+        may_share: bool,
+        grows_ahead: bool,
+    ) -> Option<impl FnOnce() -> Result<Vec<WalFile>, WriteError> + use<>> {
+        self.files.tend(may_share && self.wants_shared(), grows_ahead)
     }
 
-    fn next_file(&mut self, needed_bytes: u64) -> Result<WalFile, WriteError> {
-        if let Some(file) = self.free_file(needed_bytes) {
-            marks::reached("storage: write-ahead file recycled");
-            return Ok(file);
+    /// The rest of a shared file is wasted for as long as it is kept. A short burst is not worth one either.
+    fn wants_shared(&self) -> bool {
+        self.shareable_bytes >= self.options.wal_bytes / 128
+            && self.shareable_bytes * 100 >= self.recent_bytes * self.options.least_shared_percent
+    }
+
+    fn count(&mut self, bytes: usize, entry_bytes: impl Iterator<Item = usize>) {
+        if self.recent_bytes > self.options.wal_bytes / 8 {
+            (self.recent_bytes, self.shareable_bytes) = (self.recent_bytes / 2, self.shareable_bytes / 2);
         }
-        loop {
-            // One that was added ahead of this write may be too small for it.
-            let file = self.growth.file_after(self.files.len(), needed_bytes)?;
-            self.files.push(file);
-            if file.bytes >= needed_bytes {
-                return Ok(file);
-            }
+        self.recent_bytes += bytes as u64;
+        let shareable = entry_bytes.filter(|bytes| *bytes >= self.options.shared_entry_bytes);
+        self.shareable_bytes += shareable.sum::<usize>() as u64;
+    }
+}
+
+fn disk_bytes(batch: &Batch, disk: &dyn Disk) -> u64 {
+    sectors::disk_bytes(sectors::PREFIX_BYTES + codec::encoded_bytes(batch), disk.page_bytes()) as u64
+}
+
+/// Encodes the batch after room for the prefix, and says where its partitions' new entries are.
+fn encode(batch: &Batch, out: &mut Vec<u8>) -> Vec<(LogId, LogPosition, Range<usize>)> {
+    out.clear();
+    out.resize(sectors::PREFIX_BYTES, 0);
+    codec::encode_into(&(batch.oldest_needed, batch.ops.len()), out);
+    let mut found = Vec::new();
+    for op in &batch.ops {
+        codec::encode_into(op, out);
+        let Op::Append { log: log @ LogId::Partition(_), entries, .. } = op else { continue };
+        // They are the last thing in the op.
+        let mut end = out.len();
+        for entry in entries.iter().rev() {
+            let (position, start) = (entry.position(), end - codec::encoded_bytes(entry));
+            found.extend((!entry.is_out_of_line()).then_some((*log, position, start..end)));
+            end = start;
         }
     }
-
-    /// The work of adding a file, if this one is half full and no other is free. It is given once for each file.
-    pub fn grow_ahead(&mut self) -> Option<impl FnOnce() -> Result<WalFile, WriteError> + use<>> {
-        let is_due = !self.has_grown_ahead && self.head.at >= self.head.file.bytes / 2;
-        (is_due && self.free_file(0).is_none()).then(|| {
-            self.has_grown_ahead = true;
-            let (growth, known) = (self.growth.clone(), self.files.len());
-            move || growth.file_after(known, 0)
-        })
-    }
+    found
 }

@@ -16,9 +16,15 @@ use crate::common::{ended, entry_after, events, open, records_of, seeded, try_re
 const OPEN: PartitionId = PartitionId(1);
 const SEALED: PartitionId = PartitionId(2);
 const COPIED: PartitionId = PartitionId(3);
-const ENTRIES: usize = 12;
-/// The write-ahead log must both grow and go round.
-const OPTIONS: Options = Options { wal_bytes: 256 << 10, ..Options::TINY };
+const ENTRIES: usize = 18;
+/// The write-ahead log must grow, go round, and leave chunks in shared files.
+const OPTIONS: Options = Options {
+    least_shared_percent: 1,
+    chunk_bytes: 1024,
+    large_entry_bytes: 2000,
+    shared_entry_bytes: 8,
+    ..Options::TINY
+};
 
 pub struct Life {
     folder: PathBuf,
@@ -34,7 +40,7 @@ pub struct Life {
 impl Life {
     pub fn new(folder: &Path) -> Self {
         let (mut random, mut entries) = (seeded(0), Vec::new());
-        for value_bytes in [20, 20, 20, 300].into_iter().cycle().take(ENTRIES) {
+        for value_bytes in (1..=ENTRIES).map(|index| if index == ENTRIES * 2 / 3 { 1200 } else { 200 }) {
             entries.push(entry_after(&entries, 1, 2, value_bytes, &mut random));
         }
         let (node, acknowledged, sealed) = Default::default();
@@ -50,7 +56,7 @@ impl Life {
         let mut run = || -> Result<(), Box<dyn Error>> {
             for through in [ENTRIES * 2 / 3, ENTRIES] {
                 let store = &mut self.start()?;
-                for id in [LogId::Metadata, LogId::Partition(SEALED), LogId::Partition(OPEN)] {
+                for id in [LogId::Metadata, LogId::Partition(OPEN), LogId::Partition(SEALED)] {
                     self.write(store, id, through as u64)?;
                 }
                 if through == ENTRIES {
@@ -82,8 +88,10 @@ impl Life {
         for partition in Vec::from_iter(store.sealed()) {
             let (seen, _) = try_read_all(&mut store, partition, HashRange::ALL, 0, 1 << 20)?.unwrap();
             assert_eq!(seen, records_of(&self.entries, HashRange::ALL, 0));
+            store.read(0, partition, HashRange::ALL.slices(64).next().unwrap(), 0, 1 << 20);
             store.scrub(partition, 0);
             store.stamp(partition);
+            settle(&mut store)?;
         }
         store.glance_at_sealed();
         settle(&mut store)?;

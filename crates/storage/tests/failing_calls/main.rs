@@ -14,6 +14,7 @@ use std::sync::mpsc;
 
 use intercept::{Kind, Outcome, intercept};
 use life::Life;
+use tidelog_protocol::marks;
 use tidelog_storage::{Disk, FileName, RealDisk, WriteError};
 
 /// Fails the first call of one of these `kinds`, then in a new folder the second, and so on to the last.
@@ -46,6 +47,16 @@ fn fail_each_in_turn(error: i32, kinds: &'static [Kind]) {
         failed_kinds.insert(kind);
     }
     assert_eq!(failed_kinds, kinds.iter().copied().collect(), "the life does not make every kind of call");
+}
+
+#[test]
+fn the_life_does_all_that_it_should() {
+    let folder = tempfile::tempdir().unwrap();
+    let (result, reached) = marks::watch(|| Life::new(folder.path()).run());
+    result.unwrap();
+    for step in ["out-of-line entry refilled", "chunk left in shared files", "stub replaced by its chunk"] {
+        assert!(reached.contains_key(&*format!("storage: {step}")), "there was no {step}: {reached:?}");
+    }
 }
 
 #[test]

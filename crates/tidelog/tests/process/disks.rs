@@ -142,6 +142,23 @@ fn a_folder_is_restored_from_a_copy_that_was_taken_while_it_ran() {
 }
 
 #[test]
+fn records_that_were_left_in_shared_files_outlive_a_crash_and_the_loss_of_those_files() {
+    let mut cluster = TestCluster::with_stream(3, 1);
+    let input: String = (0..100_000).map(|n| format!("van {n:0>400}\n")).collect();
+    cluster.tidelog("produce s").input(input.clone()).succeeds();
+    let is_shared = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("shared-");
+    for node in 0..3 {
+        cluster.kill_all().unwrap();
+        let shared: Vec<_> = files_in(&cluster.nodes()[node].dir).filter(is_shared).collect();
+        assert!(node > 0 || shared.len() > 1, "the node has not shared");
+        shared.iter().for_each(|path| fs::remove_file(path).unwrap());
+        cluster.up().unwrap();
+        cluster.expect_healthy();
+    }
+    assert!(cluster.tidelog("consume s --until-end").succeeds().replace('\t', " ") == input.trim_end());
+}
+
+#[test]
 fn full_disks_refuse_writes_until_there_is_room() {
     let (cluster, mut load) = with_history();
     cluster.nodes().iter().for_each(|node| fs::write(node.dir.join("quota"), "1000").unwrap());

@@ -1,0 +1,60 @@
+//! Going through a file and writing out the chunks that are stubs.
+
+use super::stub::{self, Effort, Stub};
+use super::{Chunk, SegmentFile};
+use crate::error::{WriteError, if_intact};
+
+/// Bounds the time that a step takes where there are few stubs.
+pub const MAX_CHUNKS_A_REWRITE: usize = 64;
+
+/// What one step has done.
+#[derive(Default)]
+pub struct Rewritten {
+    /// The size of the chunks that are no longer stubs.
+    pub bytes: u64,
+    /// No stub from where it began up to this place can still be used.
+    pub end: u64,
+    /// The oldest shared file that the stub at that place refers to, if it stopped at one.
+    pub next_file: Option<u64>,
+    /// Where a stub's chunk could not be rebuilt.
+    pub damaged_at: Option<u64>,
+}
+
+/// Goes through the first few of `chunks`, which begin at `from`, and writes out at most `most` of them.
+pub fn rewrite(
+    file: &SegmentFile,
+    chunks: &[Chunk],
+    from: u64,
+    most: usize,
+) -> Result<Rewritten, WriteError> {
+    let (mut done, mut stubs) = (Rewritten { end: from, ..Rewritten::default() }, Vec::new());
+    for chunk in chunks.iter().take(MAX_CHUNKS_A_REWRITE) {
+        // A record could be made to look like the copy of a stub, so a chunk that is there is not searched for one.
+        let is_written = if_intact(chunk.read_index(file))?.is_some();
+        let stub = if is_written { None } else { Stub::read(file, chunk.region, Effort::Recover)? };
+        if let Some(stub) = stub {
+            if stubs.len() == most {
+                done.next_file = Some(stub.first_file());
+                break;
+            }
+            stub.prefetch(&*file.disk);
+            stubs.push((chunk.region, stub));
+        }
+        done.end = chunk.region.end();
+    }
+    let mut rebuilt = Vec::new();
+    for (region, stub) in stubs {
+        let read = if_intact(stub.rebuild(file, Effort::Read))?;
+        match read.map_or_else(|| if_intact(stub.rebuild(file, Effort::Recover)), |it| Ok(Some(it)))? {
+            Some(whole) => rebuilt.push((region, whole.bytes)),
+            None => done.damaged_at = Some(region.at),
+        }
+        stub.evict(&*file.disk);
+    }
+    // It syncs even if it found no stub. A process that was killed may have replaced one, and not synced.
+    if file.disk.size(file.name)? > 0 {
+        stub::replace(file, &rebuilt)?;
+    }
+    done.bytes = rebuilt.iter().map(|(region, _)| u64::from(region.bytes)).sum();
+    Ok(done)
+}

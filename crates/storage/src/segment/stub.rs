@@ -1,0 +1,172 @@
+//! A chunk that was never written, because its entries are in shared files already.
+//!
+//! A stub lies where the chunk would begin, and the rest of the chunk's place is a hole. The chunk is a function of
+//! its entries, so it is rebuilt for whoever asks, and checked against the checksum that it would have had.
+//!
+//! ```text
+//! length: 2 | the end offset before the chunk | for each entry: the gap since the last, its size | checksum
+//! ```
+//!
+//! A stub fits in one sector, so that the chunk can take its place all at once. There is a copy in each of the next few.
+
+use std::ops::Range;
+
+use tidelog_protocol::{Offset, codec, marks};
+
+use super::{Chunk, Pieces, Region, SegmentFile};
+use crate::disk::SECTOR_BYTES;
+use crate::error::{ReadError, WriteError, if_intact};
+use crate::wal::Location;
+use crate::{Disk, Entry, Fatal, piece};
+
+/// A stub and its copies fill a page.
+const STUB_BYTES: u32 = 4096;
+
+#[derive(Debug)]
+pub struct Stub {
+    region: Region,
+    end_offset_before: Offset,
+    entries: Vec<Location>,
+}
+
+/// A chunk's entries and its bytes, both checked.
+pub struct Rebuilt {
+    pub entries: Vec<Entry>,
+    pub bytes: Vec<u8>,
+}
+
+/// How hard to try. Reads and the scrub do not, so that damage is reported.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effort {
+    Read,
+    /// Use the copies of the stub, and the parity in shared files.
+    Recover,
+}
+
+impl Stub {
+    pub fn new(chunk: &Chunk, previous: Option<&Chunk>, entries: Vec<Location>) -> Self {
+        Self { region: chunk.region, end_offset_before: previous.map_or(0, |it| it.end_offset), entries }
+    }
+
+    /// What to write at the start of the chunk's place, unless it does not fit.
+    pub fn encode(&self, file: &SegmentFile) -> Option<Vec<u8>> {
+        let mut end = 0;
+        let gap = |entry: &Location| {
+            let previous = std::mem::replace(&mut end, entry.address + u64::from(entry.bytes));
+            (entry.address.wrapping_sub(previous), entry.bytes)
+        };
+        let body = codec::encode(&(self.end_offset_before, Vec::from_iter(self.entries.iter().map(gap))));
+        let mut stub = [&u16::try_from(body.len()).ok()?.to_le_bytes()[..], &body].concat();
+        piece::close(&mut stub, 0, !file.seed(self.region.at));
+        let mut page = vec![0; self.region.bytes.min(STUB_BYTES) as usize];
+        for slot in slots(self.region).take_while(|slot| slot.len() >= stub.len()) {
+            page[slot][..stub.len()].copy_from_slice(&stub);
+        }
+        page.starts_with(&stub).then_some(page)
+    }
+
+    /// The stub at the start of `region`, if there is one.
+    pub fn read(file: &SegmentFile, region: Region, effort: Effort) -> Result<Option<Self>, Fatal> {
+        let page = file.read(region.at, region.bytes.min(STUB_BYTES) as usize)?;
+        let parse = |slot: Range<usize>| {
+            let slot = page.get(slot.start..)?;
+            let length = usize::from(u16::from_le_bytes(*slot.first_chunk()?));
+            let stub = piece::open(slot.get(..2 + length + piece::CHECKSUM_BYTES)?, !file.seed(region.at));
+            let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::decode(&stub.ok()?[2..]).ok()?;
+            let mut end = 0u64;
+            let locate = |(gap, bytes): (u64, u32)| {
+                let address = end.wrapping_add(gap);
+                end = address.wrapping_add(u64::from(bytes));
+                Location { address, bytes: bytes.min(region.bytes.saturating_add(STUB_BYTES)) }
+            };
+            Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect() })
+        };
+        Ok(slots(region).take(if effort == Effort::Read { 1 } else { usize::MAX }).find_map(parse))
+    }
+
+    /// The oldest shared file that it refers to.
+    pub fn first_file(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.file()).min().unwrap_or(0)
+    }
+
+    pub fn rebuild(&self, file: &SegmentFile, effort: Effort) -> Result<Rebuilt, ReadError> {
+        let disk = &*file.disk;
+        self.prefetch(disk);
+        let read =
+            |entry: &Location| if effort == Effort::Read { entry.read(disk) } else { entry.recover(disk) };
+        let entries = self.entries.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let region = Region { at: 0, bytes: 0, checksum: 0 };
+        let previous = Chunk {
+            region: Region { at: self.region.at, ..region },
+            index_bytes: 0,
+            last_index: 0,
+            end_offset: self.end_offset_before,
+        };
+        let mut bytes = Vec::with_capacity(self.region.bytes as usize);
+        let chunk = Chunk::encode(file, Some(&previous), &entries, self.region.end().max(1), &mut bytes);
+        marks::reached("storage: chunk rebuilt from shared files");
+        if chunk.region == self.region { Ok(Rebuilt { entries, bytes }) } else { Err(ReadError::Damaged) }
+    }
+
+    /// Its entries lie far apart, so all are asked for before any is waited for.
+    pub fn prefetch(&self, disk: &dyn Disk) {
+        self.entries.iter().map(|entry| entry.span()).for_each(|(name, span)| disk.prefetch(name, span));
+    }
+
+    /// Hints that its entries will not be read again soon.
+    pub fn evict(&self, disk: &dyn Disk) {
+        self.entries.iter().map(|entry| entry.span()).for_each(|(name, span)| disk.evict(name, span));
+    }
+}
+
+/// The chunk that `region` has a stub for. `None` if it has none, or the chunk cannot be rebuilt.
+pub fn rebuild(file: &SegmentFile, region: Region, effort: Effort) -> Result<Option<Rebuilt>, Fatal> {
+    let Some(stub) = Stub::read(file, region, effort)? else { return Ok(None) };
+    let rebuilt = if_intact(stub.rebuild(file, effort));
+    stub.evict(&*file.disk);
+    rebuilt
+}
+
+/// Makes `bytes`, which were read from `at`, what they would be if none of `chunks` were a stub.
+pub fn fill_in(
+    file: &SegmentFile,
+    chunks: &[Chunk],
+    at: u64,
+    bytes: &mut Vec<u8>,
+    effort: Effort,
+) -> Result<(), Fatal> {
+    for Chunk { region, .. } in chunks {
+        let within = (region.at - at) as usize..(region.end() - at) as usize;
+        if !bytes.get(within.clone()).is_some_and(|ours| region.holds(ours))
+            && let Some(rebuilt) = rebuild(file, *region, effort)?
+        {
+            bytes.resize(bytes.len().max(within.end), 0);
+            bytes[within].copy_from_slice(&rebuilt.bytes);
+        }
+    }
+    Ok(())
+}
+
+/// Writes chunks in place of their stubs, durably. A crash leaves each as the one or the other.
+pub fn replace(file: &SegmentFile, chunks: &[(Region, Vec<u8>)]) -> Result<(), WriteError> {
+    let SegmentFile { disk, name, .. } = file;
+    let stub_bytes = |region: &Region| slots(*region).next().map_or(0, |first| first.len());
+    for (region, bytes) in chunks {
+        disk.write(*name, region.at + stub_bytes(region) as u64, &bytes[stub_bytes(region)..])?;
+    }
+    if !chunks.is_empty() {
+        marks::reached("storage: stub replaced by its chunk");
+        disk.sync(*name)?;
+    }
+    for (region, bytes) in chunks {
+        disk.write(*name, region.at, &bytes[..stub_bytes(region)])?;
+    }
+    Ok(disk.sync(*name)?)
+}
+
+/// The parts of the chunk's first page that lie in one sector each.
+fn slots(region: Region) -> impl Iterator<Item = Range<usize>> {
+    let (bytes, skew) = (region.bytes.min(STUB_BYTES) as usize, region.at as usize % SECTOR_BYTES);
+    let slot = move |start: usize| start.saturating_sub(skew)..(start + SECTOR_BYTES - skew).min(bytes);
+    (0..bytes + skew).step_by(SECTOR_BYTES).map(slot)
+}

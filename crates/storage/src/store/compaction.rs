@@ -1,0 +1,124 @@
+//! Writing out chunks that were left in shared files. It is done for two reasons, one small job at a time.
+//!
+//! - A reader of a narrow range has had to rebuild whole chunks, and others like it are sure to follow.
+//! - The shared files are mostly dead, because partitions have been removed from among others that stay.
+//!
+//! A chunk is written out at most once, so at worst its records have been written twice, as if it had never been a stub.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{LogId, PartitionId, marks};
+
+use super::Store;
+use crate::Lane;
+use crate::error::{WriteError, if_intact};
+use crate::segment::{self, Chunk, MAX_CHUNKS_A_REWRITE, Rewritten};
+
+/// How far a rewrite runs ahead of the reader that asked for it.
+const CHUNKS_FOR_READERS: usize = 16;
+/// Nothing is freed until all of a file's partitions have taken a step, so the steps must fit in the reserve.
+const CHUNKS_FOR_ROOM: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Compaction {
+    is_running: bool,
+    /// It has met a file without a footer, and waits for the next tick.
+    pub is_stuck: bool,
+    /// Where readers have met stubs.
+    pub wanted: BTreeMap<PartitionId, u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    Readers,
+    Room,
+}
+
+impl Store {
+    pub(super) fn start_compaction(&mut self) {
+        if self.compaction.is_running || self.room.is_exhausted() {
+            return;
+        }
+        if self.is_wasteful()
+            && let Some((partition, from)) = self.oldest_references()
+        {
+            marks::reached("storage: shared files compacted");
+            self.start_rewrite(partition, from, Reason::Room);
+        } else if let Some((partition, from)) = self.compaction.wanted.pop_first().filter(|_| !self.is_full())
+        {
+            self.start_rewrite(partition, from, Reason::Readers);
+        }
+    }
+
+    /// Whether shared files are used well below the share for which they are begun, or waste more than is free.
+    fn is_wasteful(&self) -> bool {
+        let (held, live) = (self.sharing.retired_bytes, self.sharing.live_bytes);
+        live * 100 < held * self.shared.options.least_shared_percent * 3 / 4
+            || held.saturating_sub(live) > self.free_bytes()
+    }
+
+    /// Who holds on to the oldest retired file, and from where. A job of its log may be making stubs.
+    fn oldest_references(&self) -> Option<(PartitionId, u64)> {
+        let held = self.basics.references.iter().filter(|_| !self.compaction.is_stuck);
+        let (partition, references) = held.min_by_key(|(_, references)| references.first)?;
+        let is_busy =
+            self.logs.get(&LogId::Partition(*partition)).is_some_and(|log| log.state().job.is_some());
+        (references.first < self.sharing.first_unretired && !is_busy).then_some((*partition, references.from))
+    }
+
+    /// It runs in the same lane as seals and removals, so the file keeps its name meanwhile.
+    fn start_rewrite(&mut self, partition: PartitionId, from: u64, reason: Reason) {
+        let log = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
+        let is_sealing = log.is_some_and(|log| log.state().sealing.is_some());
+        let Some(file) = self.file_of(partition).filter(|_| !is_sealing) else { return };
+        let (serial, first_unretired) = (self.serial_of(partition), self.sharing.first_unretired);
+        // One more than a step takes, to tell whether it got to the end.
+        let next = move |chunks: &[Chunk]| {
+            let rest = &chunks[chunks.partition_point(|chunk| chunk.region.at < from)..];
+            rest[..rest.len().min(MAX_CHUNKS_A_REWRITE + 1)].to_vec()
+        };
+        let open_chunks = log.map(|log| next(&log.state().content.outline.chunks));
+        let footer = self.shelf.footer_of(&file);
+        let most = if reason == Reason::Room { CHUNKS_FOR_ROOM } else { CHUNKS_FOR_READERS };
+        let work = move || -> Result<_, WriteError> {
+            let sealed = if open_chunks.is_none() { if_intact(footer())? } else { None };
+            let Some(chunks) = open_chunks.or(sealed.map(|footer| next(&footer.chunks))) else {
+                return Ok(None);
+            };
+            let done = segment::rewrite(&file, &chunks, from, most)?;
+            let is_last = chunks.last().is_none_or(|last| last.region.end() == done.end);
+            Ok(Some(Rewritten { next_file: done.next_file.or(is_last.then_some(first_unretired)), ..done }))
+        };
+        self.compaction.is_running = true;
+        self.spawn(Lane::Write, work, move |store, result| {
+            store.compaction.is_running = false;
+            // The log may have been removed and made again, with new stubs in the same places.
+            let is_current = store.serial_of(partition).is_none_or(|now| Some(now) == serial);
+            match store.unless_full(result)?.filter(|_| is_current) {
+                Some(Some(done)) => store.on_rewritten(partition, &done, reason),
+                Some(None) => {
+                    store.compaction.is_stuck = true;
+                    store.on_damage(partition, 0);
+                }
+                None => {}
+            }
+            Ok(())
+        });
+    }
+
+    fn on_rewritten(&mut self, partition: PartitionId, done: &Rewritten, reason: Reason) {
+        self.counters.file_bytes += done.bytes;
+        done.damaged_at.map(|at| self.on_damage(partition, at));
+        self.change_references(partition, |references| {
+            references.bytes = references.bytes.saturating_sub(done.bytes);
+            if reason == Reason::Room {
+                references.from = done.end;
+                references.first = references.first.max(done.next_file.unwrap_or(0));
+            }
+        });
+    }
+
+    fn serial_of(&self, partition: PartitionId) -> Option<u64> {
+        self.logs.get(&LogId::Partition(partition)).map(|log| log.state().serial)
+    }
+}

@@ -1,0 +1,173 @@
+//! Keeping each shared file for as long as some partition's stubs may refer to it.
+//!
+//! Each partition's [`References`] are part of the basics. They cover a stub before it is written, and reach the
+//! write-ahead log before anything that vouches for it. A shared file is deleted when it has been retired from the
+//! log and no references cover it. [Compaction](super::compaction) sees to those that few do.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
+
+use super::Store;
+use super::segments::end_of;
+use crate::basics::{Basics, References};
+use crate::log::State;
+use crate::segment::Appending;
+use crate::wal::{Location, Manifest, Op, WalFile};
+use crate::{Disk, Entry, Fatal, FileName, Lane};
+
+/// A stub takes a page, which a chunk of fewer shareable entries than this would not repay.
+const LEAST_ENTRIES_A_STUB: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Sharing {
+    /// The size of each shared file that the write-ahead log has finished with.
+    retired: BTreeMap<u64, u64>,
+    pub retired_bytes: u64,
+    /// The size of all chunks that are stubs.
+    pub live_bytes: u64,
+    /// No new stub may refer to a lower number, as that file may be gone.
+    pub first_unretired: u64,
+    /// The last write went to a shared file.
+    pub is_on: bool,
+    may_have_garbage: bool,
+}
+
+impl Sharing {
+    pub fn open(
+        disk: &dyn Disk,
+        basics: &Basics,
+        is_listed: impl Fn(FileName) -> bool,
+        manifest: &Manifest,
+    ) -> Result<Self, Fatal> {
+        let mut sharing =
+            Self { first_unretired: manifest.next_shared, may_have_garbage: true, ..Self::default() };
+        for file in disk.list()? {
+            match file {
+                FileName::Shared(number) if is_listed(file) => {
+                    sharing.first_unretired = sharing.first_unretired.min(number)
+                }
+                FileName::Shared(number) => _ = sharing.retired.insert(number, disk.size(file)?),
+                _ => {}
+            }
+        }
+        sharing.retired_bytes = sharing.retired.values().sum();
+        sharing.live_bytes = basics.references.values().map(|references| references.bytes).sum();
+        Ok(sharing)
+    }
+
+    pub fn on_retired(&mut self, files: &[WalFile]) {
+        for file in files {
+            self.retired.insert(file.number, file.bytes);
+            self.retired_bytes += file.bytes;
+            self.first_unretired = self.first_unretired.max(file.number + 1);
+            self.may_have_garbage = true;
+        }
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = FileName> {
+        self.retired.keys().map(|number| FileName::Shared(*number))
+    }
+}
+
+impl Store {
+    /// Shared files are never written over, so a disk that is nearly full does without new ones.
+    pub(super) fn may_share(&self) -> bool {
+        !self.is_full() && self.free_bytes() > self.shared.options.wal_bytes
+    }
+
+    /// These entries are durable in a shared file.
+    pub(super) fn on_located(&mut self, entries: Vec<(LogId, LogPosition, Location)>) {
+        for (id, position, location) in entries {
+            self.logs.get(&id).inspect(|log| log.locate(position, location));
+        }
+    }
+
+    /// Lets those of the planned chunks be stubs that are wholly in shared files.
+    pub(super) fn plan_stubs(
+        &mut self,
+        partition: PartitionId,
+        state: &mut State,
+        appending: &mut Appending,
+    ) {
+        let least_bytes = LEAST_ENTRIES_A_STUB * self.shared.options.shared_entry_bytes;
+        let usable = |entry: &Entry| {
+            state.content.tail.location(entry.index).filter(|it| it.file() >= self.sharing.first_unretired)
+        };
+        let locate = |entries: &Vec<Entry>| {
+            let is_worthwhile = entries.iter().map(Entry::bytes).sum::<usize>() >= least_bytes;
+            entries.iter().map(usable).collect::<Option<Vec<_>>>().filter(|_| is_worthwhile)
+        };
+        appending.locations = appending.chunks.iter().map(locate).collect();
+        let files = || appending.locations.iter().flatten().flatten().map(|location| location.file());
+        let (Some(first), Some(last)) = (files().min(), files().max()) else { return };
+        let new = References { first, last, from: end_of(&state.content.outline.chunks), bytes: 0 };
+        let old = self.references(partition);
+        let both = old.map_or(new, |old| old.and(new));
+        if old != Some(both) {
+            self.set_references(partition, Some(both));
+            // A seal would vouch for the stubs without the write-ahead log.
+            state.hold_file(&self.shared);
+        }
+    }
+
+    pub(super) fn references(&self, partition: PartitionId) -> Option<References> {
+        self.basics.references.get(&partition).copied()
+    }
+
+    /// Changes the partition's references, if it has any.
+    pub(super) fn change_references(&mut self, partition: PartitionId, change: impl FnOnce(&mut References)) {
+        let Some(mut references) = self.references(partition) else { return };
+        change(&mut references);
+        self.set_references(partition, Some(references).filter(|it| it.first <= it.last));
+    }
+
+    pub(super) fn set_references(&mut self, partition: PartitionId, new: Option<References>) {
+        let old = self.references(partition);
+        if old == new {
+            return;
+        }
+        self.basics.set_references(partition, new);
+        self.shared.wal.borrow_mut().push(Op::References(partition, new));
+        let [old_bytes, new_bytes] = [old, new].map(|references| references.map_or(0, |it| it.bytes));
+        self.sharing.live_bytes = self.sharing.live_bytes - old_bytes + new_bytes;
+        self.sharing.may_have_garbage |= old.is_some_and(|old| new.is_none_or(|new| new.first > old.first));
+    }
+
+    /// The partition's file is being deleted. Its references go once no crash can bring it back.
+    pub(super) fn release_references(&mut self, partition: PartitionId) {
+        if self.references(partition).is_none() {
+            return;
+        }
+        let disk = self.shared.disk.clone();
+        self.spawn(
+            Lane::Write,
+            move || disk.sync_folder(),
+            move |store, result| {
+                result?;
+                if store.file_of(partition).is_none() {
+                    store.set_references(partition, None);
+                }
+                Ok(())
+            },
+        );
+    }
+
+    pub(super) fn delete_unshared_files(&mut self) {
+        if !std::mem::take(&mut self.sharing.may_have_garbage) {
+            return;
+        }
+        let mut covered: Vec<_> = self.basics.references.values().map(|it| (it.first, it.last)).collect();
+        covered.sort_unstable();
+        let (mut garbage, mut next) = (Vec::new(), 0);
+        for (first, last) in covered.into_iter().chain([(u64::MAX, 0)]) {
+            garbage.extend(self.sharing.retired.extract_if(next..first.max(next), |_, _| true));
+            next = next.max(last + 1);
+        }
+        for (number, bytes) in garbage {
+            marks::reached("storage: shared file deleted");
+            self.sharing.retired_bytes -= bytes;
+            self.shared.delete_once_durable([FileName::Shared(number)]);
+        }
+    }
+}

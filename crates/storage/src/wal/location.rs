@@ -1,0 +1,78 @@
+//! Finding an entry again in a shared file, long after the write-ahead log has moved on.
+
+use std::ops::Range;
+
+use tidelog_protocol::codec;
+
+use super::sectors::{self, BODY_BYTES, PREFIX_BYTES, Sector};
+use crate::disk::SECTOR_BYTES;
+use crate::error::ReadError;
+use crate::{Disk, Entry, Fatal, FileName};
+
+/// Where an entry's encoding lies in a shared file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// The file's number in the high half. In the low half, a count of bytes that leaves out all but sectors' bodies.
+    pub address: u64,
+    pub bytes: u32,
+}
+
+impl Location {
+    /// Some bytes of the payload of the write that begins at `write_at`.
+    pub(super) fn new(file: u64, write_at: u64, within: Range<usize>) -> Option<Self> {
+        let start = write_at as usize / SECTOR_BYTES * BODY_BYTES + within.start;
+        let (file, start) = (u32::try_from(file).ok()?, u32::try_from(start).ok()?);
+        Some(Self { address: u64::from(file) << 32 | u64::from(start), bytes: within.len().try_into().ok()? })
+    }
+
+    /// The number of its file.
+    pub fn file(self) -> u64 {
+        self.address >> 32
+    }
+
+    /// The sectors that it is in.
+    pub fn span(self) -> (FileName, Range<u64>) {
+        let Range { start, end } = self.bodies();
+        let [start, end] =
+            [start / BODY_BYTES, end.div_ceil(BODY_BYTES)].map(|it| (it * SECTOR_BYTES) as u64);
+        (FileName::Shared(self.file()), start..end)
+    }
+
+    /// The entry, which the caller must check.
+    pub fn read(self, disk: &dyn Disk) -> Result<Entry, ReadError> {
+        let (name, span) = self.span();
+        let bodies = sectors::bodies(&disk.read(name, span.start, (span.end - span.start) as usize)?);
+        Ok(codec::take(&mut bodies.get(self.bodies().start % BODY_BYTES..).unwrap_or_default())?)
+    }
+
+    /// The same, with all that the parity of its write can put right.
+    pub fn recover(self, disk: &dyn Disk) -> Result<Entry, ReadError> {
+        let corrected = self.read_write(disk)?.and_then(|(first_sector, payload)| {
+            let start = self.bodies().start.checked_sub(first_sector * BODY_BYTES + PREFIX_BYTES)?;
+            codec::take(&mut payload.get(start..)?).ok()
+        });
+        corrected.map_or_else(|| self.read(disk), Ok)
+    }
+
+    /// The first sector and the payload of its write, if any of its own sectors is bad.
+    fn read_write(self, disk: &dyn Disk) -> Result<Option<(usize, Vec<u8>)>, Fatal> {
+        let (name, span) = self.span();
+        // The sector after its last is of the same write, since a write ends with its parity.
+        let read = disk.read(name, span.start, (span.end - span.start) as usize + SECTOR_BYTES)?;
+        let found: Vec<_> = read.as_chunks().0.iter().map(sectors::classify).collect();
+        let mut labels = (span.start as usize / SECTOR_BYTES..).zip(&found).filter_map(|(at, sector)| {
+            let Sector::Written(label) = sector else { return None };
+            Some((at.checked_sub(label.place as usize)?, label))
+        });
+        let is_damaged = labels.clone().count() < found.len();
+        let Some((first, label)) = labels.next().filter(|_| is_damaged) else { return Ok(None) };
+        let mut read =
+            disk.read(name, (first * SECTOR_BYTES) as u64, label.sectors as usize * SECTOR_BYTES)?;
+        Ok(sectors::recover(label.write, label.sectors, &mut read).map(|payload| (first, payload)))
+    }
+
+    fn bodies(self) -> Range<usize> {
+        let start = self.address as u32 as usize;
+        start..start + self.bytes as usize
+    }
+}

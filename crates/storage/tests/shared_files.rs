@@ -1,0 +1,219 @@
+//! A busy node leaves its chunks in the write-ahead log's files, and nobody can tell but by counting.
+
+mod common;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::{ended, entries, events, open, read_all, records_of, seeded, settle, try_settle};
+use tidelog_protocol::{HashRange, LogId, PartitionId};
+use tidelog_storage::{
+    Disk, Entry, Event, FileName, Lane, MemoryDisk, Options, Part, Progress, Store, Upkeep,
+};
+
+const PARTITIONS: u64 = 8;
+const FIRST: PartitionId = PartitionId(1);
+const OPTIONS: Options = Options {
+    chunk_bytes: 64 << 10,
+    chunk_entries: 4096,
+    large_entry_bytes: 16 << 10,
+    shared_entry_bytes: 1 << 10,
+    wal_bytes: 4 << 20,
+    ..Options::TINY
+};
+
+struct Node {
+    disk: Arc<MemoryDisk>,
+    store: Store,
+    /// What each partition holds.
+    entries: Vec<Entry>,
+}
+
+fn partitions() -> impl Iterator<Item = PartitionId> {
+    (1..=PARTITIONS).map(PartitionId)
+}
+
+impl Node {
+    /// Its partitions were written side by side, 2 MB each in entries of 4 KB, and sealed.
+    fn new(options: Options) -> Self {
+        let (disk, entries) = (Arc::new(MemoryDisk::new()), entries(500, 20, 200, &mut seeded(0)));
+        let mut store = open(&disk, options, &mut seeded(1));
+        for entry in &entries {
+            for log in partitions().map(|id| store.log(LogId::Partition(id))) {
+                log.append(vec![entry.clone()]);
+                log.commit_to(entry.index);
+            }
+            settle(&mut store);
+        }
+        partitions().for_each(|id| _ = store.seal(&ended(id, &entries), Vec::new(), Bytes::new()));
+        events(&mut store);
+        Self { disk, store, entries }
+    }
+
+    fn restart(&mut self) {
+        self.disk.crash(&mut seeded(2));
+        self.store = open(&self.disk, OPTIONS, &mut seeded(3));
+    }
+
+    fn shared_files(&self) -> Vec<FileName> {
+        self.disk.list().unwrap().into_iter().filter(|file| matches!(file, FileName::Shared(_))).collect()
+    }
+
+    fn shared_bytes(&self) -> u64 {
+        self.shared_files().into_iter().map(|file| self.disk.size(file).unwrap()).sum()
+    }
+
+    /// The bytes that were scanned for each that was delivered.
+    fn read(&mut self, partition: PartitionId, range: HashRange) -> f64 {
+        let before = self.store.counters();
+        let (seen, _) = read_all(&mut self.store, partition, range, 0, 1 << 20).unwrap();
+        assert_eq!(seen, records_of(&self.entries, range, 0));
+        let after = self.store.counters();
+        (after.scanned_bytes - before.scanned_bytes) as f64
+            / (after.delivered_bytes - before.delivered_bytes) as f64
+    }
+
+    fn written_for_each_byte(&self) -> f64 {
+        let (counters, bytes) = (self.store.counters(), self.entries.iter().map(Entry::bytes).sum::<usize>());
+        (counters.wal_bytes + counters.file_bytes) as f64 / (bytes as u64 * PARTITIONS) as f64
+    }
+}
+
+#[test]
+fn records_are_written_once_and_other_replicas_see_the_same_file() {
+    let (mut once, twice) = (Node::new(OPTIONS), Node::new(Options { least_shared_percent: 101, ..OPTIONS }));
+    let written = [&once, &twice].map(Node::written_for_each_byte);
+    assert!(written[0] < 1.4 && written[1] > 2.0, "{written:?}");
+    once.restart();
+    let file = twice.disk.read(FileName::Sealed(FIRST), 0, usize::MAX).unwrap();
+    once.store.lend(0, FIRST, Part::Bytes { at: 0, bytes: file.len() as u32 });
+    let Some(Event::Upkeep(Upkeep::Lent { result, .. })) = events(&mut once.store).pop() else { panic!() };
+    assert!(result.unwrap() == file);
+}
+
+#[test]
+fn chunks_are_written_out_for_narrow_readers_and_not_for_wide_ones() {
+    let mut node = Node::new(OPTIONS);
+    let written = node.written_for_each_byte();
+    node.read(FIRST, HashRange::ALL);
+    assert_eq!(node.written_for_each_byte(), written);
+    let scanned: Vec<_> = HashRange::ALL.slices(32).map(|range| node.read(FIRST, range)).collect();
+    assert!(scanned[0] < 5.0 && scanned[1..].iter().all(|ratio| *ratio < 3.0), "{scanned:?}");
+}
+
+#[test]
+fn shared_files_go_when_their_partitions_do_and_are_compacted_when_most_have() {
+    let mut node = Node::new(OPTIONS);
+    let (full, written) = (node.shared_bytes(), node.written_for_each_byte());
+    node.store.remove(LogId::Partition(PartitionId(PARTITIONS)));
+    settle(&mut node.store);
+    assert_eq!(node.shared_bytes(), full);
+    assert!(node.written_for_each_byte() < written + 0.01, "it compacted files that are mostly live");
+
+    partitions().skip(1).for_each(|id| node.store.remove(LogId::Partition(id)));
+    settle(&mut node.store);
+    assert!(node.shared_bytes() < full / 2);
+    node.restart();
+    node.read(FIRST, HashRange::ALL);
+}
+
+#[test]
+fn no_shared_file_is_lost_with_the_write_ahead_log_that_knew_who_needs_it() {
+    let mut node = Node::new(OPTIONS);
+    // The partitions end with other records than those in the files that are about to be lost.
+    let log = node.store.log(LogId::Partition(PartitionId(99)));
+    let needed = node.shared_files();
+    for entry in entries(2000, 20, 200, &mut seeded(5)) {
+        log.append(vec![entry]);
+        log.commit_to(log.last_index());
+        settle(&mut node.store);
+    }
+    let is_lost = |file: &FileName| match file {
+        FileName::Shared(_) => !needed.contains(file),
+        file => matches!(file, FileName::Wal(_)),
+    };
+    node.disk.list().unwrap().into_iter().filter(is_lost).for_each(|file| node.disk.lose(file));
+    node.restart();
+    assert!(node.store.was_damaged());
+    settle(&mut node.store);
+    partitions().for_each(|id| _ = node.read(id, HashRange::ALL));
+}
+
+#[test]
+fn a_flipped_bit_in_a_shared_file_or_a_stub_is_found_and_repaired_without_help() {
+    for in_stub in [false, true] {
+        let mut node = Node::new(OPTIONS);
+        let whole = node.disk.sealed_file(FIRST).unwrap();
+        let file = node.disk.read(FileName::Sealed(FIRST), 0, usize::MAX).unwrap();
+        let stub_at = file.iter().zip(&whole).position(|(ours, whole)| ours != whole).unwrap();
+        match in_stub {
+            true => node.disk.tamper(FileName::Sealed(FIRST), |file| file[stub_at + 5] ^= 1),
+            // Each write has 4 KB of each partition in turn.
+            false => node.disk.tamper(node.shared_files()[3], |file| file[2000] ^= 1),
+        }
+        assert!(read_all(&mut node.store, FIRST, HashRange::ALL, 0, 1 << 20).is_err());
+        let mut repair = node.store.plan_repair(FIRST, None);
+        while let Some(step) = repair.take() {
+            node.store.advance(step, None);
+            match events(&mut node.store).pop() {
+                Some(Event::Upkeep(Upkeep::Advanced(step, Progress::Paused))) => repair = Some(step),
+                last => assert!(matches!(last, Some(Event::Upkeep(Upkeep::Advanced(_, Progress::Finished))))),
+            }
+        }
+        assert!(node.disk.sealed_file(FIRST).unwrap() == whole);
+    }
+}
+
+#[test]
+fn a_sealed_file_is_suspect_if_a_shared_file_that_it_needs_was_touched() {
+    let mut node = Node::new(OPTIONS);
+    let is_stamped = |node: &mut Node| {
+        node.store.glance_at_sealed();
+        matches!(events(&mut node.store).pop(), Some(Event::Upkeep(Upkeep::Glanced(files))) if files[0].is_stamped)
+    };
+    node.store.stamp(FIRST);
+    node.shared_files().into_iter().for_each(|file| node.disk.stamp(file));
+    assert!(is_stamped(&mut node));
+    node.disk.tamper(node.shared_files()[3], |_| {});
+    assert!(!is_stamped(&mut node));
+    node.store.stamp_shared();
+    assert!(is_stamped(&mut node));
+}
+
+#[test]
+fn the_power_fails_at_each_step_of_writing_out_stubs() {
+    let node = Node::new(OPTIONS);
+    for (changes, seed) in (0..40).flat_map(|changes| (0..3).map(move |seed| (changes, seed))) {
+        let disk = Arc::new((*node.disk).clone());
+        let mut store = open(&disk, OPTIONS, &mut seeded(4));
+        partitions().skip(1).for_each(|id| store.remove(LogId::Partition(id)));
+        disk.fail_after(changes);
+        drop(try_settle(&mut store));
+        disk.crash(&mut seeded(changes * 3 + seed));
+        let mut store = open(&disk, OPTIONS, &mut seeded(5));
+        let (seen, _) = read_all(&mut store, FIRST, HashRange::ALL, 0, 1 << 20).unwrap();
+        assert!(seen == records_of(&node.entries, HashRange::ALL, 0));
+    }
+}
+
+#[test]
+fn a_seal_does_not_overtake_the_references_of_its_stubs() {
+    let (mut node, id) = (Node::new(OPTIONS), PartitionId(99));
+    let (log, entries) = (node.store.log(LogId::Partition(id)), &node.entries[..40]);
+    log.append(entries.to_vec());
+    settle(&mut node.store);
+    log.commit_to(40);
+    // From here on the write-ahead log is stuck, and all else runs.
+    let (mut jobs, written) = (Vec::new(), node.store.counters().file_bytes);
+    for round in 0..10 {
+        if round == 1 {
+            assert!(node.store.counters().file_bytes <= written + 2 * 4096, "the chunks are not stubs");
+            node.store.seal(&ended(id, entries), Vec::new(), Bytes::new());
+        }
+        node.store.take_jobs(&mut jobs).unwrap();
+        jobs.drain(..)
+            .filter(|job| job.lane() != Lane::Wal)
+            .for_each(|job| node.store.finish(job.run()).unwrap());
+    }
+    assert!(!node.store.has_sealed(id));
+}
