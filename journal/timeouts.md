@@ -18,6 +18,12 @@ detector adds each peer's measured round trip, up to 150 ms, as elections and qu
 The controller keeps its own view of liveness, since it judges by reports and speaks for the whole cluster. Its verdicts reach nodes through the
 map, and the detector folds them into its one status. The autoscaler's watch for stalls is about load and not about nodes, so that stays too.
 
+## Far is not slow
+
+Cells brought a fault, which the first scenario missed and six seeds of it found. A node calls a peer slow at four times the median, and now most of its
+peers are in its own zone. So with 24 nodes, one far node after another was quarantined. A peer in another zone is now compared with the others that are.
+The controller used to excuse a zone only if all of it was accused, but with cells few of its nodes are timed from outside. It now goes by those that are.
+
 ## The 10.8 s wait was TCP's
 
 In the simulator, with 80 ms between zones, no split, merge or roll held a write for more than 0.8 s (`far_zones.rs`, 24 runs). So we looked

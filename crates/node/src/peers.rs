@@ -247,8 +247,9 @@ impl Peers {
     }
 
     /// The peers that have been much slower than the others ever since the last call, and the others.
-    pub fn take_outliers(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
-        self.detector.take_outliers()
+    pub fn take_outliers(&mut self, map: &Map) -> (Vec<NodeId>, Vec<NodeId>) {
+        let zone_of = |node| map.node(node).map(|it| &it.zone);
+        self.detector.take_outliers(|peer| zone_of(peer) != zone_of(self.me))
     }
 
     /// Keeps an eye on `node` for the next few seconds.

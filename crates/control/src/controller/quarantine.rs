@@ -74,7 +74,7 @@ impl Quarantine {
 }
 
 /// The nodes that are starved, or slow by the word of two others and of most that have timed them. If many
-/// are, the cluster is overloaded, and if a whole zone of several is, it is just far away. Moving work would
+/// are, the cluster is overloaded, and if the rest of a zone is, it is just far away. Moving work would
 /// help with neither.
 fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let mut accusers = BTreeMap::<NodeId, usize>::new();
@@ -85,7 +85,7 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
     for peer in up.iter().flat_map(|report| &report.quick_peers) {
         accusers.entry(*peer).and_modify(|count| *count = count.saturating_sub(1));
     }
-    accusers.retain(|_, count| *count > 0);
+    accusers.retain(|suspect, count| *count > 0 && !is_in_far_zone(*suspect, up));
     let (typical, busy_percent) = (median(up, |it| it.lateness), median(up, |it| it.busy_percent));
     // One that is in quarantine stays there however full the others get, or its work would come and go.
     let limit_for = |id| lateness_limit(typical, if quarantined.contains(id) { 0 } else { busy_percent });
@@ -94,15 +94,18 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
     if 3 * accusers.len() > up.len() {
         return Vec::new();
     }
-    let stands_out = |suspect: &&&Report| {
-        let zone = || up.iter().filter(|it| it.zone == suspect.zone);
-        zone().count() == 1 || zone().any(|it| !accusers.contains_key(&it.member.id))
+    up.iter().map(|it| it.member.id).filter(|id| accusers.contains_key(id)).collect()
+}
+
+/// Whether other zones find the rest of this node's zone slow more often than quick.
+fn is_in_far_zone(suspect: NodeId, up: &[&Report]) -> bool {
+    let Some(zone) = up.iter().find(|it| it.member.id == suspect).map(|it| &it.zone) else { return false };
+    let (inside, outside): (Vec<&Report>, Vec<_>) = up.iter().partition(|it| it.zone == *zone);
+    let others: BTreeSet<_> = inside.iter().map(|it| it.member.id).filter(|id| *id != suspect).collect();
+    let count = |found: fn(&Report) -> &Vec<NodeId>| {
+        outside.iter().flat_map(|report| found(report)).filter(|id| others.contains(id)).count()
     };
-    up.iter()
-        .filter(|it| accusers.contains_key(&it.member.id))
-        .filter(stands_out)
-        .map(|it| it.member.id)
-        .collect()
+    count(|it| &it.slow_peers) > count(|it| &it.quick_peers)
 }
 
 fn median<T: Ord + Copy + Default>(up: &[&Report], figure: fn(&Report) -> T) -> T {

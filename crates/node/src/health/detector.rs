@@ -125,11 +125,14 @@ impl Detector {
     }
 
     /// The peers that have been much slower than the others ever since the last call, and the others.
-    pub fn take_outliers(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
+    pub fn take_outliers(
+        &mut self,
+        is_in_another_zone: impl Fn(NodeId) -> bool,
+    ) -> (Vec<NodeId>, Vec<NodeId>) {
         let is_accused = |node| self.quarantined.contains(node) || self.accused.contains(node);
         let peers = self.peers.iter_mut();
         let findings = peers.filter_map(|(node, peer)| Some((*node, peer.latency.take(is_accused(node))?)));
-        let (slow, quick) = latency::outliers(findings.collect());
+        let (slow, quick) = latency::outliers(findings.collect(), is_in_another_zone);
         self.accused.clone_from(&slow);
         (slow, quick)
     }

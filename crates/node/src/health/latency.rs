@@ -93,12 +93,35 @@ impl Latency {
 }
 
 /// The peers that are much slower than the median, and the rest. If all are slow, it is this node that is.
-pub(super) fn outliers(mut findings: Vec<(NodeId, Finding)>) -> (Vec<NodeId>, Vec<NodeId>) {
+///
+/// Most of a node's peers may be in its own zone. So one that `is_elsewhere` is also allowed the median of those.
+pub(super) fn outliers(
+    mut findings: Vec<(NodeId, Finding)>,
+    is_elsewhere: impl Fn(NodeId) -> bool,
+) -> (Vec<NodeId>, Vec<NodeId>) {
     findings.sort_unstable_by_key(|(node, finding)| (finding.least, *node));
-    let median = findings.get(findings.len().saturating_sub(1) / 2);
-    let typical = median.map_or(Duration::ZERO, |(_, finding)| finding.least);
-    let limit = NOTICEABLE_DELAY.max(typical.saturating_mul(SLOW_FACTOR));
-    findings.retain(|(_, finding)| finding.is_sure);
-    let mut quick: Vec<_> = findings.iter().map(|(node, _)| *node).collect();
-    (quick.split_off(findings.partition_point(|(_, finding)| finding.least <= limit)), quick)
+    let median = |is_counted: &dyn Fn(NodeId) -> bool| {
+        let counted: Vec<_> = findings.iter().filter(|(node, _)| is_counted(*node)).collect();
+        counted.get(counted.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |(_, finding)| finding.least)
+    };
+    let (of_all, of_others) = (median(&|_| true), median(&is_elsewhere));
+    let is_slow = |(node, finding): &&(NodeId, Finding)| {
+        let typical = if is_elsewhere(*node) { of_all.max(of_others) } else { of_all };
+        finding.least > NOTICEABLE_DELAY.max(typical.saturating_mul(SLOW_FACTOR))
+    };
+    let (slow, quick): (Vec<_>, Vec<_>) = findings.iter().filter(|(_, it)| it.is_sure).partition(is_slow);
+    [slow, quick].map(|found| found.into_iter().map(|(node, _)| node).collect()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::ms;
+
+    #[test]
+    fn a_far_peer_is_slow_only_beside_other_far_ones() {
+        let found = |(node, least_ms)| (NodeId(node), Finding { least: ms(least_ms), is_sure: true });
+        let findings = (0..).zip([1, 1, 1, 1, 1, 60, 80, 81, 500]).map(found).collect();
+        assert_eq!(outliers(findings, |node| node.0 >= 6).0, [NodeId(5), NodeId(8)]);
+    }
 }

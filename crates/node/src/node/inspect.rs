@@ -59,7 +59,7 @@ impl Node {
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         let (led, commit_waits) = self.partitions.take_report(interval);
         let busy_percent = self.load.take_busy_percent(interval);
-        let (slow_peers, quick_peers) = self.cx.peers.take_outliers();
+        let (slow_peers, quick_peers) = self.cx.peers.take_outliers(self.map.map());
         let (cx, files) = (&self.cx, self.partitions.files());
         let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
         Report {

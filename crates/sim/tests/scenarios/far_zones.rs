@@ -55,6 +55,7 @@ fn reshards_delay_no_write_by_a_second() {
             s.set_weather(FAR);
             let mut load = Load::start(s);
             load.run(s, secs(3));
+
             let reshards: [fn(&[PartitionId]) -> Reshard; 3] = [
                 |open| Reshard::Split(open[0], None),
                 |open| Reshard::Merge(open[1], open[2]),
@@ -75,6 +76,17 @@ fn reshards_delay_no_write_by_a_second() {
                     format_args!("{reshard:?} holds a write for {wait:?}"),
                 );
             }
+        });
+    }
+}
+
+#[test]
+fn no_node_is_quarantined_because_its_zone_is_far() {
+    for partitions in [4, 24] {
+        Scenario::of(24, partitions).in_zones(3).variant(format!("{partitions} partitions")).play(|s| {
+            s.set_weather(FAR);
+            Load::start(s).run(s, secs(6));
+            s.expect(Promise::Sanity, s.map().slow().is_empty(), format_args!("{:?} are", s.map().slow()));
         });
     }
 }
