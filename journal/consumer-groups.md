@@ -44,7 +44,7 @@ The first wire format had the coordinator hold an answer until there was news. W
 repeats a call after 300 ms and leaves a node that owes it an answer for a second, and a waiting link is pinged. Holding would
 have needed exceptions to all three. Instead each answer says when to send the next heartbeat: 0.2 s in a small group, up to
 1 s in a large one, and four times as often while part of the member's share has yet to come. The price is that a leaver's
-keys wait up to one such interval.
+keys wait up to one such interval. (Since [lifelines](lifelines.md), the heir is told instead, and does not poll faster.)
 
 ## Measured on real nodes
 

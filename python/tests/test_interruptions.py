@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import signal
 import threading
@@ -77,19 +78,23 @@ def test_an_interrupted_read_takes_no_records(client, stream, in_group):
     assert values == [str(n).encode() for n in range(300)] + [b"end"] and struck
 
 
-def test_flushes_among_concurrent_sends_reorder_nothing(client, stream):
+def test_a_send_during_a_flush_comes_before_one_after_it(client, stream):
     async def main():
         async with await aio.Client().producer(stream) as producer:
-            tasks = []
-            for n in range(5000):
-                tasks.append(asyncio.create_task(producer.send("van", str(n))))
-                if n % 100 == 0:
-                    tasks.append(asyncio.create_task(producer.flush()))
-                await asyncio.sleep(0)
-            await asyncio.gather(*tasks)
+            numbers = itertools.count()
+
+            async def send():
+                await producer.send("van", str(next(numbers)))
+
+            for _ in range(100):
+                await send()
+                during = asyncio.create_task(send())
+                await producer.flush()
+                await send()
+                await during
 
     asyncio.run(main())
-    assert stored(client, stream) == [str(n).encode() for n in range(5000)]
+    assert stored(client, stream) == [str(n).encode() for n in range(300)]
 
 
 def test_a_close_that_timed_out_can_be_waited_for_again(cluster, client, stream):

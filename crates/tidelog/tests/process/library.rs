@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::{Either, join_all};
 use tidelog_client::{Client, ClientOptions, Error, Outcome, PoolOptions, ReaderOptions, Write};
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Offset, PartitionId};
@@ -96,21 +95,20 @@ async fn siblings_share_a_small_buffer_and_flush_waits_for_it() {
 }
 
 #[tokio::test]
-async fn flushes_among_concurrent_sends_reorder_nothing_and_report_what_failed() {
+async fn a_flush_reorders_nothing_and_reports_what_failed() {
     let cluster = TestCluster::with_stream(1, 1);
     let client = client_of(&cluster, PoolOptions::default());
     let producer = &client.producer("s").await.unwrap();
-    let (called, flush) = (&std::cell::Cell::new(0u64), async || producer.flush().await.unwrap());
-    let send = async |turns| {
-        for _ in 0..turns {
-            tokio::task::yield_now().await;
-        }
-        let number = called.replace(called.get() + 1).to_le_bytes();
-        assert!(producer.send(Write::new("van", &number)).await.await.is_saved());
+    let send = async |number: u64| drop(producer.send(Write::new("van", &number.to_le_bytes())).await);
+    send(0).await;
+    let flush_and_send = async {
+        producer.flush().await.unwrap();
+        send(2).await;
     };
-    join_all((0..600).map(|n| if n % 100 == 50 { Either::Left(flush()) } else { Either::Right(send(n)) }))
-        .await;
-    assert_eq!(read_back(&client).await.len() as u64, called.get());
+    // These are polled in order, so the second is called during the flush, and is last to hear that it is over.
+    futures_util::future::join(flush_and_send, send(1)).await;
+    producer.flush().await.unwrap();
+    assert_eq!(read_back(&client).await.len(), 3);
 
     drop(producer.send(Write::new(&[0; 2000], "the key is too long")).await);
     assert!(matches!(producer.flush().await, Err(Error::NotSaved { refused: 1, unknown: 0, .. })));

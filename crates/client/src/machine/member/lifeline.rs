@@ -40,6 +40,9 @@ struct Line {
     is_answered: bool,
     /// Its last probe to be answered, or to run out of time, was answered in time.
     is_quick: bool,
+    /// How long after a late probe the next is sent. It grows faster than it shrinks, so that in an overloaded
+    /// cluster members stop probing, and stay on their long leases.
+    backoff: Duration,
 }
 
 impl Lifeline {
@@ -76,6 +79,8 @@ impl Lifeline {
             && let Some(probed_at) = line.probed_at
         {
             (line.is_answered, line.is_quick) = (true, now - probed_at < MARGIN / 2);
+            let backoff = if line.is_quick { line.backoff / 2 } else { line.backoff * 4 };
+            line.backoff = backoff.clamp(MARGIN / 4, timing::IDLE_TIMEOUT / 3);
             self.renewed_at = self.renewed_at.max(probed_at);
         }
     }
@@ -117,7 +122,7 @@ impl Lifeline {
         let Some(probed_at) = line.probed_at else { return Instant(0) };
         match (line.is_answered, line.is_quick) {
             (true, true) => self.renewed_at + (LIFELINE_LEASE - MARGIN),
-            (true, false) => probed_at + MARGIN,
+            (true, false) => probed_at + line.backoff,
             (false, true) => probed_at + MARGIN / 2,
             (false, false) if self.is_relied_on() => Instant::NEVER,
             (false, false) => probed_at + timing::RECENT,
@@ -129,7 +134,7 @@ impl Lifeline {
         self.line = endpoints.second_node(now).map(|address| {
             let conn = net.dial(&address);
             net.send(conn, &Greeting::from(Role::Client));
-            Line { conn, probed_at: None, is_answered: true, is_quick: false }
+            Line { conn, probed_at: None, is_answered: true, is_quick: false, backoff: MARGIN / 4 }
         });
     }
 
