@@ -102,6 +102,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 ## Running a cluster
 
 - [Autoscaling: steer the count by the total, choose partitions by their share](autoscaling.md)
+- [Machines that follow the load: count records, and leave the machines to others](following-the-load.md)
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
 - [Security](security.md)

@@ -85,6 +85,9 @@ A victim is often chosen only when the fault is due, so they could not carry jus
 
 It lies below TLS, which the proxies could not handle. The price is that the fault is no longer independent of the program. The audit cuts the network by its own means.
 
+In one shortened run of `day-slow-node.toml` on an idle machine, at 300,000 records a second, delivery p99 was 35 ms once the slow node had been left, and 43 ms on the
+ramp before the fault. The five seconds just before it had 53 ms, which includes writes that were still on their way when it began. The proxies were not run again beside it.
+
 ## What it costs
 In one profile at 100,000 records a second, on a busy shared machine, making and timing the load was about a tenth
 of a producing worker's CPU. Checking and timing was about a quarter of a reading worker's. The rest was the client

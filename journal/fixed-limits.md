@@ -36,6 +36,7 @@ attempt was aborted, for ever. A coordinator whose attempt is under way now igno
 | the notes of changed keys, kept while an intent is in the map | 4 bytes a record without end, if an abort cannot be published | dropped at the abort, and counted as the table's memory |
 | a snapshot's size, 32 bits | about 25 million partitions in a map. It wrapped, and the intact file would have counted as damaged | it stops the node before writing. An object store keeps the map small |
 | a frame between nodes, 128 MiB | a map of 900,000 partitions | [sent in fragments](large-messages.md) |
+| the answer to `stream describe --lineage`, also one frame | about a million sealed partitions, by arithmetic, and only without an object store | **not fixed**. Readers and the dashboard list by pages |
 | a write-ahead write's length and sector count, 32 bits | never: writes are closed by size, however much is waiting | |
 | reads and writes of over 2 GiB, which the kernel cuts short | a snapshot | both already loop |
 | a chunk's index and buckets, and a footer's size, 32 bits | never: a chunk ends with its first entry over the size, and a footer is 128 KiB for each GiB | |

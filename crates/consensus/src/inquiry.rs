@@ -16,7 +16,6 @@ use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 use tidelog_storage::Lost;
 
 use crate::Membership;
-use crate::message::Body;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A member that has not asked again by then has caught up, or has gone.
@@ -100,10 +99,6 @@ impl Inquiry {
         // After that a majority will do. It is also the time that peers have to come forward with a sign of rollback.
         self.patient_until = self.patient_until.min(now + REQUEST_TIMEOUT);
         self.members().filter(|member| *member != self.me).collect()
-    }
-
-    pub fn question(&self) -> Body {
-        Body::Inquire { demand: self.demand(), id: self.id }
     }
 
     pub fn members(&self) -> impl Iterator<Item = NodeId> {

@@ -7,8 +7,7 @@ use serde::Serialize;
 use super::{brief, round, thousands};
 use crate::clock::{Micros, seconds};
 use crate::nodes::Statement;
-use crate::run::Scaling;
-use crate::stage::Stage;
+use crate::stage::{Scaling, Stage};
 
 #[derive(Debug, Serialize)]
 pub struct Machines {

@@ -13,15 +13,6 @@ use crate::stage::Stage;
 /// A node has its share once it takes this much of the mean node's writes. The controller moves none to it beyond that.
 const FAIR_SHARE: f64 = 0.7;
 
-/// How long nodes took, in seconds. One that has not finished counts with the time so far.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Scaling {
-    /// From its start until it had its share of the writes.
-    pub longest_join_s: Option<f64>,
-    /// From the order to drain until it had been stopped and removed.
-    pub longest_leave_s: Option<f64>,
-}
-
 struct Autoscaler {
     stage: Arc<Stage>,
     /// The nodes that are on their way in and out, by address, and since when.

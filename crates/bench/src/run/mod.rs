@@ -12,7 +12,6 @@ use anyhow::{Context, Result};
 use tidelog_protocol::HashFunction;
 use tokio::task::{JoinSet, block_in_place};
 
-pub use autoscaler::Scaling;
 pub use search::find_max_rate;
 
 use crate::check::Errors;

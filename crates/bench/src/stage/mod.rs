@@ -23,7 +23,7 @@ use tokio::task::block_in_place;
 use self::crew::Crew;
 pub use self::crew::listen;
 use self::evidence::Evidence;
-pub use self::tally::Tally;
+pub use self::tally::{Scaling, Tally};
 use crate::clock::{self, Clock, MILLISECOND, Micros, SECOND, Timetable};
 use crate::fleet::Shard;
 use crate::link::{Inbox, Order, Role, Share};

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use crate::check::Extents;
 use crate::clock::{Micros, SECOND};
 use crate::measure::{Percentiles, PhaseCounts, ReaderCounts, Reshards, StallLog, Tick, Waits};
-use crate::run::Scaling;
 use crate::workload::Workload;
 
 /// A second's histograms are boiled down once it is this old.
@@ -24,6 +23,15 @@ pub struct Tally {
     pub scaling: Scaling,
     recent: BTreeMap<u64, PhaseCounts>,
     older: BTreeMap<u64, Second>,
+}
+
+/// How long nodes took, in seconds. One that has not finished counts with the time so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scaling {
+    /// From its start until it had its share of the writes.
+    pub longest_join_s: Option<f64>,
+    /// From the order to drain until it had been stopped and removed.
+    pub longest_leave_s: Option<f64>,
 }
 
 /// What was done in one second of the run.

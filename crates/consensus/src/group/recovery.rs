@@ -139,7 +139,7 @@ impl Group {
             return;
         }
         for member in inquiry.ask(around.now.instant) {
-            self.send(member, inquiry.question(), around.peers);
+            self.send(member, question(&inquiry), around.peers);
         }
         self.inquiry = Some(inquiry);
     }
@@ -160,7 +160,7 @@ impl Group {
             Some(inquiry) if !inquiry.concluded => {
                 // A newcomer learns who the members are from the first one that calls.
                 if !inquiry.has_asked(from) {
-                    self.send(from, inquiry.question(), peers);
+                    self.send(from, question(inquiry), peers);
                 }
                 false
             }
@@ -198,4 +198,8 @@ impl Group {
 /// it.
 fn is_able(node: NodeId, peers: &dyn Peers) -> bool {
     peers.is_reachable(node) && !peers.has_stalled(node)
+}
+
+fn question(inquiry: &Inquiry) -> Body {
+    Body::Inquire { demand: inquiry.demand(), id: inquiry.id }
 }

@@ -1,0 +1,49 @@
+# Machines that follow the load: count records, and leave the machines to others
+
+## The problem
+
+Partitions shrank at night and the bill did not. [The object store](../docs/object-store.md) lets a node leave without copying its history. What was still missing was
+someone to say how many nodes there should be, which should go, and a way to be rid of one that had.
+
+## What the gauge goes by
+
+| | |
+|---|---|
+| Processor time | A node that batches costs little less for much less load. In the run below three nodes used 1.5 cores for 20,000 records a second, and nine used 6.5 for fifteen times as many. A gauge that went by that would be slow to fall. Not built. |
+| Waits | They say nothing until it is too late, and nothing at all about when to shrink. Not built. |
+| **Records a second, against a rate for each node** | It is how [clusters are sized](../docs/sizing.md) anyway, and it does not move when nodes are added, so it cannot oscillate. The operator has to know the rate. |
+
+A wrong rate is caught from one side: while most nodes are overloaded, the gauge asks for more. Keys and unarchived history are floors, or a quiet night would shrink
+a cluster below what it has to hold.
+
+The controller puts the count in the map. Every node can then be scraped for it, and an election does not reset it. It falls only to the most of the last 30 s, which
+is enough to outlast a stall. Every autoscaler has a longer delay of its own, so we added no setting.
+
+## Removing a node
+
+A node could leave the map by itself once it is drained and silent. But one that was drained for repairs would then come back as a new node, and be given work. So removal is a
+command. It is refused while the node runs, since its next report would make it a member again. A node that has just been stopped still counts as up for two seconds, so the
+controller holds the request until it has a report or the lack of one, and scripts need no pause.
+
+## What we had missed
+
+The first runs moved replicas within five seconds, and we nearly called it done. But a client kept its entry node for life. A cluster that grew from 3 nodes to 150 would have had
+every connection on the night's three, and a drained node was stopped with its clients still on it. Now, when nodes join, each entry node sends each client to one of them with
+just the chance that evens things out, which needs no count of anyone's clients. A draining node sends all of its own away. The moves are spread over six seconds.
+
+## The ten-minute day
+
+One run on an idle 32-core machine. [Performance](../docs/performance.md#a-day-on-machines-that-come-and-go) has the table: 62% of the node-seconds, no errors, and **two wait limits missed**.
+Two fifths of this day are night, at a fifteenth of the peak. A trial of 135 s on a busy machine used 76%, since the 30 s delay and a drain weigh more in a short day.
+
+| second | | worst p99 of a second |
+|---|---|---|
+| 140, 196 | three nodes start, each time | 134 and 118 ms in the dozen seconds after |
+| 170 to 195 | nothing but splits | 182 ms |
+| 341 to 346, 372 to 375 | nine nodes, none coming or going | 266 and 803 ms |
+| 382 to 395, 438 to 452 | three nodes drain, each time | 111 and 81 ms |
+
+So the miss is not the drains'. By the autoscaler's dead band, the evening's first merges fall at about second 340, and they seal some hundred partitions that have been filling
+since the ramp. Nothing paces uploads, and here the store shared the nodes' one disk. That is a guess: we have not run it with the store elsewhere, nor with uploads paced.
+
+A drain took about 13 s both here and in the trial, which wrote a hundred and fiftieth as much. Ten of those are the time for which a sealed partition stays on its nodes, so that producers in doubt need not ask the store.
