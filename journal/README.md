@@ -78,6 +78,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
+- [Writing small entries once: leave them in the write-ahead log](shared-files.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
 - [Compression: measured, and left out](compression.md)
 - Bugs:
