@@ -33,7 +33,8 @@ An earlier set had all three designs, on the older write path and a host that ke
 | once | 4.7, 4.4, 4.6 | 770, 831, 801 | 6.9, 2.8, 7.1 |
 
 Eight of those nine runs fell behind, so they say little but that direct carried least. We do not know why once fell behind in the round in
-which twice did not. It did not recur on a quiet host.
+which twice did not. It did not recur on a quiet host. A short day with its ramps, at a load average of 120, wrote 4.35 bytes a byte
+and also fell behind.
 
 ## The idea that kept it small
 
@@ -83,7 +84,7 @@ One thread encodes, writes and syncs the log in turn, and a backlog is written a
 | everything through shared files | 1.17, 1.03, 1.18 | 4.1, 4.1, 4.1 |
 
 So both stay. With both, one run on a busy machine reached 70% of what `--disk-ceiling` measured, and **not the 85% that was the aim**. That figure counts
-keys and values, which cost 1.2 disk bytes each on every replica, so 83% would have meant a full disk.
+keys and values, which cost 1.2 disk bytes each on every replica, so 83% would already saturate the disk.
 
 ## How it was checked
 
