@@ -19,6 +19,26 @@ While a reader waits for the store it is sent an empty page every 100 ms. That n
 
 An object of up to 256 KiB is fetched whole with its footer, in one request. Deep lineage is mostly those.
 
+## Measured
+
+All on a machine that was busy with other work, so the counts can be trusted and the times cannot.
+
+`scripts/replay 5000000` puts 1,085 MB in 16 objects in SeaweedFS, on the same machine as three nodes and the reader.
+
+| | |
+|---|---|
+| Plain GETs of 16 MiB, 16 at once | 779 and 1,015 MB/s |
+| One reader of every key, in keys and values | 396 and 465 MB/s, which is 51% and 46% of that. The aim was half. |
+| What that reader cost | 80 GETs of 1,085 MB, each byte once |
+| One key of 100,000 | 9 GETs of 0.1 MB |
+
+`workloads/deep-history-archived.toml` has yet to be run on an idle machine. With a lineage 96 deep, 405 readers and no fault, its exports
+took 6.7 s from a folder against 2.8 s from the nodes' own files, and live p99 was 94 ms against 81. At the full depth, with 2,000 readers, a slow node
+and 0.3 of the rate, it missed all its limits: exports took 97 s, and live p99 was 33 s. Nothing was lost. An overloaded run without a store fell as far behind, so
+that does not tell whether the store was to blame.
+
+A 40 s `day.toml` at 0.3 of the rate saved 14,018 records a CPU-second with a store and 13,395 without. So archiving's cost was lost in the noise of those two runs.
+
 ## A bug that the random search found
 
 Fetching ahead made room by evicting the chunk that the same request was about to read. The request then waited for a fetch that nobody had

@@ -1,8 +1,6 @@
 //! Moving sealed partitions to the object store: who uploads each, and when nodes and the map let it go.
 
-use std::collections::BTreeSet;
-
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{FastMap, NodeId, PartitionId, Retention};
 
@@ -136,7 +134,7 @@ fn releases(survey: &Survey) -> Option<Archival> {
         };
         let held = node.placed.iter().filter_map(|id| map.entry(*id));
         // One that a fast clock has dated would otherwise keep its holder from leaving.
-        let may_go = |it: &&Entry| is_older(it, policy.linger) || it.sealed_at > survey.time.latest;
+        let may_go = |it: &&Entry| is_older(it, policy.linger) || it.sealed_at > survey.time.earliest;
         for entry in held.filter(|entry| entry.is_archived).filter(may_go).take(PARTITIONS_PER_TICK) {
             ids.push(entry.partition.id);
             wanted_bytes = wanted_bytes.saturating_sub(entry.bytes());

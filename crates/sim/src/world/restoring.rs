@@ -86,7 +86,10 @@ impl World {
             let writes: Vec<_> = (0..8).filter_map(|van| self.write(producer, Van(van), None)).collect();
             let are_answered = self.run_until(RECOVERY_TIME, |world| world.unanswered().next().is_none())?;
             require!(Recovery, are_answered, "a restored cluster takes no writes");
-            while self.read_to_end(&stream.name, self.now + RECOVERY_TIME)? != Progress::Finished {}
+            let deadline = self.now + RECOVERY_TIME;
+            while self.read_to_end(&stream.name, self.now + RECOVERY_TIME)? != Progress::Finished {
+                require!(Recovery, self.now < deadline, "no reader of a restored cluster gets to the end");
+            }
             self.check_prefixes(&stream, &due)?;
             let old = self.predecessor.iter().flat_map(|old| old.checker.history.stored());
             let used = old.map(|(.., place)| place.offset).max();

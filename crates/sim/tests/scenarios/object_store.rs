@@ -71,6 +71,24 @@ fn writes_go_on_while_the_store_is_down_and_uploads_catch_up() {
     });
 }
 
+/// The holder's clock was the median. Without it, the seal lies between the earliest and the latest that it may be.
+#[test]
+fn a_holder_dies_and_the_other_clocks_disagree_about_the_seal() {
+    const DAY_MS: i64 = 86_400_000;
+    archiving(5, 1).with_nodes(|config| config.control.linger = secs(5)).play(|s| {
+        let holder = s.leader(P1);
+        s.skew_clock(Host::Node(holder), DAY_MS);
+        (1..=2).for_each(|step| s.skew_clock(Host::Node((holder + step) % 5), 2 * DAY_MS));
+        s.wait(secs(2));
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.administer(AdminChange::Drain(Host::Node(holder).address()));
+        s.cut_power(holder);
+        s.wait(secs(10));
+        s.expect(Promise::Recovery, s.is_released(P1), "it is neither copied nor released");
+    });
+}
+
 /// The sweeper goes by a catalogue from before the attempt, or from before its end.
 #[test]
 fn a_sweep_meets_uploads_that_its_catalogue_does_not_name() {
@@ -101,11 +119,13 @@ fn an_upload_that_the_store_spoils_is_made_again() {
 fn a_child_is_not_archived_before_its_parent() {
     archiving(3, 1).play(|s| {
         s.hold_store_requests("data/00000000000000000001", secs(5));
-        s.start_traffic();
+        s.save_everywhere();
         let child = s.rolled(P1);
+        s.until("the parent's upload has begun", |world| world.map().upload(P1).is_some());
         s.rolled(child);
-        s.until("the child is archived", |world| world.map().is_archived(child));
-        s.expect(Promise::Order, s.map().is_archived(P1), "the child is archived, and its parent is not");
+        s.wait(secs(3));
+        let is_ahead = s.map().is_archived(child) && !s.map().is_archived(P1);
+        s.expect(Promise::Order, !is_ahead, "the child is archived, and its parent is not");
     });
 }
 
@@ -222,6 +242,7 @@ fn a_cluster_that_has_been_replaced_deletes_nothing() {
         s.restore_beside(3);
         s.old().change(AdminChange::DeleteStream(STREAM.into()));
         s.wait(secs(5));
+        s.expect(Promise::Saved, s.objects_in("data/").len() >= 2, "the old cluster has swept the store");
         s.review_restore(|id| [P1, P2].contains(&id));
     });
 }
@@ -240,4 +261,18 @@ fn salvaging_two_folders_of_three_in_the_middle_of_a_merge_loses_nothing() {
             s.review_restore(|_| true);
         });
     }
+}
+
+#[test]
+fn one_of_two_salvaged_folders_is_behind() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        s.save_everywhere();
+        s.cut_power(0);
+        s.save_everywhere();
+        (1..3).for_each(|node| s.cut_power(node));
+        (0..2).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.review_restore(|_| true);
+    });
 }
