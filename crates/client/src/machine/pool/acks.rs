@@ -124,8 +124,8 @@ impl<T> Pool<T> {
             }
             AckStatus::StreamDeleted => {
                 let producer = &mut self.producers[owner];
-                producer.deleted = producer.target().map(|target| target.stream);
-                let gone = Refusal::UnknownStream(producer.name.to_string());
+                producer.stream.deleted = producer.target().map(|target| target.stream);
+                let gone = Refusal::UnknownStream(producer.stream.name.clone());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
             AckStatus::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
@@ -165,6 +165,6 @@ impl<T> Pool<T> {
         self.place_incoming();
         let producer = &mut self.producers[owner];
         producer.abandon(reason, &mut self.queues, &mut self.buffer, self.endpoints.random());
-        producer.lookup = StreamLookup::Unresolved(refusal);
+        producer.lookup = StreamLookup::Unresolved(Box::new(refusal));
     }
 }

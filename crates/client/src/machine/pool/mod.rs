@@ -125,7 +125,7 @@ impl<T> Pool<T> {
         match &self.producers[producer].lookup {
             StreamLookup::Resolving => None,
             StreamLookup::Resolved(_) => Some(Ok(())),
-            StreamLookup::Unresolved(refusal) => Some(Err(refusal.clone())),
+            StreamLookup::Unresolved(refusal) => Some(Err(Refusal::clone(refusal))),
         }
     }
 
@@ -219,7 +219,7 @@ impl<T> Pool<T> {
         for producer in waiting {
             match target.clone() {
                 // Records sent there could be called saved, and could pass those that it has given up on.
-                Ok(target) if Some(target.stream) <= self.producers[producer].deleted => {
+                Ok(target) if Some(target.stream) <= self.producers[producer].stream.deleted => {
                     self.producers.look_up_afresh(producer, &mut self.endpoints)
                 }
                 Ok(target) => self.producers[producer].resolve(target),

@@ -3,8 +3,6 @@
 //! The invariant that keeps a key in order: its oldest unsettled records are all in one queue, and any
 //! others are held here until that queue has settled them.
 
-use std::sync::Arc;
-
 use tidelog_protocol::wire::{Refusal, Routes};
 use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, Random, StreamId, marks};
 
@@ -16,22 +14,33 @@ use super::routes::{RouteMap, Target};
 use super::sessions::Sessions;
 use crate::Reason;
 
+/// It is read for every record, and seldom from the cache. So what only trouble needs is kept out of line.
 #[derive(Debug)]
 pub(super) struct Producer<T> {
     handle: ProducerHandle,
-    pub name: Arc<str>,
     pub lookup: StreamLookup,
-    /// The last stream that had the name and is known to be deleted. Its replicas may not all know yet.
-    pub deleted: Option<StreamId>,
     sessions: Sessions,
+    waiting: Option<Box<Waiting<T>>>,
+    /// What is waiting is out of date, and every new record is held until [`Self::reroute`].
+    pub needs_reroute: bool,
+    /// Nobody will submit to it again, so it can go once it has no records.
+    pub closed: bool,
+    pub stream: Box<StreamName>,
+}
+
+#[derive(Debug)]
+struct Waiting<T> {
     /// Records that are in no queue.
     held: Vec<Pending<T>>,
     /// The hashes that have records in a queue which is no longer their route.
     in_doubt: FastSet<KeyHash>,
-    /// `held` and `in_doubt` are out of date, and every new record is held until [`Self::reroute`].
-    pub needs_reroute: bool,
-    /// Nobody will submit to it again, so it can go once it has no records.
-    pub closed: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct StreamName {
+    pub name: String,
+    /// The last stream that had the name and is known to be deleted. Its replicas may not all know yet.
+    pub deleted: Option<StreamId>,
 }
 
 /// Whether a producer knows its stream.
@@ -40,19 +49,17 @@ pub(super) enum StreamLookup {
     Resolving,
     Resolved(Target),
     /// The next record makes it look the name up again.
-    Unresolved(Refusal),
+    Unresolved(Box<Refusal>),
 }
 
 impl<T> Producer<T> {
-    pub fn new(handle: ProducerHandle, name: Arc<str>, random: &mut Random) -> Self {
+    pub fn new(handle: ProducerHandle, name: String, random: &mut Random) -> Self {
         Self {
             handle,
-            name,
+            stream: Box::new(StreamName { name, deleted: None }),
             lookup: StreamLookup::Resolving,
-            deleted: None,
             sessions: Sessions::new(random),
-            held: Vec::new(),
-            in_doubt: FastSet::default(),
+            waiting: None,
             needs_reroute: false,
             closed: false,
         }
@@ -66,7 +73,20 @@ impl<T> Producer<T> {
     }
 
     pub fn has_records(&self) -> bool {
-        !self.held.is_empty() || self.sessions.slots().next().is_some()
+        !self.held().is_empty() || self.sessions.slots().next().is_some()
+    }
+
+    fn held(&self) -> &[Pending<T>] {
+        self.waiting.as_ref().map_or(&[], |waiting| &waiting.held)
+    }
+
+    fn waiting(&mut self) -> &mut Waiting<T> {
+        self.waiting
+            .get_or_insert_with(|| Box::new(Waiting { held: Vec::new(), in_doubt: FastSet::default() }))
+    }
+
+    fn take_held(&mut self) -> Vec<Pending<T>> {
+        self.waiting.take().map(|waiting| waiting.held).unwrap_or_default()
     }
 
     /// Hashes a new record's key, if the stream is known, and brings its route into the cache.
@@ -80,11 +100,11 @@ impl<T> Producer<T> {
     /// Gives `record` to the queue for its hash, or holds it.
     pub fn place(&mut self, record: Pending<T>, queues: &mut Queues<T>) {
         let Some(target) = self.target().filter(|_| !self.needs_reroute) else {
-            return self.held.push(record);
+            return self.waiting().held.push(record);
         };
-        if self.in_doubt.contains(&record.hash) {
+        if self.waiting.as_ref().is_some_and(|waiting| waiting.in_doubt.contains(&record.hash)) {
             marks::reached("producer held a key that is in doubt elsewhere");
-            return self.held.push(record);
+            return self.waiting().held.push(record);
         }
         let (owner, partition) = (self.handle, target.route(record.hash));
         let open = |id, first_seq| queues.insert(Queue::new(owner, partition, id, first_seq));
@@ -94,7 +114,7 @@ impl<T> Producer<T> {
     }
 
     pub fn resolve(&mut self, target: Target) {
-        self.held.iter_mut().for_each(|record| record.set_hash(target.hash));
+        self.waiting().held.iter_mut().for_each(|record| record.set_hash(target.hash));
         self.lookup = StreamLookup::Resolved(target);
     }
 
@@ -118,7 +138,8 @@ impl<T> Producer<T> {
     pub fn withdraw(&mut self, slot: Slot, queues: &mut Queues<T>) {
         let queue = queues.remove(slot);
         self.sessions.close(queue.partition, queue.end_seq());
-        self.held
+        self.waiting()
+            .held
             .extend(queue.into_records().map(|(record, _)| record).filter(|record| !record.is_answered()));
     }
 
@@ -134,8 +155,11 @@ impl<T> Producer<T> {
         let stranded = superseded.iter().map(|slot| &queues[*slot]).flat_map(|queue| {
             queue.records().map(|record| record.hash).filter(|hash| target.route(*hash) != queue.partition)
         });
-        self.in_doubt = stranded.collect();
-        let mut held = std::mem::take(&mut self.held);
+        let in_doubt: FastSet<_> = stranded.collect();
+        let mut held = self.take_held();
+        if !in_doubt.is_empty() {
+            self.waiting().in_doubt = in_doubt;
+        }
         held.sort_by_key(|record| record.serial);
         for record in held {
             self.place(record, queues);
@@ -153,10 +177,11 @@ impl<T> Producer<T> {
         // Under the old id, records that are still on their way could be taken for later ones.
         let sessions = std::mem::replace(&mut self.sessions, Sessions::new(random));
         let in_queues = sessions.slots().flat_map(|slot| queues.remove(slot).into_records());
-        for (mut record, was_sent) in in_queues.chain(self.held.drain(..).map(|record| (record, false))) {
+        for (mut record, was_sent) in
+            in_queues.chain(self.take_held().into_iter().map(|record| (record, false)))
+        {
             buffer.give_up(&mut record, was_sent, reason.clone());
         }
-        self.in_doubt.clear();
     }
 
     /// Gives up on the records whose deadline has passed, and says when the next one's does.
@@ -176,7 +201,9 @@ impl<T> Producer<T> {
                 None
             }
         };
-        self.held.retain_mut(|record| reason(record).map(|why| buffer.give_up(record, false, why)).is_none());
+        self.waiting()
+            .held
+            .retain_mut(|record| reason(record).map(|why| buffer.give_up(record, false, why)).is_none());
         for slot in self.sessions.slots().collect::<Vec<_>>() {
             queues[slot].give_up(&mut reason, buffer);
             if queues[slot].is_empty() {
@@ -190,7 +217,7 @@ impl<T> Producer<T> {
     /// through, it could be the key's first, and the lost one could never be sent again.
     fn broken_sequences(&self, now: Instant, queues: &Queues<T>) -> FastMap<Vec<u8>, u64> {
         let mut broken = FastMap::default();
-        let records = self.sessions.slots().flat_map(|slot| queues[slot].records()).chain(&self.held);
+        let records = self.sessions.slots().flat_map(|slot| queues[slot].records()).chain(self.held());
         for record in records.filter(|it| it.has_key_seq && !it.is_answered() && it.deadline <= now) {
             let first = broken.entry(record.record().key.to_vec()).or_insert(record.serial);
             *first = record.serial.min(*first);

@@ -45,12 +45,12 @@ impl<T> Producers<T> {
 
     /// Finds out which stream has the producer's name now.
     pub fn look_up(&mut self, handle: ProducerHandle, endpoints: &mut Endpoints) {
-        self.ask(handle, Request::Resolve(self[handle].name.to_string()), endpoints);
+        self.ask(handle, Request::Resolve(self[handle].stream.name.clone()), endpoints);
     }
 
     /// The same, of the metadata group.
     pub fn look_up_afresh(&mut self, handle: ProducerHandle, endpoints: &mut Endpoints) {
-        self.ask(handle, Request::ResolveAfresh(self[handle].name.to_string()), endpoints);
+        self.ask(handle, Request::ResolveAfresh(self[handle].stream.name.clone()), endpoints);
     }
 
     fn ask(&mut self, handle: ProducerHandle, request: Request, endpoints: &mut Endpoints) {

@@ -15,7 +15,7 @@ pub(super) struct Sessions {
     /// Where the next session's numbers start.
     next_seq: u64,
     /// In order of partition.
-    open: SmallVec<[(PartitionId, Slot); 6]>,
+    open: SmallVec<[(PartitionId, Slot); 4]>,
 }
 
 impl Sessions {
@@ -50,7 +50,7 @@ impl Sessions {
         if let Ok(at) = self.find(partition) {
             self.open.remove(at);
         }
-        if self.open.is_empty() {
+        if self.open.spilled() && self.open.len() <= 1 {
             // After a backlog, the list goes back beside the rest of the producer.
             self.open.shrink_to_fit();
         }
