@@ -13,18 +13,22 @@ use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Record
 
 use crate::Outlook;
 use crate::keys::Span;
-use crate::producers::{Advances, Row};
+use crate::producers::{Advances, Row, RowCache};
 use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
 
 /// A producer chooses where its numbers start, and they must not wrap.
 const MAX_SEQ: u64 = u64::MAX / 2;
 
+/// From one entry node, for one partition, in one batch interval.
+const USUAL_BATCHES: usize = 32;
+
 /// Lives for one term of leadership.
 #[derive(Default)]
 pub(crate) struct Appender {
     /// The next number of each producer that has entries in flight, and the last draft that it is in.
     ahead: FastMap<ProducerId, (u64, u64)>,
+    pub row_cache: RowCache,
     /// How many drafts have been proposed.
     drafts: u64,
     /// What each key with records in flight has had, and the offset of its last.
@@ -83,14 +87,13 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Option<WriteAcks> {
-        let mut batches: Vec<_> = writes.iter().map(|(conn, batch)| (conn, batch, None)).collect();
-        // Nearly every row misses the cache. In a loop of their own, the misses overlap.
-        batches.iter_mut().for_each(|(_, batch, row)| *row = state.producers.get(batch.producer));
-
+        let mut batches = Vec::with_capacity(USUAL_BATCHES);
+        batches.extend(writes.iter());
+        let rows = self.row_cache.rows(&state.producers, batches.iter().map(|(_, batch)| batch.producer));
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
-        for (conn, batch, row) in &batches {
-            match self.add_batch(draft, (batch, *row), (spec, state), around) {
+        for ((conn, batch), row) in batches.iter().zip(rows) {
+            match self.add_batch(draft, (batch, row), (spec, state), around) {
                 Ok(status) => acks.push(*conn, batch.tag, status),
                 Err(status) => refusals.push(*conn, batch.tag, status),
             }

@@ -6,7 +6,7 @@
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{KeyedHasher, ProducerId};
+use tidelog_protocol::{KeyedHasher, ProducerId, prefetch};
 
 /// Nothing is ever removed, so a row keeps its place: the partition rolls instead.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -18,6 +18,13 @@ pub(crate) struct Row {
     place: u32,
     pub next_seq: u64,
 }
+
+/// A leader's guesses at where producers' rows are, by the low bits of their ids.
+///
+/// A lookup in the table is three cache misses, each waiting for the last. This makes it two that can be prefetched. A
+/// wrong guess costs only the lookup, so ids that are chosen to collide gain nothing.
+#[derive(Default)]
+pub(crate) struct RowCache(Vec<u32>);
 
 /// The next numbers that one entry brings producers up to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +62,35 @@ impl ProducerTable {
     /// Each row holds its hash too. The index has a byte beside each place, and keeps an eighth of them free.
     pub fn memory_bytes(&self) -> usize {
         self.0.capacity() * (size_of::<(u64, ProducerId, u64)>() + (size_of::<usize>() + 1) * 8 / 7)
+    }
+}
+
+impl RowCache {
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
+    /// The rows of so many producers, looked up together.
+    pub fn rows(
+        &mut self,
+        table: &ProducerTable,
+        producers: impl Iterator<Item = ProducerId> + Clone,
+    ) -> Vec<Option<Row>> {
+        let places = (table.len() * 4).next_power_of_two();
+        if self.0.len() != places {
+            self.0 = vec![0; places];
+        }
+        let at = |producer: ProducerId| producer.0 as usize & (places - 1);
+        let guess = |cache: &Self, producer| table.0.get_index(cache.0[at(producer)] as usize);
+        producers.clone().for_each(|producer| prefetch(&self.0[at(producer)]));
+        producers.clone().filter_map(|producer| guess(self, producer)).for_each(|(id, _)| prefetch(id));
+        let row = |producer| match guess(self, producer) {
+            Some((id, next_seq)) if *id == producer => {
+                Some(Row { place: self.0[at(producer)], next_seq: *next_seq })
+            }
+            _ => table.get(producer).inspect(|row| self.0[at(producer)] = row.place),
+        };
+        producers.map(row).collect()
     }
 }
 

@@ -29,14 +29,11 @@ impl<T> Pool<T> {
     /// Each step needs what the one before has fetched.
     fn prefetch_for(&self, acks: &[Ack]) {
         acks.iter().for_each(|ack| self.queues.prefetch(ack.tag));
-        let queues = || acks.iter().filter_map(|ack| Some(&self.queues[self.queues.find(ack.tag)?]));
-        for queue in queues() {
+        let queues = acks.iter().filter_map(|ack| Some(&self.queues[self.queues.find(ack.tag)?]));
+        for queue in queues {
             self.producers.prefetch(queue.owner);
             queue.records().take(1).for_each(prefetch);
         }
-        queues()
-            .flat_map(|queue| queue.records().take(1))
-            .for_each(|record| prefetch(&record.encoded()[..1]));
     }
 
     fn on_ack(

@@ -11,6 +11,10 @@ const OVERHEAD_BYTES: usize = 128;
 /// The most that encoding adds to a key and a value.
 const ENCODING_BYTES: usize = 24;
 
+/// Buffers up to this size are used again, up to so many. Taking one from the allocator would miss the cache.
+const SPARE_BYTES: usize = 512;
+const MAX_SPARES: usize = 256;
+
 /// A record that the producer is responsible for.
 #[derive(Debug)]
 pub(super) struct Pending<T> {
@@ -72,11 +76,12 @@ pub(super) struct Buffer<T> {
     pending_bytes: usize,
     next_serial: u64,
     outcomes: VecDeque<(T, Outcome)>,
+    spares: Vec<Vec<u8>>,
 }
 
 impl<T> Buffer<T> {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, pending_bytes: 0, next_serial: 0, outcomes: VecDeque::new() }
+        Self { limit_bytes, pending_bytes: 0, next_serial: 0, outcomes: VecDeque::new(), spares: Vec::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -94,7 +99,8 @@ impl<T> Buffer<T> {
     pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>) -> Pending<T> {
         let Write { key, value, key_seq, hash, deadline, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
-        let mut encoded = Vec::with_capacity(ENCODING_BYTES + key.len() + value.len());
+        let mut encoded = self.spares.pop().unwrap_or_default();
+        encoded.reserve_exact(ENCODING_BYTES + key.len() + value.len());
         Record { key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
         let weight = OVERHEAD_BYTES + key.len() + value.len();
         self.pending_bytes += weight;
@@ -120,6 +126,14 @@ impl<T> Buffer<T> {
         if let Some(token) = record.token.take() {
             self.pending_bytes -= record.weight;
             self.outcomes.push_back((token, outcome));
+        }
+    }
+
+    /// The record is settled, and its buffer can take another.
+    pub fn recycle(&mut self, Pending { mut encoded, .. }: Pending<T>) {
+        if encoded.capacity() <= SPARE_BYTES && self.spares.len() < MAX_SPARES && self.pending_bytes > 0 {
+            encoded.clear();
+            self.spares.push(encoded);
         }
     }
 

@@ -25,6 +25,8 @@ use crate::{Outcome, Reason};
 /// A queue's place in its pool. It travels in a batch's tag, so an ack finds its queue without a search.
 pub(super) type Slot = u32;
 
+/// A list with room for no more than this is left in its slot for the next queue.
+const SPARE_RECORDS: usize = 4;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
@@ -102,7 +104,7 @@ impl<T> Queue<T> {
             id,
             superseded: false,
             next_seq,
-            records: VecDeque::with_capacity(1),
+            records: VecDeque::new(),
             cursor: 0,
             numbered: 0,
             resent_below: 0,
@@ -118,7 +120,17 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Swaps its list, which is empty, for one that has memory to spare or the other way round.
+    pub fn swap_empty_list(&mut self, spare: &mut VecDeque<Pending<T>>) {
+        if self.records.is_empty() && self.records.capacity() <= SPARE_RECORDS {
+            std::mem::swap(&mut self.records, spare);
+        }
+    }
+
     pub fn push(&mut self, record: Pending<T>) {
+        if self.records.capacity() == 0 {
+            self.records.reserve_exact(1);
+        }
         self.records.push_back(record);
     }
 
@@ -276,6 +288,7 @@ impl<T> Queue<T> {
             None => saved(None),
         };
         buffer.answer(&mut record, outcome);
+        buffer.recycle(record);
     }
 
     /// The record's number is used up and its status lost. Under a new number, the key table answers.

@@ -9,6 +9,7 @@ use tidelog_protocol::wire::Tag;
 use tidelog_protocol::{Instant, PartitionId, prefetch};
 
 use super::breakers::Breakers;
+use super::pending::Pending;
 use super::queue::{Queue, Slot};
 
 #[derive(Debug)]
@@ -28,6 +29,8 @@ pub(super) struct Queues<T> {
 #[derive(Debug)]
 struct Entry<T> {
     queue: Option<Queue<T>>,
+    /// The memory of the last queue's list.
+    spare: VecDeque<Pending<T>>,
     /// How many queues have had this slot, so that an ack for one is never taken for the next.
     generation: u32,
     is_ready: bool,
@@ -47,10 +50,11 @@ impl<T> Queues<T> {
         self.free.len() == self.entries.len()
     }
 
-    pub fn insert(&mut self, queue: Queue<T>) -> Slot {
+    pub fn insert(&mut self, mut queue: Queue<T>) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.entries.push(Entry {
                 queue: None,
+                spare: VecDeque::new(),
                 generation: 0,
                 is_ready: false,
                 is_stopped: false,
@@ -58,7 +62,9 @@ impl<T> Queues<T> {
             });
             (self.entries.len() - 1) as Slot
         });
-        self.entries[slot as usize].queue = Some(queue);
+        let entry = &mut self.entries[slot as usize];
+        queue.swap_empty_list(&mut entry.spare);
+        entry.queue = Some(queue);
         slot
     }
 
@@ -67,7 +73,8 @@ impl<T> Queues<T> {
         let entry = &mut self.entries[slot as usize];
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
-        let queue = entry.queue.take().expect("a slot is forgotten with its queue");
+        let mut queue = entry.queue.take().expect("a slot is forgotten with its queue");
+        queue.swap_empty_list(&mut entry.spare);
         if self.breakers.is_tried_by(queue.partition, slot) {
             self.close_breaker(queue.partition);
         }
