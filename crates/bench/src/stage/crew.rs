@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::sync::{Mutex, Semaphore};
@@ -107,10 +108,18 @@ impl Crew {
     }
 }
 
+const WORKER_NICENESS: i32 = 10;
+
 fn start_worker(program: &Path, listener: &TcpListener) -> Result<Child> {
     let mut command = Command::new(program);
     command.args(["bench", "--join", &listener.local_addr()?.to_string()]);
-    Ok(command.stdin(Stdio::null()).process_group(0).kill_on_drop(true).spawn()?)
+    let worker = command.stdin(Stdio::null()).process_group(0).kill_on_drop(true).spawn()?;
+    // Real clients have machines of their own, and never keep a node from the processor. A worker's lateness still counts.
+    let pid = worker.id().and_then(|id| Pid::from_raw(id as i32));
+    if let (Some(_), Ok(own)) = (pid, getpriority_process(None)) {
+        _ = setpriority_process(pid, own + WORKER_NICENESS);
+    }
+    Ok(worker)
 }
 
 /// Takes in one worker's news. It ends only if the worker dies.

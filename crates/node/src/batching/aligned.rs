@@ -8,13 +8,14 @@
 //! |---|---|
 //! | 0 | clients are read and answered. Their writes leave, with the acks that wait for the same links |
 //! | 1/5 | relays pass those on within their cells, again with acks. With one cell there is no such step |
-//! | the next fifth | leaders make one entry for each partition |
+//! | the next fifth | leaders make one entry for each partition. They wait until 3/5 for the usual [senders](super::senders) |
 //! | 3/5 | most entries are saved, so background disk jobs start. Clients are read and answered again, which lets one that is redirected catch the next interval |
 
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, Now};
+use tidelog_protocol::{Instant, NodeId, Now};
 
+use super::senders::Senders;
 use super::{Leg, Schedule, Traffic};
 
 const STEPS: u32 = 5;
@@ -33,6 +34,7 @@ pub(crate) struct Aligned {
     step_after_last_turn: Instant,
     /// What the wall clock is ahead of the monotonic one, modulo 2^64.
     wall_offset_us: u64,
+    senders: Senders,
 }
 
 impl Aligned {
@@ -47,6 +49,7 @@ impl Aligned {
             began_at,
             step_after_last_turn,
             wall_offset_us: 0,
+            senders: Senders::default(),
         }
     }
 
@@ -90,6 +93,7 @@ impl Schedule for Aligned {
         self.now = now.instant;
         self.read_wall_clock(now);
         if now.instant >= self.step(STEPS) {
+            self.senders.begin_interval();
             (self.interval, self.hops) = (self.interval_for(connections), hops);
             let wall_us = now.instant.0.wrapping_add(self.wall_offset_us);
             let into_interval_us = wall_us.checked_rem(self.interval.as_micros() as u64).unwrap_or(0);
@@ -111,6 +115,16 @@ impl Schedule for Aligned {
             Traffic::Answer => self.next(0).min(self.next(QUIET_STEP)),
             Traffic::Background => self.step(QUIET_STEP),
         }
+    }
+
+    fn on_request(&mut self, from: NodeId) {
+        if self.now < self.step(QUIET_STEP) {
+            self.senders.on_request(from);
+        }
+    }
+
+    fn awaits_requests_until(&self) -> Instant {
+        if self.hops == 1 && self.senders.any_awaited() { self.step(QUIET_STEP) } else { Instant(0) }
     }
 
     fn interval(&self) -> Duration {

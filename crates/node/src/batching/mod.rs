@@ -8,6 +8,7 @@ mod aligned;
 mod answers;
 mod demand;
 mod intake;
+mod senders;
 #[cfg(test)]
 mod tests;
 
@@ -33,6 +34,12 @@ pub(crate) trait Schedule {
 
     /// When `traffic` that is ready now should go. It may be in the past.
     fn deadline(&self, traffic: Traffic) -> Instant;
+
+    /// A request has come from a peer.
+    fn on_request(&mut self, from: NodeId);
+
+    /// Proposals that are due should still wait until then, unless more requests come first.
+    fn awaits_requests_until(&self) -> Instant;
 
     /// How often traffic goes, or zero if it goes at once.
     fn interval(&self) -> Duration;
@@ -193,7 +200,11 @@ impl Batcher {
 
     /// Gives the request back if it should go at once.
     pub fn hold_proposal(&mut self, request: PartitionRequest) -> Option<PartitionRequest> {
-        let Some(held) = self.proposals.hold(self.now, self.schedule.deadline(Traffic::Proposal)) else {
+        let deadline = self.schedule.deadline(Traffic::Proposal);
+        if self.now < self.schedule.awaits_requests_until() {
+            self.proposals.due_at = self.proposals.due_at.min(deadline);
+        }
+        let Some(held) = self.proposals.hold(self.now, deadline) else {
             return Some(request);
         };
         held.push(request);
@@ -201,7 +212,15 @@ impl Batcher {
     }
 
     pub fn take_proposals(&mut self) -> Vec<PartitionRequest> {
-        self.proposals.take_if_due(self.now)
+        if self.now >= self.proposals_due() { self.proposals.take_if_due(self.now) } else { Vec::new() }
+    }
+
+    fn proposals_due(&self) -> Instant {
+        self.proposals.due_at.max(self.schedule.awaits_requests_until())
+    }
+
+    pub fn on_request(&mut self, from: NodeId) {
+        self.schedule.on_request(from);
     }
 
     /// Whether a request or an ack for `node` may wait. If so, [`take_links`](Self::take_links) will name the node.
@@ -249,7 +268,7 @@ impl Batcher {
         let clients_at = self.wait().clients_at.unwrap_or(Instant::NEVER);
         let links_at = self.links[0].due_at.min(self.links[1].due_at);
         let writes_at = if self.writes.has_urgent() { self.now } else { self.writes_due_at };
-        let held_at = writes_at.min(self.proposals.due_at).min(self.jobs.due_at);
+        let held_at = writes_at.min(self.proposals_due()).min(self.jobs.due_at);
         clients_at.min(links_at).min(held_at).min(self.answers.wake_at())
     }
 

@@ -169,3 +169,23 @@ fn gathered_acks_wait_for_the_last_or_a_refusal_but_not_for_ever() {
     assert_eq!(gathered_at(&[saved(), AckStatus::Busy]), 119);
     assert_eq!(gathered_at(&[saved(), saved()]), 257);
 }
+
+#[test]
+fn a_leader_waits_for_a_busy_peer_that_is_late_but_only_once_for_one_that_is_silent() {
+    let mut batcher = busy(1);
+    (0..4).for_each(|_| batcher.on_request(PEER));
+    let mut proposed_at = |began_at, peer_at: u64| {
+        set_time(&mut batcher, began_at);
+        batcher.hold_proposal(write(ME));
+        release_time(&mut batcher, |it| {
+            if it.now == at(peer_at) {
+                (0..4).for_each(|_| it.on_request(PEER));
+            }
+            !it.take_proposals().is_empty()
+        })
+    };
+    assert_eq!(
+        [proposed_at(127, 128), proposed_at(147, 155), proposed_at(167, 0), proposed_at(187, 0)],
+        [131, 155, 179, 191]
+    );
+}

@@ -118,7 +118,10 @@ impl Node {
         let now = self.cx.now.instant;
         match message {
             PeerMessage::Raft(log, message) => self.on_raft_message(from, log, message),
-            PeerMessage::PartitionRequest(request) => self.route(request),
+            PeerMessage::PartitionRequest(request) => {
+                self.batcher.on_request(from);
+                self.route(request);
+            }
             PeerMessage::Answer(caller, answer) => {
                 if let Answer::Acks(acks) = &answer {
                     self.learn_from_acks(from, acks);
