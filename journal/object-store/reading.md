@@ -27,10 +27,10 @@ All on a machine that was busy with other work, so the counts can be trusted and
 
 | | |
 |---|---|
-| Plain GETs of 16 MiB, 16 at once | 779 and 1,015 MB/s |
-| One reader of every key, in keys and values | 396 and 465 MB/s, which is 51% and 46% of that. The aim was half. |
+| Plain GETs of 16 MiB, 16 at once | 779, 1,015, 1,355 and 1,359 MB/s |
+| One reader of every key, in keys and values | 396, 465, 439 and 561 MB/s, or 51%, 46%, 32% and 41% of that. The aim was half, and is missed. |
 | What that reader cost | 80 GETs of 1,085 MB, each byte once |
-| One key of 100,000 | 9 GETs of 0.1 MB |
+| One key of 100,000 | 9 GETs of 118 KB |
 
 `workloads/deep-history-archived.toml` has yet to be run on an idle machine. With a lineage 96 deep, 405 readers and no fault, its exports
 took 6.7 s from a folder against 2.8 s from the nodes' own files, and live p99 was 94 ms against 81. At the full depth, with 2,000 readers, a slow node
