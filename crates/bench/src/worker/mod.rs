@@ -55,7 +55,11 @@ async fn serve(stream: TcpStream) -> Result<bool> {
     let worker = Rc::new(Worker::new(&share)?);
     let team = match share.role {
         Role::Producers => Team::Producers(Producers::connect(worker.clone()).await?),
-        Role::Readers | Role::HistoryReaders => Team::Readers(Readers::new(worker.clone(), share.role)),
+        Role::Readers | Role::HistoryReaders => {
+            let readers = Readers::new(worker.clone(), share.role);
+            tokio::task::spawn_local(readers.clone().check_when_idle());
+            Team::Readers(readers)
+        }
     };
     outbox.send(&News::Done).await?;
     tokio::select! {

@@ -23,7 +23,7 @@ const TAKE_STOCK_EVERY: Duration = Duration::from_secs(1);
 struct Member<'a> {
     readers: &'a Readers,
     worker: &'a Worker,
-    slot: &'a Slot,
+    slot: &'a Rc<Slot>,
     start: Start,
     buffer_bytes: usize,
     placed: bool,
@@ -77,7 +77,7 @@ impl Member<'_> {
             tokio::select! {
                 biased;
                 () = &mut death => break,
-                records = reader.next() => self.process(&records?.context("the stream has no end")?).await,
+                records = reader.next() => self.process(records?.context("the stream has no end")?).await,
             }
         }
         let checkpoint = reader.checkpoint().to_string();
@@ -93,7 +93,7 @@ impl Member<'_> {
         let group = format!("{}-{}", self.slot.spec.name, self.slot.audit.readers);
         let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
         let life = self.serve(&mut member).await;
-        self.slot.trail.borrow_mut().die(&member.confirmed());
+        self.readers.on_death(self.slot, &member.confirmed());
         life
     }
 
@@ -111,11 +111,11 @@ impl Member<'_> {
                 event = member.next() => event?.context("the stream has no end")?,
             };
             match event {
-                GroupEvent::Records(records) => self.process(&records).await,
+                GroupEvent::Records(records) => self.process(records).await,
                 GroupEvent::Gained { .. } => self.take_place(),
                 GroupEvent::Lost(_) => {}
                 GroupEvent::Expelled => {
-                    self.slot.trail.borrow_mut().die(&member.confirmed());
+                    self.readers.on_death(self.slot, &member.confirmed());
                     self.count(|counts| counts.expulsions += 1);
                 }
             }
@@ -123,11 +123,12 @@ impl Member<'_> {
     }
 
     /// Slow members dawdle only while the phases last.
-    async fn process(&self, records: &Records) {
+    async fn process(&self, records: Records) {
+        let len = records.len();
         self.readers.deliver(self.slot, records);
         let (now, timetable) = (self.worker.clock.now(), || self.worker.timetable.borrow());
         if let Some(rate) = self.slot.slow.filter(|_| timetable().phase_at(now).is_some()) {
-            let until = now.saturating_add(micros(records.len() as f64 / rate)).min(timetable().end());
+            let until = now.saturating_add(micros(len as f64 / rate)).min(timetable().end());
             self.worker.clock.sleep_until(until).await;
         } else {
             // Otherwise a member with a full buffer would keep its neighbours waiting.

@@ -1,5 +1,6 @@
 //! One worker's readers: which there are, and the counting of what they are given.
 
+mod backlog;
 mod member;
 #[cfg(test)]
 mod tests;
@@ -8,9 +9,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tidelog_client::Records;
-use tidelog_protocol::{HashRange, RangeMap};
+use tidelog_protocol::{HashRange, Offset, RangeMap};
 use tokio::task::spawn_local;
 
+use self::backlog::Backlog;
 use super::Worker;
 use crate::check::{Extent, Genuine, Trail};
 use crate::clock::{Micros, SECOND};
@@ -24,11 +26,19 @@ const FORGET_AFTER: Micros = 60 * SECOND;
 pub struct Readers {
     worker: Rc<Worker>,
     slots: Vec<Rc<Slot>>,
+    unchecked: Backlog<Delivery>,
     near_seal: RefCell<NearSeal>,
     /// Rises with each delivery, even within a page, so that the audit can put them in order.
     last_delivery_ns: Cell<u64>,
     /// The readings of the last page, kept for their memory.
     genuine: RefCell<Vec<Genuine>>,
+}
+
+/// What a member was given, and when.
+struct Delivery {
+    slot: Rc<Slot>,
+    records: Records,
+    at_ns: u64,
 }
 
 /// One member's place, which outlives its deaths.
@@ -73,6 +83,7 @@ impl Readers {
         });
         Rc::new(Self {
             slots: slots.collect(),
+            unchecked: Backlog::new(),
             near_seal: RefCell::default(),
             last_delivery_ns: Cell::default(),
             genuine: RefCell::default(),
@@ -82,6 +93,10 @@ impl Readers {
 
     /// Gives what to answer with, if the order is one that is answered.
     pub fn obey(self: &Rc<Self>, order: Order) -> Option<Vec<News>> {
+        // News of seals comes all the time, and can do without the last few pages.
+        if !matches!(order, Order::Seals(_, known_until) if known_until < Micros::MAX) {
+            self.check_all();
+        }
         match order {
             Order::PlaceReaders => self.start(true),
             Order::Start(_) => self.start(false),
@@ -120,20 +135,43 @@ impl Readers {
         }
     }
 
-    /// Checks and times what a member has just been given.
-    fn deliver(&self, slot: &Slot, records: &Records) {
+    /// Notes the time at which a member has been given `records`.
+    fn deliver(&self, slot: &Rc<Slot>, records: Records) {
+        let (at_ns, len) = (self.worker.clock.now_ns().max(self.last_delivery_ns.get() + 1), records.len());
+        self.last_delivery_ns.set(at_ns + len as u64);
+        self.unchecked
+            .push(Delivery { slot: slot.clone(), records, at_ns }, len)
+            .for_each(|it| self.check(it));
+    }
+
+    /// A member has died, or been given up for dead, with so much `confirmed`.
+    fn on_death(&self, slot: &Slot, confirmed: &RangeMap<Offset>) {
+        self.check_all();
+        slot.trail.borrow_mut().die(confirmed);
+    }
+
+    pub async fn check_when_idle(self: Rc<Self>) {
+        loop {
+            self.unchecked.some().await.for_each(|it| self.check(it));
+        }
+    }
+
+    fn check_all(&self) {
+        self.unchecked.all().for_each(|it| self.check(it));
+    }
+
+    /// Checks every record, and counts its wait.
+    fn check(&self, Delivery { slot, records, at_ns }: Delivery) {
         let (tick, timetable) = (&mut *self.worker.tick.borrow_mut(), self.worker.timetable.borrow());
         let genuine = &mut *self.genuine.borrow_mut();
-        let now_ns = self.worker.clock.now_ns().max(self.last_delivery_ns.get() + 1);
-        self.last_delivery_ns.set(now_ns + records.len() as u64);
         let mut extent = None;
         let measured = records.iter().inspect(|saved| {
             let here = Extent::of(saved.record.hash, saved.offset);
             extent = Some(extent.map_or(here, |extent| here.with(extent)));
         });
-        slot.trail.borrow_mut().deliver(measured, now_ns, genuine);
+        slot.trail.borrow_mut().deliver(measured, at_ns, genuine);
 
-        let (now, started) = (now_ns / 1_000, timetable.after(slot.spec.start_at));
+        let (now, started) = (at_ns / 1_000, timetable.after(slot.spec.start_at));
         let counts = &mut tick.readers[slot.audit.readers];
         if let backlog @ 1.. = genuine.iter().filter(|it| it.reading.intended < started).count() {
             (counts.backlog, counts.caught_up) = (counts.backlog + backlog as u64, now);
