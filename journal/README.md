@@ -64,6 +64,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Offsets run on, so a checkpoint names no partition](offsets-run-on.md)
 - [Consumer groups](consumer-groups.md)
 - [A dead member's keys move in half a second](lifelines.md)
+- [Nine million deliveries a second](nine-million-deliveries.md)
 - Bugs:
   - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)

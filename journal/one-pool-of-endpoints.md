@@ -28,7 +28,8 @@ So a frame that takes over 50 ms to arrive marks its connection as congested. Th
 other connection gets 3 s longer. We did not excuse the others without limit: a reader that fills its link for good would never notice a dead
 holder. Smaller pages were the other option. They only move the speed at which it fails, and cost every fast reader.
 
-The same test, with 24 nodes and 24 partitions, now reads all 200,000 records in 19 s. The link carried 45 MB, which takes it 18 s.
+The same test, with 24 nodes and 24 partitions, now reads all 200,000 records in 19 s. The link carried 45 MB, which takes it 18 s. At 5 and at
+2 Mbit/s a reader keeps its link full too.
 
 ## Deleted
 
