@@ -126,6 +126,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [One way to route and one to batch: cells, and aligned intervals](cells-and-intervals.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Nodes that stutter](stuttering-nodes.md)
+- [The write path: move batches, not records](the-write-path.md)
+- [Late bursts fed themselves](late-bursts.md)
 - [The beat: wait once](the-beat.md)
 - [The beat, rounds and `--pace`: are three too many?](beat-or-rounds.md)
 - [Waves: what nine nodes do at the same moment](waves.md)

@@ -1,0 +1,75 @@
+# The write path: move batches, not records
+
+## The problem
+
+The real day is 3 million readings a second from 50,000 gateways, over 256 partitions. A gateway sends 60 a second, so its batch for
+one partition is one record. All that was meant to be paid once for a batch was paid for each record: a session to find, a request to route,
+a caller to serialise, a lookup on three replicas, and an ack with a frame of its own. In earlier measurements a record cost the servers 3 µs and
+the clients 7, and the generator fell behind at 1.5 million a second.
+
+Figures here are from `workloads/peak.toml`, the real day's busiest 8 s. *A quarter* is that with a quarter of every count, on one 8-core virtual
+machine, which is where we profiled. Its speed varied by a fifth from run to run, and its p99 by far more.
+
+## Who a record's number belongs to
+
+| option | why, or why not |
+|---|---|
+| a sequence for each producer and partition, [as it was](deduplication.md) (up to `a92b2cb`) | 3.4 million sessions at rest, 110 MB of them. Finding one missed the cache about four times, on the way out and again with the ack |
+| a sequence for each *connection* | 500 identities in place of 50,000. It would flatter the benchmark, and do nothing for real gateways. Not built |
+| no lookup for a first attempt, and a retry fences the path that the original took | an original can arrive after its retry, so every entry node's every path needs a fence, in sealed files too. The table is still needed for the retry. Not built |
+| **one rising number for each producer** (`d802499`) | nothing is kept of a session without records |
+
+A queue now starts its numbers above all that its producer has used, and each batch says how many numbers just below it are still unsettled. A leader
+refuses a gap only among those. The rules behind P1 are unchanged: a record keeps its number while it is in doubt, and only a sealed parent says that
+it is not stored. The producer's thousand storms and the simulator passed as they were.
+
+The log used to name each producer by its 16-byte id, beside a record of 62 bytes. It now gives the producer's row in the table, in 2 bytes, so followers
+hash nothing.
+
+## How batches are relayed and acknowledged
+
+1. **One request and one ack for each batch** (`d802499`).
+2. **In bulk** (`ecf051b`). The entry node copies each batch, still encoded, to the end of its partition's buffer. That is routed as one request. The leader
+   answers it once, and each client gets one frame of acks. The entry node remembers nothing: each batch carries its connection there and back, which costs a few bytes and
+   saves a table with timeouts.
+
+Three alternating runs on an idle 32-core machine, at 1.5 million records a second. The second column, `0f99fa5`, also has the client's changes below and a cheaper checker.
+
+| | one by one | in bulk |
+|---|---|---|
+| delivery p99 | 518, 270, 885 ms | 91, 58, 71 ms |
+| ack p99 | 541, 293, 905 ms | 111, 71, 86 ms |
+| records a server CPU-second | 104,500, 104,400, 102,300 | 103,000, 120,100, 105,400 |
+| network bytes a saved byte | 12.0 | 10.5 |
+
+The first was saturated, and so made larger entries by itself. That the second was hardly cheaper was a surprise, and had [a cause of its own](late-bursts.md). At the full rate the
+second saved 2.7 to 2.9 million a second, at 181,000 to 199,000 records a CPU-second, but with waits of 0.4 to 2.4 s.
+
+## The client
+
+With the protocol out of the way, a record still cost the producers 2.6 µs on a quarter, and the profile was all cache misses, one after another: the producer, its routes, its
+queue, the record. So records now wait in one list until the pool is about to send. They are placed 32 at a time, with prefetches, and sent while they are still in the cache. Acks are
+taken the same way. That, and no turn of the pool for a submission that changes nothing, made it 1.8 µs, generator included (`c6c5cc5`, one run each).
+
+The prefetch takes one line of `unsafe`. We later moved a producer's cold fields out of line, reused small buffers, and gave leaders a cache of rows that can be prefetched. Each
+answered a line of the profile, but **none was timed alone**.
+
+A pool used to send in every turn, which was every millisecond. It now sends four times in a round trip, and at least every 5 ms, while anything is in flight. That adds up to 5 ms to a record's
+wait, and to its ack. With nothing in flight it sends at once, so a caller that awaits each record pays nothing. Twice in a round trip and 8 ms gave the same CPU and p99 in one run.
+
+## Tried, and left out
+
+| | result |
+|---|---|
+| huge pages, three alternating runs on a quarter | server CPU 20.3, 20.3, 21.7 s against 18.9, 20.4, 20.5, and 50 MB more for each node. We had expected a fifth off |
+| a batch interval of 20 or 24 ms, at 300,000 full-size records a second (one run each) | 44,600 and 50,700 records a CPU-second against 40,200. But the reshard wait was 47 and 55 ms against 39, which leaves no slack |
+| an interval of 12 ms, at 1.5 million | p99 87 ms. The fixed costs grew, and the machine was full |
+| one writer thread, not four | no difference that one run could show |
+
+## What is left
+
+On the 32-core machine, the servers and the generator each take about 6.5 cores at 300,000 records a second, 9 at 1 million and 10.4 at 1.5 million. The slope puts 3 million at 29 cores between them, which
+is what a saturated run shows. **So 3 million a second at 50 ms is missed.** The fixed part is about 430,000 TCP segments a second: 2,800 subscriptions and 500 clients, each served in every interval. A record's own
+cost is no longer the larger part.
+
+A wrong guess: we took the quarter times four for the whole, which gave 19 cores. The same work costs about 1.5 times as much when all 32 are busy. We think that they share physical cores, but could not see that from inside.
