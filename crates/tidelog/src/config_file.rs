@@ -25,7 +25,8 @@ pub fn apply(parser: Command) -> Result<Command> {
 
 fn set_default(parser: Command, key: &str, value: Value) -> Result<Command, Usage> {
     let id = key.replace('-', "_");
-    let has_it = |node: &Command| node.get_arguments().any(|flag| flag.get_id() == &id);
+    let has_it =
+        |node: &Command| node.get_arguments().any(|flag| flag.get_id() == &id && !flag.is_hide_set());
     if !parser.find_subcommand("node").is_some_and(has_it) {
         return Err(Usage(format!("`{key}` is not a setting: `tidelog node --help` lists them")));
     }

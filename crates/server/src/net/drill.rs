@@ -49,6 +49,7 @@ pub(super) struct Socket(Arc<Line>);
 pub(crate) fn start(file: PathBuf) -> io::Result<()> {
     let ((held, arrivals), (is_mute, is_deaf, delay_us)) = (mpsc::channel(), Default::default());
     let drill = DRILL.get_or_init(|| Drill { is_mute, is_deaf, delay_us, held });
+    tracing::warn!(file = %file.display(), "this file can cut the node off: --network-faults is only for benchmarks");
     drill.obey(&file);
     std::thread::Builder::new().name("drill".into()).spawn(move || drill.run(&file, &arrivals)).map(drop)
 }

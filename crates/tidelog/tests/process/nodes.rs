@@ -150,4 +150,6 @@ fn a_flag_beats_the_environment_which_beats_the_config_file() {
 
     std::fs::write(&file, "zome = 'z'").unwrap();
     tidelog(&command).fails(2, "`zome` is not a setting");
+    std::fs::write(&file, "network_faults = 'f'").unwrap();
+    tidelog(&command).fails(2, "`network_faults` is not a setting");
 }
