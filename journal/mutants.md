@@ -40,6 +40,13 @@ The other 58 switches guarded against stalls, or kept placement, balance and hea
 seeds and limits, but nothing now shows that each would fail without its rule. Those rules are policy, and change often.
 Commit `f1b8aec` has every switch, and its scenarios say which rule each one needed.
 
+A later review put 39 of those back as mutants. Two more could not be. The scenario for "a parent hears from its followers before it stops
+writes" now passes without that rule. The one for "a node that has turned a request away is asked last" wastes three probes on its eleventh
+seed even with the rule.
+
+That review's full run also showed what `--check` cannot. One replacement had stopped compiling. And the lifeline's short lease had come to hide
+the long one, so that its scenario passed without it. It now also has the member withdraw its lifeline first. **Run them all after a redesign.**
+
 `tidelog-sim --without RULE` is gone. To search at random without a rule, run `scripts/mutants` once, and then
 `MUTANT='the rule' cargo run -p tidelog-sim` in `target/mutants/`.
 

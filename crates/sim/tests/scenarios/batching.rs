@@ -33,27 +33,60 @@ fn a_trickle_of_writes_makes_an_entry_an_interval() {
 }
 
 /// The write is sent early in an interval, so its entry node reads it well before the next begins.
-fn is_delivered_within_its_interval(s: &mut Stage, consumer: usize) -> bool {
+fn is_delivered_within_its_interval(
+    s: &mut Stage,
+    consumer: usize,
+    meanwhile: impl FnOnce(&mut Stage),
+) -> bool {
     s.save(Van(1));
     let into_interval = Duration::from_micros(s.now().0 % INTERVAL.as_micros() as u64);
     s.wait(INTERVAL - into_interval + INTERVAL / 4);
     let (sent_at, write) = (s.now(), s.send(Van(1)));
+    meanwhile(s);
     s.delivered(consumer, write);
     s.now() - sent_at < INTERVAL * 2 / 3
+}
+
+/// Gives a consumer, once the partition is old enough for its writes to wait.
+fn settled(s: &mut Stage) -> usize {
+    let entry_node = s.outsider(P1);
+    s.write_through(entry_node);
+    let consumer = s.read(ReaderOptions::default());
+    s.wait(INTERVAL * 5);
+    let is_quick = is_delivered_within_its_interval(s, consumer, |_| {});
+    s.expect(Promise::Sanity, !is_quick, "a write to a settled partition did not wait");
+    consumer
+}
+
+#[test]
+fn a_write_stops_waiting_when_a_reshard_begins() {
+    Scenario::of(4, 1).with_batch_interval(INTERVAL).play(|s| {
+        let (consumer, elections) = (settled(s), s.hold(votes()));
+        let is_quick = is_delivered_within_its_interval(s, consumer, |s| {
+            s.wait(ms(5));
+            s.roll(P1);
+        });
+        s.expect(Promise::Sanity, is_quick, "the write went on waiting");
+        s.release(elections);
+    });
+}
+
+#[test]
+fn a_write_to_a_young_partition_waits_for_no_interval() {
+    Scenario::of(4, 1).with_batch_interval(INTERVAL).play(|s| {
+        let consumer = settled(s);
+        s.rolled(P1);
+        let is_quick = is_delivered_within_its_interval(s, consumer, |_| {});
+        s.expect(Promise::Sanity, is_quick, "a write to the child waited");
+    });
 }
 
 #[test]
 fn a_write_to_a_range_that_is_being_resharded_waits_for_no_interval() {
     Scenario::of(4, 1).with_batch_interval(INTERVAL).play(|s| {
-        let entry_node = s.outsider(P1);
-        s.write_through(entry_node);
-        let consumer = s.read(ReaderOptions::default());
-        s.wait(INTERVAL * 5);
-        let is_quick = is_delivered_within_its_interval(s, consumer);
-        s.expect(Promise::Sanity, !is_quick, "a write to a settled partition did not wait");
-
+        let consumer = settled(s);
         let (elections, roll) = (s.hold(votes()), s.roll(P1));
-        let is_quick = is_delivered_within_its_interval(s, consumer);
+        let is_quick = is_delivered_within_its_interval(s, consumer, |_| {});
         s.expect(Promise::Sanity, is_quick, "a write to the parent waited");
         s.release(elections);
         s.succeeds(&roll);

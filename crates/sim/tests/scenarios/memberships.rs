@@ -327,24 +327,28 @@ fn five_voters_are_to_become_fewer_just_as_two_are_lost() {
 
 #[test]
 fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
-    Scenario::of(4, 1).play(|s| {
-        let [leader, slow, laggard] = s.members(METADATA);
-        // It takes two peers to find a node slow, and only a leader is timed by as many.
-        let busiest = s.leader(P1);
-        s.assume(busiest == slow);
-        s.connect_operator(Some(leader));
-        s.slow_disk(slow, ms(200));
-        let id = s.id_of(slow).unwrap();
-        s.start_traffic();
-        s.until("it is quarantined", |world| world.map().slow().contains(&id));
-        s.slow_disk(slow, ms(0));
-        let news = s.hold(appends(METADATA).to(laggard));
-        (0..70).for_each(|n| s.create(&format!("other-{n}")));
-        drain(s, leader);
-        s.wait(ms(500));
-        s.create("another");
-        s.release(news);
-    });
+    for is_busiest in [false, true] {
+        Scenario::of(4, 1).variant(format!("the slow node leads a partition: {is_busiest}")).play(|s| {
+            let [leader, slow, laggard] = s.members(METADATA);
+            // It takes two peers to find a node slow: its own followers, or two leaders that it follows.
+            let replicas: [_; 3] = s.members(P1);
+            s.assume(
+                replicas.contains(&slow) && replicas[0] != leader && (replicas[0] == slow) == is_busiest,
+            );
+            s.connect_operator(Some(leader));
+            s.slow_disk(slow, ms(200));
+            let id = s.id_of(slow).unwrap();
+            s.start_traffic();
+            s.until("it is quarantined", |world| world.map().slow().contains(&id));
+            s.slow_disk(slow, ms(0));
+            let news = s.hold(appends(METADATA).to(laggard));
+            (0..70).for_each(|n| s.create(&format!("other-{n}")));
+            drain(s, leader);
+            s.wait(ms(500));
+            s.create("another");
+            s.release(news);
+        });
+    }
 }
 
 #[test]

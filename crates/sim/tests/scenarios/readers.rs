@@ -215,21 +215,29 @@ fn the_stream_is_listed_in_mid_reshard() {
 /// replaced: `journal/bugs/duplicates-in-a-stalled-cluster.md`.
 #[test]
 fn a_member_is_replaced_and_never_hears_of_it() {
-    Scenario::of(3, 1).play(|s| {
-        let deliver_one = |s: &mut Stage| {
-            s.save(Van(1));
-            s.until("the group has it", |world| world.consumer_lag().is_none());
-        };
-        let first = s.add_worker(STREAM, Default::default());
-        deliver_one(s);
-        let had_lease = s.has_lease(first);
-        s.expect(Promise::Recovery, had_lease, "it has no lease, though all is well");
+    // With one node left it withdraws its lifeline, and has only the long lease.
+    for kept_longest in [None, Some(0), Some(1), Some(2)] {
+        Scenario::of(3, 1).variant(format!("keeps {kept_longest:?} longest")).play(|s| {
+            let deliver_one = |s: &mut Stage| {
+                s.save(Van(1));
+                s.until("the group has it", |world| world.consumer_lag().is_none());
+            };
+            let first = s.add_worker(STREAM, Default::default());
+            deliver_one(s);
+            let had_lease = s.has_lease(first);
+            s.expect(Promise::Recovery, had_lease, "it has no lease, though all is well");
 
-        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
-        s.cut(&[Host::Worker(first)], &nodes);
-        s.add_worker(STREAM, Default::default());
-        deliver_one(s);
-        let has_lease = s.has_lease(first);
-        s.expect(Promise::Checkpoints, !has_lease, "it has a lease, and so has its successor");
-    });
+            if let Some(kept) = kept_longest {
+                let others: Vec<_> = s.nodes().filter(|node| *node != kept).map(Host::Node).collect();
+                s.cut(&[Host::Worker(first)], &others);
+                s.wait(secs(1));
+            }
+            let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+            s.cut(&[Host::Worker(first)], &nodes);
+            s.add_worker(STREAM, Default::default());
+            deliver_one(s);
+            let has_lease = s.has_lease(first);
+            s.expect(Promise::Checkpoints, !has_lease, "it has a lease, and so has its successor");
+        });
+    }
 }

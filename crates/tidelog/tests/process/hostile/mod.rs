@@ -7,6 +7,7 @@
 mod http;
 mod inventor;
 mod native;
+mod unsecured;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
