@@ -36,6 +36,11 @@ came before the entry node sorted batches by partition. The host was noisier tha
 Neither idea works alone. Aligned intervals without cells are the worst of all, which is what had once been found on 24 machines and taken for a
 verdict on the beat. At 24 nodes the winner had 20 / 30 ms and 1,996 segments a second, against 16 / 25 and 4,700 in the earlier measurement.
 
+**The target was a p99 under 50 ms and at most 3,500 segments. The segments are met. The p99 was met in one run of six.** Three later runs, of `679d162`,
+settled for the full 25 s. They had 138 / 440, 114 / 815 and 82 / 161 ms, at 2,306 to 2,353 segments a second, beside 188 / 1,835 for one of `f1b8aec`.
+But the host then kept the machine's processors waiting for 67 to 162 s in each run, where it had mostly been under 13 s. So those say little, and we have no
+clean run of the final code. The nodes alone take 15 of the 32 cores, and all want them at the same moments. We have not traced the tail.
+
 ## In the simulator
 
 `cargo run --release -p tidelog-sim --example packets -- 10 100 1000`. Each node takes 1,000 records a second. Each cell is packets between nodes

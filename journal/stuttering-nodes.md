@@ -26,5 +26,6 @@ now report how busy their loops are, and from a median of 60% a new accusation t
 
 ## Measured
 
-`workloads/stutter.toml`, once, on an idle machine. Delivery p99 was 32 ms before, 47 over the first 15 s of the fault, and 31 over the next 15 s.
+`workloads/stutter.toml`, twice, on an otherwise idle machine. Delivery p99 was 32 and 33 ms before, 47 both times over the first 15 s of the fault,
+and 31 and 33 over the next 15 s.
 In the simulator the verdict changes once in 25 s, with a quarantine of only 5 s, and never when every node stutters.
