@@ -88,6 +88,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A damaged replica took a hollow entry for an empty one](bugs/hollow-entry-taken-for-an-empty-one.md)
   - [An old disk could forget that it had been found out](bugs/exposed-disk-forgot-that-it-was-exposed.md)
   - [A seal carried a flipped bit along, unseen](bugs/rot-carried-into-a-sealed-file.md)
+  - [Five flipped bits on three replicas were never repaired](bugs/interleaved-rot-was-never-repaired.md)
   - [A node could not always start on a full disk](bugs/no-start-on-a-full-disk.md)
   - [A file that could not be read was taken for a damaged one](bugs/unreadable-taken-for-damaged.md)
   - [On a busy node the scrub checked nothing](bugs/scrub-read-only-what-was-expiring.md)

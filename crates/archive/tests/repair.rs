@@ -246,6 +246,25 @@ fn replicas_that_are_all_damaged_repair_each_other() {
     }
 }
 
+/// Each replica's damage lies on both sides of each other's, so no two make a whole piece by one cut.
+#[test]
+fn interleaved_damage_on_every_replica_is_outvoted() {
+    const FLIPS: usize = 6;
+    for seed in SEEDS {
+        let mut cluster = Cluster::sealed_on(seed, 3);
+        let expected = cluster.nodes[0].file(SEALED);
+        // One place anywhere, and one in the footer.
+        let in_footer = expected.len() - 40;
+        for start in [cluster.random.random_range(0..in_footer - FLIPS), in_footer] {
+            for flip in 0..FLIPS {
+                cluster.nodes[flip % 3].disk.tamper(SEALED, |bytes| bytes[start + flip] ^= 4);
+            }
+        }
+        cluster.run(A_WHILE);
+        cluster.assert_whole(SEALED, &expected);
+    }
+}
+
 #[test]
 fn a_copy_can_be_made_of_two_damaged_holders() {
     for seed in SEEDS {

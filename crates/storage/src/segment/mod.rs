@@ -11,6 +11,7 @@
 mod chunk;
 mod file;
 mod footer;
+mod majority;
 mod records;
 mod repair;
 mod rewrite;

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Digest, Ending, PartitionId, marks};
 
+use super::majority::DamagedCopies;
 use super::splice::splice;
 use super::stub::{self, Effort};
 use super::{Chunk, Footer, Region, SegmentFile};
@@ -63,6 +64,8 @@ pub struct Repair {
     unchecked: Option<VecDeque<(Region, Option<Chunk>)>>,
     /// The best bytes yet of the first few of those, or of the footer.
     draft: Vec<u8>,
+    /// Of the first of those, or of the footer.
+    copies: DamagedCopies,
     digest: Digest,
     unsynced_bytes: usize,
     checked_bytes: u64,
@@ -94,7 +97,7 @@ impl Part {
 
 impl Repair {
     pub(crate) fn new(file: SegmentFile, ending: Option<Ending>, start_at: u64, window_bytes: usize) -> Self {
-        let (footer, unchecked, draft, digest, unsynced_bytes, checked_bytes) = Default::default();
+        let (footer, unchecked, draft, copies, digest, unsynced_bytes, checked_bytes) = Default::default();
         Self {
             file,
             ending,
@@ -103,6 +106,7 @@ impl Repair {
             footer,
             unchecked,
             draft,
+            copies,
             digest,
             unsynced_bytes,
             checked_bytes,
@@ -175,11 +179,13 @@ impl Repair {
         let shared = ours.len().min(theirs.len());
         let (our_start, their_start) = (ours.len() - shared, theirs.len() - shared);
         let footer = parse(&theirs).or_else(|| {
+            let majority = self.copies.vote(&ours, &theirs);
             splice(&mut ours[our_start..], &theirs[their_start..], |end| parse(end).is_some());
-            parse(&ours)
+            parse(&ours).or_else(|| parse(&majority?))
         });
-        if footer.is_none() {
-            self.draft = theirs;
+        match footer {
+            Some(_) => self.copies.clear(),
+            None => self.draft = theirs,
         }
         Ok(footer)
     }
@@ -233,6 +239,7 @@ impl Repair {
             self.checked_bytes += u64::from(region.bytes);
             done = within.end;
             unchecked.pop_front();
+            self.copies.clear();
         }
         if unchecked.is_empty() { self.finish() } else { Ok(Progress::Paused) }
     }
@@ -259,13 +266,17 @@ impl Repair {
             }
         }
         let Some(theirs) = theirs else { return Ok(false) };
-        if let Some(chunk) = chunk.filter(|_| !is_good(theirs)) {
-            chunk.splice_pieces(file, ours, theirs);
-        } else if ours.iter().all(|byte| *byte == 0) {
-            // Anything is better than nothing, and the next replica's damage may be elsewhere.
-            ours.copy_from_slice(theirs);
-        }
-        if !splice(ours, theirs, is_good) {
+        let majority = if is_good(theirs) { None } else { self.copies.vote(ours, theirs) };
+        let mut repair_with = |other: &[u8]| {
+            if let Some(chunk) = chunk.filter(|_| !is_good(other)) {
+                chunk.splice_pieces(file, ours, other);
+            } else if ours.iter().all(|byte| *byte == 0) {
+                // Anything is better than nothing, and the next replica's damage may be elsewhere.
+                ours.copy_from_slice(other);
+            }
+            splice(ours, other, is_good)
+        };
+        if !repair_with(theirs) && !majority.as_deref().is_some_and(repair_with) {
             marks::reached("storage: a replica's bytes did not repair ours");
             return Ok(false);
         }
