@@ -68,7 +68,8 @@ impl Salvage {
             ));
         }
         let is_intact = !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
-        let mut folder = Folder { node: self.store.node(), is_intact, logs: Default::default() };
+        let (node, boots) = (self.store.node(), self.store.boots().collect());
+        let mut folder = Folder { node, boots, is_intact, logs: Default::default() };
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
             let Some((mut log, export)) = self.read(id) else { continue };
             if let Some(export) = export {
@@ -78,7 +79,7 @@ impl Salvage {
             folder.logs.insert(id, log);
         }
         let list = salvage::List { map: self.map, folder };
-        salvage::publish(bucket, self.cluster, &list).await?;
+        salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
         Ok(list.folder)
     }
 

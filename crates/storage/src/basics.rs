@@ -69,6 +69,10 @@ impl Basics {
         };
     }
 
+    pub fn boots(&self) -> impl Iterator<Item = BootId> {
+        self.boots.iter().map(|boot| boot.id)
+    }
+
     pub fn last_boot(&self) -> Option<&Boot> {
         self.boots.last()
     }

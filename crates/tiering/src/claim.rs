@@ -4,6 +4,8 @@
 //! newest, and has the restored map. So one conditional write both fences the old cluster and publishes the new
 //! offsets and ids, before any of them is used.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 use tidelog_control::Map;
 use tidelog_protocol::wire::{Bootstrap, Restored, StorePlan};
@@ -65,7 +67,8 @@ async fn restore(
 ) -> Result<Catalogue, Error> {
     let lists = salvage::lists(bucket, old.cluster).await?;
     let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
-    let (salvaged_nodes, catalogued) = (lists.len(), old.map()?);
+    let salvaged_nodes = folders.iter().map(|folder| folder.node).collect::<BTreeSet<_>>().len();
+    let catalogued = old.map()?;
     let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
     let map = newer.max_by_key(Map::index).unwrap_or(catalogued);
 

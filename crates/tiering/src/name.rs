@@ -22,7 +22,7 @@ pub enum Name {
     /// A page of the map.
     Page(Attempt),
     /// The list of what has been salvaged from one node's folder.
-    Salvage(ClusterId, NodeId),
+    Salvage(ClusterId, NodeId, Attempt),
 }
 
 impl Name {
@@ -37,7 +37,10 @@ impl Name {
                 Self::Data(PartitionId(id.parse().ok()?), Attempt(attempt.parse().ok()?))
             }
             (PAGES, None) => Self::Page(Attempt(rest.parse().ok()?)),
-            (SALVAGE, Some((cluster, node))) => Self::Salvage(ClusterId(hex(cluster)?), NodeId(hex(node)?)),
+            (SALVAGE, Some((cluster, rest))) => {
+                let (node, attempt) = rest.split_once('-')?;
+                Self::Salvage(ClusterId(hex(cluster)?), NodeId(hex(node)?), Attempt(attempt.parse().ok()?))
+            }
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -59,7 +62,7 @@ impl fmt::Display for Name {
             Self::Catalogue(number) => write!(f, "{CATALOGUES}/{number:020}"),
             Self::Data(id, attempt) => write!(f, "{DATA}/{:020}-{}", id.0, attempt.0),
             Self::Page(attempt) => write!(f, "{PAGES}/{:020}", attempt.0),
-            Self::Salvage(cluster, node) => write!(f, "{SALVAGE}/{cluster}-{node}"),
+            Self::Salvage(cluster, node, attempt) => write!(f, "{SALVAGE}/{cluster}-{node}-{}", attempt.0),
         }
     }
 }

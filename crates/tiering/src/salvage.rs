@@ -41,16 +41,20 @@ pub async fn upload(
     }
 }
 
-/// Makes a folder's uploads count, in place of any that were made from it before.
-pub async fn publish(bucket: &dyn Bucket, cluster: ClusterId, list: &List) -> Result<(), Error> {
-    record::write(bucket, Name::Salvage(cluster, list.folder.node), list).await
+/// Makes a folder's uploads count. They replace none that were made before, since this folder may be an old copy.
+pub async fn publish(
+    bucket: &dyn Bucket,
+    (cluster, attempt): (ClusterId, Attempt),
+    list: &List,
+) -> Result<(), Error> {
+    record::write(bucket, Name::Salvage(cluster, list.folder.node, attempt), list).await
 }
 
 /// All that has been salvaged of a cluster.
 pub(crate) async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec<List>, Error> {
     let mut lists = Vec::new();
     for name in bucket.list_all(SALVAGE).await?.iter().filter_map(|name| Name::parse_finished(name)) {
-        if matches!(name, Name::Salvage(of, _) if of == cluster) {
+        if matches!(name, Name::Salvage(of, ..) if of == cluster) {
             lists.push(record::read(bucket, name).await?);
         }
     }

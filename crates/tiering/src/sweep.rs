@@ -74,7 +74,7 @@ impl Sweep<'_> {
         let map = self.map;
         Ok(match name {
             Name::Catalogue(number) => number + KEPT_CATALOGUES <= self.number,
-            Name::Salvage(cluster, _) => {
+            Name::Salvage(cluster, ..) => {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }
             Name::Data(_, attempt) | Name::Page(attempt) if attempt > map.last_attempt() => false,

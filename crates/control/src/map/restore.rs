@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, GroupKey, Loss};
-use tidelog_protocol::{Ending, NodeId, Offset, PartitionId, RangeMap, Timestamp};
+use tidelog_protocol::{BootId, Ending, NodeId, Offset, PartitionId, RangeMap, Timestamp};
 
 use super::{Entry, Map, Object};
 use crate::{Applied, Remains};
@@ -27,6 +27,8 @@ pub type Commits = Vec<(GroupKey, RangeMap<Offset>)>;
 pub struct Folder {
     /// The node.
     pub node: NodeId,
+    /// The runs of the node that it has been through.
+    pub boots: Vec<BootId>,
     /// Whether it has every log that it ever made.
     pub is_intact: bool,
     /// Its logs and files.
@@ -109,6 +111,7 @@ impl Map {
         unsettled: &BTreeSet<PartitionId>,
     ) -> (Vec<(PartitionId, Ending)>, Vec<Loss>) {
         let (mut cut_short, mut endings, mut losses) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let current: Vec<_> = folders.iter().filter(|folder| !self.has_run_since(folder)).collect();
         for entry in self.partitions.values_mut().filter(|entry| !entry.is_archived) {
             let (id, Some(lineage)) = (entry.partition.id, self.streams.get_mut(&entry.partition.stream))
             else {
@@ -118,15 +121,20 @@ impl Map {
             let kept = stored(entry, &logs_of(id, folders)).filter(|_| short_parents == 0);
             let ending = kept.map_or(Ending::empty_at(entry.partition.start), |(ending, _)| ending);
             let was_published = entry.partition.ending.is_some() && !unsettled.contains(&id);
-            let is_whole = short_parents == 0
-                && if was_published { kept.is_some() } else { has_majority(entry, folders) };
+            let (replicas, intact) = (entry.partition.replicas.len(), intact_replicas(entry, &current));
+            // Each saved record is in a majority, so the best log of any majority has them all.
+            let is_whole =
+                short_parents == 0 && if was_published { kept.is_some() } else { 2 * intact > replicas };
+            // A folder from an old snapshot looks intact. A majority that holds without any one of them cannot be fooled.
+            let is_certain = is_whole && (was_published || intact >= replicas.min(replicas / 2 + 2));
             if !is_whole {
                 cut_short.insert(id);
             }
             // The loss of a partition whose parents were all cut short has been told with theirs.
-            if !is_whole && short_parents < entry.partition.parents.len().max(1) {
+            if !is_certain && short_parents < entry.partition.parents.len().max(1) {
                 let (range, since) = (entry.partition.range, ending.last_saved_at.max(entry.opened_at));
-                losses.push(Loss { stream: lineage.stream.name.clone(), range, from: ending.offset, since });
+                let stream = lineage.stream.name.clone();
+                losses.push(Loss { stream, range, from: ending.offset, since, has_majority: is_whole });
             }
             // A salvaged object has no producer table, so records in doubt are unknown there too.
             if kept.is_none() || entry.object.is_none() {
@@ -139,6 +147,12 @@ impl Map {
             }
         }
         (endings, losses)
+    }
+
+    /// Whether the node has been started since the folder was salvaged or copied, and may have saved more.
+    fn has_run_since(&self, folder: &Folder) -> bool {
+        let latest = self.node(folder.node).and_then(|node| node.boots().next());
+        latest.is_some_and(|boot| !folder.boots.contains(&boot))
     }
 
     fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap) {
@@ -173,9 +187,12 @@ fn logs_of(id: PartitionId, folders: &[Folder]) -> Vec<Salvaged> {
     logs
 }
 
-/// Whether the best log has every record that the partition saved. Each of those is in a majority.
-fn has_majority(Entry { partition, .. }: &Entry, folders: &[Folder]) -> bool {
-    let replicas = folders.iter().filter(|folder| partition.replicas.contains(&folder.node));
-    let intact = replicas.filter(|it| it.logs.get(&partition.id).map_or(it.is_intact, |log| log.is_intact));
-    2 * intact.count() > partition.replicas.len()
+/// How many of a partition's replicas seem to have all that they acknowledged. A node's copies count once.
+fn intact_replicas(Entry { partition, .. }: &Entry, folders: &[&Folder]) -> usize {
+    let is_intact = |it: &Folder| it.logs.get(&partition.id).map_or(it.is_intact, |log| log.is_intact);
+    partition
+        .replicas
+        .iter()
+        .filter(|node| folders.iter().any(|it| it.node == **node && is_intact(it)))
+        .count()
 }

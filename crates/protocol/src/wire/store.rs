@@ -40,6 +40,9 @@ pub struct Loss {
     pub from: Offset,
     /// None of those was saved before about this time.
     pub since: Timestamp,
+    /// A majority of the partition's folders was salvaged, and no more. So there are no such records, unless one of
+    /// the folders is an old copy.
+    pub has_majority: bool,
 }
 
 /// How archiving is going.

@@ -47,6 +47,8 @@ pub struct World {
     pub(crate) objects: ObjectStore,
     /// The cluster that this one was restored from, which goes on running beside it.
     pub(crate) predecessor: Option<Box<World>>,
+    /// Some machine has been given a disk from a backup.
+    has_old_disk: bool,
     turns: Agenda<Host>,
     cpus: PerHost<Cpu>,
     servers: Vec<Server>,
@@ -75,6 +77,7 @@ impl World {
             net,
             objects,
             predecessor: None,
+            has_old_disk: false,
             turns,
             cpus,
             servers,

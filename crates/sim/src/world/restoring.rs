@@ -23,11 +23,16 @@ use crate::{Checked, Place, Progress, Van, WriteId, broken, require};
 impl World {
     /// Stops a node for good, and salvages its folder.
     pub fn salvage(&mut self, node: usize) -> Checked {
+        self.servers[node].is_scrapped = true;
+        self.salvage_and_keep(node)
+    }
+
+    /// The same, but the node may be started again.
+    pub fn salvage_and_keep(&mut self, node: usize) -> Checked {
         self.cut_power(node);
         self.repair_disk(node);
         self.set_store(Service::GOOD);
-        let server = &mut self.servers[node];
-        server.is_scrapped = true;
+        let server = &self.servers[node];
         let Ok(salvage) = Salvage::open(server.disk.clone(), &server.config, &mut self.random) else {
             return Ok(());
         };
@@ -130,7 +135,8 @@ impl World {
             broken_off.insert(van);
             let has_expired = old.checker.lineage.has_expired(place.partition);
             require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
-            let mut losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);
+            let losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);
+            let mut losses = losses.filter(|loss| !loss.has_majority || old.has_old_disk);
             let is_told = losses.any(|loss| loss.range.contains(van.hash()) && loss.from <= place.offset);
             require!(
                 Saved,

@@ -4,6 +4,7 @@ use tidelog_client::Error;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::{Progress, Service};
+use tidelog_storage::MemoryDisk;
 
 use crate::script::*;
 
@@ -274,5 +275,55 @@ fn one_of_two_salvaged_folders_is_behind() {
         (0..2).for_each(|node| s.salvage(node).unwrap());
         s.restore_beside(3);
         s.review_restore(|_| true);
+    });
+}
+
+/// Stops every node, with some saved records on nodes 1 and 2 alone. Gives node 1's disk as it was before them.
+fn save_without_node_0(s: &mut Stage) -> MemoryDisk {
+    s.start_traffic();
+    s.save_everywhere();
+    s.cut_power(0);
+    let backup = s.back_up(1);
+    s.save_everywhere();
+    (1..3).for_each(|node| s.cut_power(node));
+    backup
+}
+
+#[test]
+fn an_old_copy_of_a_folder_is_salvaged_after_the_folder() {
+    archiving(3, 1).losing_records().play(|s| {
+        let backup = save_without_node_0(s);
+        let copy = s.clone_machine(1, &backup, Restoration::Blocks);
+        [0, 1, copy].into_iter().for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.review_restore(|_| true);
+    });
+}
+
+/// Nothing shows that records are missing, so the restore must say that they may be.
+#[test]
+fn one_of_two_salvaged_folders_is_from_an_old_snapshot() {
+    archiving(3, 1).losing_records().play(|s| {
+        let backup = save_without_node_0(s);
+        s.restore(1, &backup, Restoration::Blocks);
+        (0..2).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+#[test]
+fn a_cluster_goes_on_after_a_salvage_and_is_lost_later() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.review_restore(|_| false);
     });
 }

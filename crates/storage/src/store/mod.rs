@@ -120,6 +120,11 @@ impl Store {
         self.boot.id
     }
 
+    /// The latest runs that the folder has been through, oldest first.
+    pub fn boots(&self) -> impl Iterator<Item = BootId> {
+        self.basics.boots()
+    }
+
     /// Whether the folder was damaged or was a copy, so that logs and notes may be missing altogether. It
     /// is said again at each start until one of them has made a change durable.
     pub fn was_damaged(&self) -> bool {

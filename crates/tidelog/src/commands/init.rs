@@ -67,7 +67,7 @@ pub async fn run(Args { store, session }: Args) -> Result<()> {
 }
 
 fn for_scripts(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored) -> Value {
-    let loss = |Loss { stream, range, from, since }: &Loss| {
+    let loss = |Loss { stream, range, from, since, .. }: &Loss| {
         let (first, last) = (range.first().to_string(), range.last().to_string());
         json!({"stream": stream, "first_hash": first, "last_hash": last, "from_offset": from, "since_ms": since})
     };
@@ -75,7 +75,8 @@ fn for_scripts(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Res
         "cluster": cluster.to_string(),
         "catalogued_at_ms": catalogued_at,
         "salvaged_nodes": salvaged_nodes,
-        "lost": losses.iter().map(loss).collect::<Value>(),
+        "lost": losses.iter().filter(|it| !it.has_majority).map(loss).collect::<Value>(),
+        "lost_if_a_folder_is_old": losses.iter().filter(|it| it.has_majority).map(loss).collect::<Value>(),
     })
 }
 
@@ -88,7 +89,20 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
     if losses.is_empty() {
         return output::line("No saved record is lost.");
     }
-    output::line("Any records that these hashes had from these offsets on are lost:")?;
+    let (unlikely, certain): (Vec<_>, Vec<_>) = losses.iter().partition(|it| it.has_majority);
+    print_losses("Any records that these hashes had from these offsets on are lost:", &certain)?;
+    print_losses(
+        "These hashes have lost nothing, unless a salvaged folder was an old snapshot or copy. Then they may have, \
+         from these offsets on:",
+        &unlikely,
+    )
+}
+
+fn print_losses(heading: &str, losses: &[&Loss]) -> Result<()> {
+    if losses.is_empty() {
+        return Ok(());
+    }
+    output::line(heading)?;
     let row = |it: &Loss| format!("{}\t{}\t{}\t{}", it.stream, it.range, it.from, output::time(it.since));
-    output::table("\nSTREAM\tHASHES\tFROM OFFSET\tSAVED SINCE", losses.iter().map(row))
+    output::table("\nSTREAM\tHASHES\tFROM OFFSET\tSAVED SINCE", losses.iter().copied().map(row))
 }

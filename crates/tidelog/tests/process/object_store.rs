@@ -157,6 +157,7 @@ fn salvaging_a_majority_of_folders_loses_nothing() {
 
     let (new, said) = restored(&store);
     assert_eq!((&said["lost"], &said["salvaged_nodes"]), (&json!([]), &json!(2)));
+    assert_ne!(said["lost_if_a_folder_is_old"].as_array().unwrap().len(), 0, "{said}");
     new.save_numbers(1000..1100);
     assert_eq!(new.read_numbers(None).0, Vec::from_iter(0..1100));
     tidelog(&commands[0]).fails(1, "salvage comes before a restore");

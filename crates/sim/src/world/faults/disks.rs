@@ -105,6 +105,7 @@ impl World {
         let disk = if how == Restoration::Files { backup.copy() } else { backup.clone() };
         disk.crash(&mut self.random);
         disk.set_capacity(None);
+        self.has_old_disk = true;
         self.servers[node].disk = Arc::new(disk);
         self.servers[node].config.suspect_disk |= how == Restoration::DeclaredBlocks;
     }
