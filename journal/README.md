@@ -180,6 +180,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
   - [What the fifth search found](bugs/what-the-fifth-search-found.md)
   - [A restore believed old folders](bugs/a-restore-believed-old-folders.md)
+  - [Readers that had gone kept the cache](bugs/readers-that-had-gone-kept-the-cache.md)
   - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
   - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
   - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)

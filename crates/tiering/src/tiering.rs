@@ -1,6 +1,6 @@
 //! One node's dealings with the store, and what it knows of the store's health.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,6 +107,11 @@ impl Tiering {
     /// Asks about a partition that is in `object`. An event with `ticket` answers, in a later turn.
     pub fn ask(&mut self, ticket: u64, partition: PartitionId, object: Object, ask: Ask) {
         self.reads.ask(ticket, partition, object, ask);
+    }
+
+    /// Drops the questions with these tickets. One that has been answered already may still give its event.
+    pub fn cancel(&mut self, tickets: &BTreeSet<u64>) {
+        self.reads.cancel(tickets);
     }
 
     /// The pages of the map that are at hand, for one question.

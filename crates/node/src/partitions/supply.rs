@@ -1,5 +1,7 @@
 //! What this node can offer a partition's readers.
 
+use std::collections::BTreeSet;
+
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
@@ -49,6 +51,10 @@ impl Source for Records<'_> {
             None => store.read(ticket, id, range, from, max_bytes),
         }
         ticket
+    }
+
+    fn cancel(&mut self, tickets: &BTreeSet<u64>) {
+        self.cx.tiering.cancel(tickets);
     }
 }
 

@@ -52,6 +52,9 @@ pub trait Source {
     /// Starts reading the records of `range` from an offset on, up to the one that reaches `max_bytes`. It gives the
     /// ticket for [`Feeds::on_read`].
     fn read(&mut self, partition: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64;
+
+    /// Nobody wants the answers to these reads of the object store any more.
+    fn cancel(&mut self, tickets: &BTreeSet<u64>);
 }
 
 /// Every subscription on a node.
@@ -64,6 +67,8 @@ pub struct Feeds {
     /// The partitions whose supply was [`Supply::Fetching`].
     fetching: BTreeSet<PartitionId>,
     reads: Reads,
+    /// A subscription has ended since the last turn.
+    has_lost_subscribers: bool,
 }
 
 impl Feeds {
@@ -93,6 +98,7 @@ impl Feeds {
     /// Ends a subscription.
     pub fn unsubscribe(&mut self, conn: ConnId, id: SubscriptionId) {
         let Some(partition) = self.partition_of.remove(&(conn, id)) else { return };
+        self.has_lost_subscribers = true;
         if self.feeds.get_mut(&partition).is_some_and(|feed| feed.remove((conn, id))) {
             self.feeds.remove(&partition);
         }
@@ -153,6 +159,9 @@ impl Feeds {
             let (again_at, ended) = feed.serve(now, &supply, &mut self.reads, net);
             self.look_at(partition, again_at);
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
+        }
+        if std::mem::take(&mut self.has_lost_subscribers) {
+            source.cancel(&self.reads.abandon(|key| !self.partition_of.contains_key(key)));
         }
         let mut clogged = BTreeSet::new();
         self.reads.start(|key| {

@@ -4,7 +4,7 @@
 //! set for it. A write therefore waits for one round at most. And turns lengthen as live work grows, so
 //! history has the whole of an idle node and next to nothing of a full one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use tidelog_protocol::FastMap;
 
@@ -38,6 +38,11 @@ impl Reads {
                 in_flight.extend(start(key).map(|ticket| (ticket, key)));
             }
         }
+    }
+
+    /// Ends the reads of the object store whose subscribers have gone, and gives their tickets.
+    pub fn abandon(&mut self, has_gone: impl Fn(&Key) -> bool) -> BTreeSet<u64> {
+        self.released_in_flight.extract_if(|_, key| has_gone(key)).map(|(ticket, _)| ticket).collect()
     }
 
     /// Says whom a read was for, if the ticket is one of these.

@@ -327,3 +327,28 @@ fn a_cluster_goes_on_after_a_salvage_and_is_lost_later() {
         s.review_restore(|_| false);
     });
 }
+
+/// The cache has room for one run, and keeps one that is half read for a second.
+#[test]
+fn readers_that_have_gone_do_not_hold_up_the_next() {
+    let scenario = archiving(3, 8).with_nodes(|config| {
+        (config.tiering.cache_bytes, config.tiering.page_bytes, config.control.page_partitions) =
+            (64, 1, 100);
+    });
+    scenario.play(|s| {
+        (0..4).for_each(|_| s.save_everywhere());
+        for id in (1..=8).map(PartitionId) {
+            s.rolled(id);
+            until_released(s, id);
+        }
+        s.set_store(Service { delay: secs(1), ..Service::GOOD });
+        let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+        for _ in 0..40 {
+            s.wait(ms(50));
+            s.resume_from_checkpoint(reader);
+        }
+        s.set_store(Service::GOOD);
+        let has_finished = s.comes_true(secs(10), |world| *world.progress(reader) == Progress::Finished);
+        s.expect(Promise::Recovery, has_finished, "the reader waits behind those that have gone");
+    });
+}

@@ -6,7 +6,7 @@
 mod runs;
 mod source;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -94,6 +94,14 @@ impl Reads {
 
     pub fn ask(&mut self, ticket: u64, partition: PartitionId, object: Object, ask: Ask) {
         self.ready.push_back(Question { ticket, partition, object, ask, source: None });
+    }
+
+    /// A run that was fetched for a reader who has gone would keep the others waiting for its room.
+    pub fn cancel(&mut self, tickets: &BTreeSet<u64>) {
+        let is_wanted = |question: &Question| !tickets.contains(&question.ticket);
+        self.ready.retain(is_wanted);
+        self.blocked.retain(is_wanted);
+        self.fetches.values_mut().for_each(|waiting| waiting.retain(is_wanted));
     }
 
     pub fn finish(
