@@ -3,6 +3,7 @@
 import json
 
 from harness.hashing import key_hash
+from harness.sealed import are_alike
 
 from .history import by_key
 from .registry import check
@@ -129,5 +130,5 @@ def a_finished_reshard_shows_from_any_node(h):
 def healthy_means_three_equal_files(h):
     for event in h.of("files"):
         for partition, copies in event["copies"].items():
-            if len(copies) < 3 or None in copies.values() or len(set(copies.values())) > 1:
+            if len(copies) < 3 or None in copies.values() or not are_alike(copies.values()):
                 yield f"sealed partition {partition}: {copies}"

@@ -240,6 +240,7 @@ class Checks(unittest.TestCase):
         for promise, flaw in (
             ("L2", lambda e: e["first flush"]["lines"][0].update(failed=True)),
             ("L6", commit_twice),
+            ("I14", lambda e: e["files"]["copies"]["1"].update(dict.fromkeys("ABC", "damaged: alike"))),
             ("L7", lambda e: e["counted"]["records"].pop()),
             ("H1", lambda e: e["after"]["out"]["partitions"][0].update(archived=False, replicas=[])),
             ("I19", lambda e: e["latecomer reads"]["lines"].insert(0, log()[0])),

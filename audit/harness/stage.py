@@ -1,12 +1,11 @@
 """One scenario's world: a bootstrapped cluster under load and resharding, and the questions asked at the end."""
 
-import contextlib
-import hashlib
 import random
 import time
 from dataclasses import dataclass
 from typing import Callable
 
+from . import sealed
 from .clients import Cli
 from .cluster import HEALTHY_WITHIN_S, Cluster
 from .record import Record, within
@@ -94,30 +93,29 @@ class Stage:
 
     def _take_stock(self):
         self.cluster.await_healthy()
+        self.record.add("lineage", partitions=self.compare_files(STREAM))
+
+    def compare_files(self, stream):
+        """For a cluster that has just said that it is healthy. Returns the stream's lineage."""
         # Until a replica has made its file it has the log, which is as good. We see only files, so we wait.
         # Those that are there already get no such grace.
-        self._look_at_files()
+        self._look_at_files(stream)
         for partition, copies in self._copies.items():
-            are_alike = len(set(copies.values()) - {None}) <= 1
+            are_alike = sealed.are_alike(set(copies.values()) - {None})
             self.expect("I14", are_alike, "once it is healthy, the files that exist are alike", (partition, copies))
-        within(HEALTHY_WITHIN_S, self._look_at_files, every_s=1)
-        self.record.add("lineage", partitions=self._lineage)
+        within(HEALTHY_WITHIN_S, lambda: self._look_at_files(stream), every_s=1)
         self.record.add("files", copies=self._copies)
+        return self._lineage
 
-    def _look_at_files(self):
+    def _look_at_files(self, stream):
         """Returns whether every holder of a sealed partition has a file for it."""
-        self._lineage = self.cli.call("stream", "describe", STREAM, "--lineage").json["partitions"]
+        self._lineage = self.cli.call("stream", "describe", stream, "--lineage").json["partitions"]
         self._copies = {
-            each["id"]: {address: self._fingerprint(address, each["id"]) for address in each["replicas"]}
+            each["id"]: {at: sealed.fingerprint(self.cluster.at(at).dir, each["id"]) for at in each["replicas"]}
             for each in self._lineage
             if each["state"] == "sealed" and not (each.get("archived") and not each["replicas"])
         }
         return all(all(copies.values()) for copies in self._copies.values())
-
-    def _fingerprint(self, address, partition):
-        path = self.cluster.at(address).dir / f"sealed-{partition}"
-        with contextlib.suppress(FileNotFoundError):
-            return hashlib.sha1(path.read_bytes()).hexdigest()
 
     def running(self):
         return [node for node in self.cluster.nodes if node.process]

@@ -3,7 +3,7 @@
 import time
 from functools import partial
 
-from harness import disks
+from harness import disks, sealed
 from harness.record import within
 from harness.resharder import open_partitions
 from harness.stage import scenario
@@ -123,18 +123,23 @@ def damage_to_one(s):
         time.sleep(2)
         node = s.victim()
         s.cluster.kill(node)
-        image = disks.copy(node.dir)
+        before = _sealed_files(node)
         damage(node.dir, s.random)
         s.cluster.start(node)
         s.cluster.await_healthy()
-        _expect_repaired(s, node, image)
+        _expect_repaired(s, node, before)
 
 
-def _expect_repaired(s, node, image):
-    now = disks.copy(node.dir)
+def _sealed_files(node):
+    partitions = [int(path.name.removeprefix("sealed-")) for path in node.dir.glob("sealed-*")]
+    return {partition: sealed.fingerprint(node.dir, partition) for partition in partitions}
+
+
+def _expect_repaired(s, node, before):
+    now = _sealed_files(node)
     lineage = s.cli.call("stream", "describe", "vans", "--lineage").json["partitions"]
-    held = [f"sealed-{each['id']}" for each in lineage if node.address in each["replicas"]]
-    bad = [name for name in held if name in image and now.get(name) != image[name]]
+    held = [each["id"] for each in lineage if node.address in each["replicas"] and each["id"] in before]
+    bad = [each for each in held if not (now.get(each) and sealed.are_alike([now[each], before[each]]))]
     s.expect("I14", not bad, "by the time that it is healthy, damaged files are repaired", (node.address, bad))
 
 
@@ -233,7 +238,7 @@ def damage_to_two(s):
         for node in pair:
             time.sleep(2)
             s.cluster.kill(node)
-        images = [disks.copy(node.dir) for node in pair]
+        before = [_sealed_files(node) for node in pair]
         for node in pair:
             manifest = (node.dir / "manifest-0").read_bytes()
             damage(node.dir, s.random)
@@ -242,8 +247,8 @@ def damage_to_two(s):
         s.cluster.note("two damaged nodes are back", impaired=pair)
         s.cluster.await_healthy()
         s.cluster.note("they have caught up", well=pair)
-        for node, image in zip(pair, images):
-            _expect_repaired(s, node, image)
+        for node, files in zip(pair, before):
+            _expect_repaired(s, node, files)
 
 
 def _mount_small_disks(s):

@@ -1,0 +1,198 @@
+"""A sealed partition's file as it would be with no stubs, rebuilt from one node's folder alone.
+
+The outline is that of docs/storage-format.md. The order of fields, which it leaves open, was learnt from files.
+A mistake here cannot pass for a good replica: a rebuilt chunk must have the checksum that the footer gives it.
+"""
+
+import ctypes
+import functools
+import hashlib
+import math
+from collections import namedtuple
+
+SECTOR, SECTOR_HEAD, SECTOR_BODY = 512, 16, 492
+STUB_BYTES, TRAILER = 4096, 16
+DAMAGED = "damaged"
+
+Chunk = namedtuple("Chunk", "place size checksum")
+Block = namedtuple("Block", "offset time records")
+Rebuilt = namedtuple("Rebuilt", "content shared_files")
+
+
+class Damaged(Exception):
+    pass
+
+
+def fingerprint(folder, partition):
+    """A hash of the rebuilt file, or `DAMAGED` and why, or None if there is no file."""
+    path = folder / f"sealed-{partition}"
+    try:
+        while True:
+            content = path.read_bytes()
+            try:
+                return hashlib.sha1(rebuild(folder, partition, content).content).hexdigest()
+            except Damaged as why:
+                # A running node may have written out a stub, and deleted its shared file, while we read.
+                if path.read_bytes() == content:
+                    return f"{DAMAGED}: {why}"
+    except FileNotFoundError:
+        return None
+
+
+def are_alike(fingerprints):
+    """Copies with the same damage are not."""
+    return len(set(fingerprints)) <= 1 and not any(each.startswith(DAMAGED) for each in fingerprints)
+
+
+def rebuild(folder, partition, content):
+    """Only stubs are replaced. Every other byte is taken as it lies, and no damage is put right for the node."""
+    content, shared_files = bytearray(content), set()
+    for chunk in _chunks(content, partition):
+        span = slice(chunk.place, chunk.place + chunk.size)
+        if checksum(content[span]) != chunk.checksum:
+            stub = _stub(content, partition, chunk)
+            shared_files |= {number for number, _, _ in stub}
+            content[span] = encode_chunk([_read_shared(folder, *where) for where in stub], partition, chunk)
+            if checksum(content[span]) != chunk.checksum:
+                raise Damaged(f"the stub at {chunk.place} does not give its chunk back")
+    return Rebuilt(bytes(content), shared_files)
+
+
+@functools.cache
+def _xxh3():
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    function.restype, function.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    return function
+
+
+def checksum(content, seed=0):
+    return _xxh3()(bytes(content), len(content), seed)
+
+
+def piece(content, partition, position):
+    seed = ((partition << 40 | partition >> 24) ^ position) & 2**64 - 1
+    return bytes(content) + (checksum(content, seed) & 2**32 - 1).to_bytes(4, "little")
+
+
+def varints(*numbers):
+    encoded = bytearray()
+    for number in numbers:
+        while number > 127:
+            encoded.append(number & 127 | 128)
+            number >>= 7
+        encoded.append(number)
+    return bytes(encoded)
+
+
+class _Cursor:
+    def __init__(self, content):
+        self.content, self.at = content, 0
+
+    def take(self, size):
+        self.at += size
+        if self.at > len(self.content):
+            raise Damaged("a structure runs past its end")
+        return self.content[self.at - size : self.at]
+
+    def fixed(self, size):
+        return int.from_bytes(self.take(size), "little")
+
+    def varint(self):
+        number = 0
+        for shift in range(0, 70, 7):
+            byte = self.take(1)[0]
+            number |= (byte & 127) << shift
+            if byte < 128:
+                return number
+        raise Damaged("a number is too long")
+
+    def varints(self, count):
+        return [self.varint() for _ in range(count)]
+
+    def string(self):
+        return self.take(self.varint())
+
+
+def _chunks(content, partition):
+    size = int.from_bytes(content[-TRAILER:][:4], "little")
+    whole = content[-TRAILER - size : -TRAILER]
+    if piece(whole[:-4], partition, 2**64 - 1) != whole:
+        raise Damaged("the footer is damaged")
+    footer = _Cursor(whole)
+    footer.varints(2), footer.take(16)  # id, stream and range
+    footer.varints(footer.varint()), footer.varint()  # parents and start
+    footer.varints(3), footer.take(8), footer.varints(2)  # the ending
+    for _ in range(footer.varint()):
+        yield Chunk(footer.varint(), footer.varint(), footer.fixed(8))
+        footer.varints(3)
+
+
+def _stub(content, partition, chunk):
+    """For each entry: its shared file, its place among the bodies of that file's sectors, and its size."""
+    for start in (chunk.place, *range((chunk.place // SECTOR + 1) * SECTOR, chunk.place + STUB_BYTES, SECTOR)):
+        whole = content[start : start + 2 + int.from_bytes(content[start : start + 2], "little") + 4]
+        if len(whole) > 6 and piece(whole[:-4], partition, ~chunk.place) == whole:
+            stub, end, entries = _Cursor(whole[2:]), 0, []
+            stub.varint()
+            for _ in range(stub.varint()):
+                place, size = (end + stub.varint()) % 2**64, stub.varint()
+                entries.append((*divmod(place, 2**32), size))
+                end = place + size
+            return entries
+    raise Damaged(f"at {chunk.place} there is neither a good chunk nor a stub")
+
+
+def _read_shared(folder, number, place, size):
+    first, skip = divmod(place, SECTOR_BODY)
+    try:
+        with open(folder / f"shared-{number}", "rb") as file:
+            file.seek(first * SECTOR)
+            sectors = file.read(math.ceil((skip + size) / SECTOR_BODY) * SECTOR)
+    except FileNotFoundError:
+        raise Damaged(f"a stub refers to shared-{number}, which is missing") from None
+    bodies = b"".join(sectors[at : at + SECTOR_BODY] for at in range(SECTOR_HEAD, len(sectors), SECTOR))
+    return _Cursor(bodies[skip:]).take(size)
+
+
+def _decode_entry(content):
+    entry = _Cursor(content)
+    _index, term, command, block = entry.varint(), entry.varint(), entry.string(), _Cursor(entry.string())
+    if not block.content:
+        return term, command, None
+    offset, time, records = block.fixed(8), block.fixed(8), []
+    for _ in range(block.fixed(4)):
+        start = block.at
+        block.take(8), block.varints(block.varint()), block.string(), block.string()  # hash, key_seq, key, value
+        records.append(block.content[start : block.at])
+    return term, command, Block(offset, time, records)
+
+
+def encode_chunk(entries, partition, chunk):
+    entries = [_decode_entry(entry) for entry in entries]
+    blocks = [block for _, _, block in entries if block]
+    first = blocks[0] if blocks else Block(0, 0, [])
+
+    def relative(block, n=0):
+        later = block.time - first.time
+        return varints((block.offset + n - first.offset) % 2**64, 2 * later if later >= 0 else -2 * later - 1)
+
+    records = sorted(
+        (int.from_bytes(record[:8], "little"), block.offset + n, relative(block, n), record)
+        for block in blocks
+        for n, record in enumerate(block.records)
+    )
+    full, buckets = math.isqrt(10 * sum(len(record) for *_, record in records)), []
+    for _, _, prefix, record in records:
+        if not buckets or len(buckets[-1][1]) >= full:
+            buckets.append((record[:8], bytearray()))
+        buckets[-1][1].extend(prefix + record)
+    index = varints(first.offset, first.time, len(buckets))
+    index += b"".join(first_hash + varints(len(bucket) + 4) for first_hash, bucket in buckets)
+    table = varints(len(entries))
+    for term, command, block in entries:
+        table += varints(term, len(command)) + command
+        table += b"\0" + relative(block) + varints(len(block.records)) if block else b"\1\0"
+    encoded = bytearray()
+    for part in (index, *(bucket for _, bucket in buckets)):
+        encoded += piece(part, partition, chunk.place + len(encoded))
+    return encoded + piece(table.ljust(chunk.size - len(encoded) - 4, b"\0"), partition, chunk.place + len(encoded))
