@@ -18,6 +18,7 @@ from . import (
     restores,
     scaling,
     settings,
+    shared_files,
     slowness,
     store,
 )
@@ -39,6 +40,7 @@ __all__ = [
     "restores",
     "scaling",
     "settings",
+    "shared_files",
     "slowness",
     "store",
 ]

@@ -86,7 +86,7 @@ def many_numbered_keys(s):
 
 def _relay(s, seq):
     lines = "".join(f'{{"key": "van-{van}", "value": "{seq}", "key_seq": {seq}}}\n' for van in range(FLEET_KEYS))
-    saved = _run_unrecorded(s, "produce", "fleet").communicate(lines)[0].count('"outcome":"saved"')
+    saved = run_unrecorded(s, "produce", "fleet").communicate(lines)[0].count('"outcome":"saved"')
     s.expect("P7", saved == FLEET_KEYS, "a numbered reading is saved, or was already", (seq, saved))
 
 
@@ -154,7 +154,7 @@ def _overload(s, flood):
     s.cli.call("stream", "delete", "flood")
 
 
-def _run_unrecorded(s, *args):
+def run_unrecorded(s, *args):
     return subprocess.Popen(
         ["timeout", "120", *s.cli.argv(*args, "--json")],
         env=s.cli.environment(),
@@ -166,7 +166,7 @@ def _run_unrecorded(s, *args):
 
 
 def _pour(s, flood, number):
-    producer, padding = _run_unrecorded(s, "produce", "flood"), os.urandom(flood.value_bytes // 2).hex()
+    producer, padding = run_unrecorded(s, "produce", "flood"), os.urandom(flood.value_bytes // 2).hex()
 
     def feed():
         with producer.stdin:
@@ -181,7 +181,7 @@ def _pour(s, flood, number):
 def _expect_runs(s, promise, stream, runs):
     """Each value begins with a number. `runs` has the numbers that each key must have."""
     numbers = {}
-    for line in map(json.loads, _run_unrecorded(s, "consume", stream, "--until-end").stdout):
+    for line in map(json.loads, run_unrecorded(s, "consume", stream, "--until-end").stdout):
         if "key" in line:
             numbers.setdefault(line["key"], []).append(int(line["value"].partition(" ")[0]))
     s.expect(promise, list(numbers.values()) == runs, "each record is stored once, in order", f"{len(numbers)} keys")

@@ -1,0 +1,141 @@
+"""Faults on busy nodes, whose chunks lie in shared files. The usual load is too light to put them there."""
+
+import itertools
+import json
+import os
+import random
+import threading
+import time
+
+from harness import disks, sealed
+from harness.resharder import open_partitions
+from harness.stage import scenario
+
+from .scaling import run_unrecorded
+
+STREAM, KEYS_EACH, RECORDS_PER_KEY, VALUE_BYTES = "bulk", 20, 400, 2000
+EARLY, LATE = range(8), range(8, 16)
+
+
+@scenario(nodes=3, is_long=True)
+def damaged_shared_files(s):
+    """128 MB are sealed, and all nodes are killed while as much again is on its way to open partitions.
+
+    One node's shared files are then damaged, and later another's disk is wiped. Those two must give everything back.
+    """
+    damaged, wiped, spared = s.random.sample(s.cluster.nodes, 3)
+    assert s.cli.call("stream", "create", STREAM, "--partitions", 4).code == 0
+    for thread in [s.record.background(_pour, s, n, threading.Event()) for n in EARLY]:
+        thread.join()
+    _roll_all(s)
+    s.cluster.await_healthy()
+    s.compare_files(STREAM)
+
+    half_way = threading.Event()
+    pouring = [s.record.background(_pour, s, n, half_way) for n in LATE]
+    assert half_way.wait(60)
+    s.cluster.kill(*s.cluster.nodes)
+    needed = {node: _needed_shared_files(node) for node in s.cluster.nodes}
+    s.expect("harness", all(len(each) > 1 for each in needed.values()), "stubs need shared files", [*needed.values()])
+    _damage(s, damaged, needed[damaged])
+    s.cluster.start(*s.cluster.nodes)
+    s.cluster.await_healthy()
+    s.compare_files(STREAM)
+    for thread in pouring:
+        thread.join()
+
+    s.cluster.kill(wiped)
+    disks.wipe(wiped.dir)
+    s.cluster.start(wiped)
+    s.cluster.await_healthy()
+    s.cluster.kill(spared)
+    _expect_everything(s, [_key(n, k) for n in (*EARLY, *LATE) for k in range(KEYS_EACH)])
+    s.cluster.start(spared)
+    for key in _key(EARLY[0], 0), _key(LATE[0], 0):
+        _expect_everything(s, [key], "--key", key)  # A narrow reader has stubs replaced by their chunks.
+    _roll_all(s)
+    s.cluster.await_healthy()
+    s.compare_files(STREAM)
+
+
+def _roll_all(s):
+    for partition in open_partitions(s.cli, STREAM):
+        s.cli.call("partition", "roll", STREAM, partition["id"])
+
+
+def _sealed_partitions(node):
+    return {int(path.name.removeprefix("sealed-")): path for path in node.dir.glob("sealed-*")}
+
+
+def _needed_shared_files(node):
+    files = _sealed_partitions(node).items()
+    return {each for n, path in files for each in sealed.rebuild(node.dir, n, path.read_bytes()).shared_files}
+
+
+def _damage(s, node, needed):
+    """Deletes a shared file that stubs refer to. Each of the others gets flipped bits, blank pages, or is cut short."""
+    lost = node.dir / f"shared-{s.random.choice(sorted(needed))}"
+    lost.unlink()
+    harms = s.random.sample([_flip_bits, _blank_pages, _cut_short], 3)
+    paths = sorted(node.dir.glob("shared-*"), key=lambda path: int(path.name.removeprefix("shared-")))
+    done = {lost.name: "deleted"}
+    for path, harm in zip(paths, itertools.cycle(harms)):
+        with open(path, "r+b") as file:
+            harm(file, path.stat().st_size, s.random)
+        done[path.name] = harm.__name__
+    s.record.add("damage", node=node.address, needed=sorted(needed), done=done)
+    seen = [sealed.fingerprint(node.dir, partition) for partition in _sealed_partitions(node)]
+    assert any(each.startswith(sealed.DAMAGED) for each in seen), "the comparison of replicas is blind to the damage"
+
+
+def _flip_bits(file, size, rng):
+    for place in rng.sample(range(size), 40):
+        byte = os.pread(file.fileno(), 1, place)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), place)
+
+
+def _blank_pages(file, size, rng):
+    for page in rng.sample(range(size // 4096), 8):
+        os.pwrite(file.fileno(), bytes(4096), page * 4096)
+
+
+def _cut_short(file, size, rng):
+    file.truncate(rng.randrange(size))
+
+
+def _key(producer, number):
+    return f"{producer}-{number}"
+
+
+def _value(key, n):
+    return random.Random(f"{key} {n}").randbytes(VALUE_BYTES // 2).hex()
+
+
+def _pour(s, number, half_way):
+    """This is too big for the record, so only its tallies are there."""
+    keys = [_key(number, k) for k in range(KEYS_EACH)]
+    lines = [f'{{"key": "{key}", "value": "{_value(key, n)}"}}\n' for n in range(RECORDS_PER_KEY) for key in keys]
+    producer, saved = run_unrecorded(s, "produce", STREAM), 0
+
+    def feed():
+        with producer.stdin:
+            for at in range(0, len(lines), KEYS_EACH):
+                producer.stdin.writelines(lines[at : at + KEYS_EACH])
+                time.sleep(0.01)  # With a backlog, large entries would bypass the shared files.
+
+    s.record.background(feed)
+    for line in producer.stdout:
+        saved += json.loads(line)["outcome"] == "saved"
+        if saved == len(lines) // 2:
+            half_way.set()
+    s.expect("I6", saved == len(lines), "a producer with no deadline gets every record saved", saved)
+
+
+def _expect_everything(s, keys, *flags):
+    reader, values = run_unrecorded(s, "consume", STREAM, "--until-end", *flags), {}
+    for line in map(json.loads, reader.stdout):
+        if "key" in line:
+            values.setdefault(line["key"], []).append(line["value"])
+    due = {key: [_value(key, n) for n in range(RECORDS_PER_KEY)] for key in keys}
+    wrong = sorted(key for key in {*due, *values} if values.get(key) != due.get(key))
+    s.expect("P6", reader.wait() == 0 and not wrong, "every value is read once, in order, unchanged", wrong)
