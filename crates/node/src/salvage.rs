@@ -95,17 +95,21 @@ impl Salvage {
         };
         if let Some((ending, export)) = partition.ending.zip(store.export(id, self.chunk_bytes)) {
             let remains = Remains { partition: id, start: Some(partition.start), is_sealed: true, ending };
-            return Some((Salvaged { remains, is_intact: true, object: None }, export().ok()));
+            return Some((
+                Salvaged { remains, committed: ending, is_intact: true, object: None },
+                export().ok(),
+            ));
         }
         let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
         let Partition { stream, range, .. } = partition;
         let spec = Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas: Vec::new(), opens_at };
         let wreck = Wreck::read(&spec, u64::MAX, store);
         let (start, ending) = (wreck.start(), wreck.ending());
+        let committed = Wreck::read(&spec, log.committed(), store).ending();
         let remains = Remains { partition: id, start, is_sealed: wreck.is_sealed(), ending };
         let export = start
             .and_then(|start| store.export_log(&Partition { start, ..partition }, ending, self.chunk_bytes));
         let is_intact = !log.is_demoted() && ending.position.index == log.last_index();
-        Some((Salvaged { remains, is_intact, object: None }, export))
+        Some((Salvaged { remains, committed, is_intact, object: None }, export))
     }
 }

@@ -40,6 +40,8 @@ pub struct Folder {
 pub struct Salvaged {
     /// How far it goes.
     pub remains: Remains,
+    /// How far it is known to be committed. A later leader may have saved other records in place of the rest.
+    pub committed: Ending,
     /// Whether it has every entry that it ever acknowledged.
     pub is_intact: bool,
     /// The records, unless the partition never opened there.
@@ -118,7 +120,8 @@ impl Map {
                 continue;
             };
             let short_parents = entry.partition.parents.iter().filter(|it| cut_short.contains(*it)).count();
-            let kept = stored(entry, &logs_of(id, folders)).filter(|_| short_parents == 0);
+            let logs = logs_of(id, folders);
+            let kept = stored(entry, &logs).filter(|_| short_parents == 0);
             let ending = kept.map_or(Ending::empty_at(entry.partition.start), |(ending, _)| ending);
             let was_published = entry.partition.ending.is_some() && !unsettled.contains(&id);
             let (replicas, intact) = (entry.partition.replicas.len(), intact_replicas(entry, &current));
@@ -132,9 +135,11 @@ impl Map {
             }
             // The loss of a partition whose parents were all cut short has been told with theirs.
             if !is_certain && short_parents < entry.partition.parents.len().max(1) {
-                let (range, since) = (entry.partition.range, ending.last_saved_at.max(entry.opened_at));
-                let stream = lineage.stream.name.clone();
-                losses.push(Loss { stream, range, from: ending.offset, since, has_majority: is_whole });
+                let log = kept.and_then(|(_, object)| logs.iter().find(|log| log.object == Some(object)));
+                let sure = log.map_or(ending, |log| log.committed);
+                let (range, since) = (entry.partition.range, sure.last_saved_at.max(entry.opened_at));
+                let (stream, from) = (lineage.stream.name.clone(), sure.offset.max(entry.partition.start));
+                losses.push(Loss { stream, range, from, since, has_majority: is_whole });
             }
             // A salvaged object has no producer table, so records in doubt are unknown there too.
             if kept.is_none() || entry.object.is_none() {

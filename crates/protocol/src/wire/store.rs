@@ -36,7 +36,7 @@ pub struct Loss {
     pub stream: String,
     /// The keys' hashes.
     pub range: HashRange,
-    /// Any records that they had from this offset on are lost.
+    /// Any records that they had from this offset on may be lost.
     pub from: Offset,
     /// None of those was saved before about this time.
     pub since: Timestamp,

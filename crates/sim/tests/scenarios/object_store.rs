@@ -352,3 +352,26 @@ fn readers_that_have_gone_do_not_hold_up_the_next() {
         s.expect(Promise::Recovery, has_finished, "the reader waits behind those that have gone");
     });
 }
+
+/// Its last record was never saved, and a later leader has saved another at that offset.
+#[test]
+fn only_a_deposed_leaders_folder_is_salvaged() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.save(Van(1));
+        let leader = s.leader(P1);
+        s.hold(appends(P1).from(leader));
+        s.send(Van(1));
+        s.wait(ms(100));
+        s.cut_power(leader);
+        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+        s.cut(&[gateway], &nodes);
+        let successor = s.successor(P1, leader);
+        let producer = s.write_through(successor);
+        let other = s.write(producer, Van(2), None).unwrap();
+        s.saved(other);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.salvage(leader).unwrap();
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}

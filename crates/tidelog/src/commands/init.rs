@@ -90,7 +90,7 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
         return output::line("No saved record is lost.");
     }
     let (unlikely, certain): (Vec<_>, Vec<_>) = losses.iter().partition(|it| it.has_majority);
-    print_losses("Any records that these hashes had from these offsets on are lost:", &certain)?;
+    print_losses("Any records that these hashes had from these offsets on may be lost:", &certain)?;
     print_losses(
         "These hashes have lost nothing, unless a salvaged folder was an old snapshot or copy. Then they may have, \
          from these offsets on:",
