@@ -1,7 +1,7 @@
 //! Moving a group on: entries to disk, messages to peers, and commits to the owner.
 
 use bytes::Bytes;
-use raft::eraftpb;
+use raft::{ProgressState, eraftpb};
 use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
 use tidelog_storage::{Entry, HardState};
@@ -139,8 +139,14 @@ impl Group {
     }
 
     fn transmit(&self, messages: Vec<eraftpb::Message>, peers: &mut dyn Peers) {
-        for message in messages {
+        for mut message in messages {
             let (to, term) = (NodeId(message.to), message.term);
+            // A probe may be rejected or repeated, and copies of a full append would clog a slow link. It keeps
+            // one entry that is not acked yet, since the library stops probing only when an ack is news.
+            if let Some(probed) = self.raw.raft.prs().get(to.0).filter(|it| it.state == ProgressState::Probe)
+            {
+                message.entries.truncate(probed.matched.saturating_sub(message.index) as usize + 1);
+            }
             if let Some(message) = Raft::from_library(message) {
                 self.send(to, Body::Raft(term, message), peers);
             }

@@ -46,21 +46,55 @@ fn restarted_voters_can_hear_a_longer_log_that_cannot_be_elected() {
 
 #[test]
 fn a_lagging_follower_answers_many_heartbeats_at_once_over_a_slow_link() {
+    many_heartbeats_are_answered_at_once(4, 60_000);
+    // A probe carries one entry, but that can be as large as a full append.
+    many_heartbeats_are_answered_at_once(1, 240_000);
+}
+
+fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: usize) {
     Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
         let [leader, follower, laggard] = s.members(P1);
         s.write_through(leader);
         s.kill(laggard);
-        (0..4).for_each(|_| _ = s.save(Reading { padding_bytes: 60_000, ..Van(1).into() }));
+        (0..missed_entries).for_each(|_| _ = s.save(Reading { padding_bytes, ..Van(1).into() }));
         s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
         let answers = s.hold(acks(P1).from(laggard));
         s.start(laggard);
         s.wait(ms(200));
-        // It rejects this entry, so the probe becomes all that it lacks. Its answers to heartbeats come after.
+        // It rejects this entry, so the probe starts at what it lacks. Its answers to heartbeats come after.
         s.save(Van(1));
         // Long enough for forty, as they thin out.
         s.wait(secs(16));
         s.release(answers);
         s.wait(ms(100));
+        s.kill(follower);
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn a_lagging_follower_answers_a_heartbeat_every_tick_over_a_slow_link() {
+    Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
+        let [leader, follower, laggard] = s.members(P1);
+        s.write_through(leader);
+        s.kill(laggard);
+        (0..60).for_each(|_| _ = s.save(Reading { padding_bytes: 4_000, ..Van(1).into() }));
+        s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+        let mut answers = vec![s.hold(acks(P1).from(laggard))];
+        s.start(laggard);
+        s.wait(ms(200));
+        s.save(Van(1));
+        // Each trap is set for long enough to catch the answer to a heartbeat.
+        for last in 0..20 {
+            s.wait(ms(500));
+            s.lift(answers[last]);
+            answers.push(s.hold(acks(P1).from(laggard)));
+        }
+        for trap in &answers {
+            s.deliver(*trap);
+            s.wait(ms(50));
+        }
+        s.lift(answers[20]);
         s.kill(follower);
         s.save(Van(1));
     });
