@@ -20,7 +20,7 @@ const USUAL_DELAY: Duration = secs(1);
 pub(crate) struct Clocks {
     pub now: Instant,
     /// When a node was first paused, or something between two nodes first had to wait.
-    pub first_holdup_at: Option<Instant>,
+    pub first_stall_at: Option<Instant>,
     /// The streams' key expiry. Without one, no key may ever be forgotten.
     pub key_life: Option<Duration>,
     ever_wrong: BTreeSet<usize>,
@@ -39,7 +39,7 @@ impl Clocks {
         if self.is_past_outvoting {
             return Duration::MAX;
         }
-        (at - since) + USUAL_DELAY + (at - self.first_holdup_at.unwrap_or(at))
+        (at - since) + USUAL_DELAY + (at - self.first_stall_at.unwrap_or(at))
     }
 
     pub fn do_keys_expire(&self) -> bool {

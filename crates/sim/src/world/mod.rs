@@ -153,7 +153,7 @@ impl World {
             self.objects.set_time(now);
         }
         if self.net.has_held_up {
-            self.checker.clocks.first_holdup_at.get_or_insert(self.checker.clocks.now);
+            self.checker.clocks.first_stall_at.get_or_insert(self.checker.clocks.now);
         }
         self.checker.clocks.now = now;
         trace::set_scene(now, None);
