@@ -147,6 +147,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [1,000 nodes lose a zone](losing-a-zone.md)
 - [1,000 nodes under load: five causes](a-thousand-nodes.md)
 - [96 servers, and the real day](a-hundred-machines.md)
+- [The real day, again](the-real-day-again.md)
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
   - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)
