@@ -116,6 +116,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Two healthy nodes could not keep a link](bugs/old-connection-hid-the-new-one.md)
   - [Moving a leader for balance cost more than a crash](bugs/balance-cost-more-than-a-crash.md)
   - [A storm of TLS handshakes fed itself](bugs/handshake-storm.md)
+  - [A move for balance put two replicas on one machine](bugs/balance-ignored-machines.md)
   - [One machine got two of three votes](bugs/one-machine-got-two-votes.md)
   - [One slow clock could have retention delete new records](bugs/one-slow-clock-deleted-history.md)
   - [A newcomer that never joined kept the cluster unhealthy](bugs/unseated-newcomer-kept-the-cluster-unhealthy.md)

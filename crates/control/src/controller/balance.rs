@@ -85,6 +85,7 @@ fn move_replica(
         .flat_map(|from| light.iter().map(move |to| (from, *to)))
         .filter(|&(from, to)| load(to) < FILLED * mean && load(from) - load(to) > WORTHWHILE_GAP * weight)
         .filter(|(_, to)| !partition.replicas.contains(to))
+        .filter(|&(from, to)| !survey.shares_machine(to, &swapped(from, to)))
         .filter(|&(from, to)| survey.spread(&swapped(from, to)) >= survey.spread(&partition.replicas))
         .max_by(|a, b| (load(a.0) - load(a.1)).total_cmp(&(load(b.0) - load(b.1))))?;
 

@@ -87,6 +87,12 @@ impl<'a> Survey<'a> {
         *self.machines.get_or_init(count) >= wanted
     }
 
+    /// Whether `node` is on the same machine as another of `replicas`, though there are enough for one each.
+    pub fn shares_machine(&self, node: NodeId, replicas: &[NodeId]) -> bool {
+        let is_beside = |other: &NodeId| *other != node && self.machine(*other) == self.machine(node);
+        self.has_machines_for(replicas.len()) && replicas.iter().any(is_beside)
+    }
+
     /// Whether `node` may join `others`, to make up `wanted` replicas.
     pub fn may_join(&self, node: NodeId, others: &[NodeId], wanted: usize) -> bool {
         let mut present = others.iter().filter(|id| self.map.node(**id).is_some_and(|it| !it.superseded));

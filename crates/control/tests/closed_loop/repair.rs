@@ -81,6 +81,28 @@ fn replicas_never_share_a_machine_even_while_one_of_three_is_lost() {
     assert_eq!(Tally { transfers: 0, ..cluster.tally }, Tally::default());
 }
 
+/// Found by the audit: `journal/bugs/balance-ignored-machines.md`.
+#[test]
+fn a_replica_that_moves_for_balance_does_not_join_another_on_its_machine() {
+    let mut cluster = Cluster::bootstrap(3, 1);
+    cluster.nodes.iter_mut().for_each(|node| node.zone.clear());
+    cluster.run(5);
+    cluster.create(24, StreamSettings::default()).unwrap();
+    cluster.traffic.records_per_s = 4800.0;
+    for n in 3..6 {
+        cluster.add_node();
+        cluster.nodes[n].member.address = format!("node{}:{}", n % 3, 7000 + n).as_str().into();
+        cluster.nodes[n].zone.clear();
+    }
+    cluster.run_until(120, |cluster| {
+        for open in cluster.open() {
+            let machines: BTreeSet<_> = open.replicas.iter().map(|id| (id.0 - 1) % 3).collect();
+            assert_eq!(machines.len(), 3, "{:?}", open.replicas);
+        }
+        (3..6).all(|n| open_on(cluster, n) >= 8)
+    });
+}
+
 /// Six nodes on three machines, with sealed files, and some nodes down until those are due to move.
 fn three_machines_with_long_down(down: &[usize]) -> Cluster {
     let mut cluster = Cluster::bootstrap(6, 1);
