@@ -66,6 +66,12 @@ wait, and to its ack. With nothing in flight it sends at once, so a caller that 
 | an interval of 12 ms, at 1.5 million | p99 87 ms. The fixed costs grew, and the machine was full |
 | one writer thread, not four | no difference that one run could show |
 
+## What it cost the ordinary day
+
+At a tenth of the real rate, `622f689` is no cheaper than `f1b8aec`, and waits about 3 ms longer ([three alternating runs](../docs/performance.md#the-latest-runs)). We had expected a quarter less CPU. Pacing would account for
+the wait. Other changes of the same time cost CPU: [writing once](shared-files.md) took 0.6 of a core at three times that rate, and [members' probes](lifelines.md) may be why the night takes a tenth more. None of that has been measured apart.
+The next things to try are pacing that ends just before the entry node reads, and fewer probes.
+
 ## What is left
 
 On the 32-core machine, the servers and the generator each take about 6.5 cores at 300,000 records a second, 9 at 1 million and 10.4 at 1.5 million. The slope puts 3 million at 29 cores between them, which
