@@ -17,7 +17,7 @@ mod report;
 pub use change::{Applied, Archival, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
 pub use map::{
-    Attempt, Commits, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
+    Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
 pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Standing};
 pub use policy::Policy;

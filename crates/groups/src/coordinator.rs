@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{
-    Call, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe,
+    Call, Caller, Commits, GroupChange, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe,
     Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{Instant, Offset, RangeMap, StreamId};
+use tidelog_protocol::{Instant, StreamId};
 
-use crate::liveness::Liveness;
+use crate::kafka::{self, Timers};
+use crate::liveness::{Liveness, SLACK};
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
 
@@ -46,6 +47,7 @@ pub struct Coordinator {
     /// What `propose_from` was before the last proposal.
     earlier_propose_from: Instant,
     liveness: Liveness,
+    kafka_timers: Timers,
     check_at: Instant,
 }
 
@@ -59,19 +61,29 @@ impl Coordinator {
             propose_from: now,
             earlier_propose_from: now,
             liveness: Liveness::new(now, shard),
+            kafka_timers: Timers::default(),
             check_at: now,
         }
     }
 
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
     /// before any request.
-    pub fn inherit(&mut self, first_fence: u64, groups: Vec<(GroupKey, RangeMap<Offset>)>) -> Order {
+    pub fn inherit(&mut self, first_fence: u64, groups: Commits) -> Order {
         self.proposed = Some(vec![None]);
         Order::Propose(Command(vec![Step::Inherit(first_fence, groups)]))
     }
 
     /// Takes a request. It is answered once it has been through the log.
     pub fn on_request(&mut self, now: Instant, call: Call, request: GroupRequest, orders: &mut Vec<Order>) {
+        if let GroupRequest::Kafka(group, rights, action) = &request {
+            if let Err(error) = kafka::vet(group, rights, action) {
+                return orders.push(Order::Reply(call, Ok(GroupResponse::Kafka(Err(error)))));
+            }
+            if let Some(member) = action.member() {
+                self.check_at = self.check_at.min(now + ACK_TIMEOUT);
+                self.kafka_timers.on_heard(now, group, &member.id);
+            }
+        }
         if let Err(refusal) = self.vet(&request) {
             return orders.push(Order::Reply(call, Err(refusal)));
         }
@@ -122,7 +134,8 @@ impl Coordinator {
                 }
                 _ => {}
             }
-            let answer = effect.0.remove(&number).map_or_else(|| shard.answer(request, self.shards), Err);
+            let answer =
+                effect.0.remove(&number).unwrap_or_else(|| shard.answer(number, request, self.shards));
             orders.push(Order::Reply(call, answer));
         }
         self.notify_heirs(shard, command, orders);
@@ -138,16 +151,7 @@ impl Coordinator {
         orders: &mut Vec<Order>,
     ) -> Instant {
         if self.check_at <= now {
-            let expired = self.liveness.expired(now, now - self.check_at, shard);
-            expired.into_iter().for_each(|step| self.waiting.push(None, step));
-            if self.proposed.is_none() {
-                let streams: BTreeSet<_> = shard.groups().map(|(key, _)| key.stream).collect();
-                streams
-                    .into_iter()
-                    .filter(|id| is_deleted(*id))
-                    .for_each(|id| self.waiting.push(None, Step::Forget(id)));
-            }
-            self.check_at = now + if self.liveness.is_empty() { BETWEEN_IDLE_CHECKS } else { ACK_TIMEOUT };
+            self.check(now, shard, is_deleted);
         }
         if self.proposed.is_some() {
             return self.check_at;
@@ -165,6 +169,23 @@ impl Coordinator {
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at
+    }
+
+    /// Looks for members that have gone quiet, and for streams that have been deleted.
+    fn check(&mut self, now: Instant, shard: &CoordinatorShard, is_deleted: impl Fn(StreamId) -> bool) {
+        let late = now - self.check_at;
+        if late >= SLACK {
+            self.kafka_timers = Timers::default();
+        }
+        let mut steps = self.liveness.expired(now, late, shard);
+        let timeouts = self.kafka_timers.expired(now, shard.kafka());
+        steps.extend(timeouts.into_iter().map(|(group, timeout)| Step::TimeOut(group, timeout)));
+        if self.proposed.is_none() {
+            steps.extend(shard.streams().into_iter().filter(|id| is_deleted(*id)).map(Step::Forget));
+        }
+        steps.into_iter().for_each(|step| self.waiting.push(None, step));
+        let is_idle = self.liveness.is_empty() && self.kafka_timers.is_empty();
+        self.check_at = now + if is_idle { BETWEEN_IDLE_CHECKS } else { ACK_TIMEOUT };
     }
 
     fn vet(&self, request: &GroupRequest) -> Result<(), Refusal> {

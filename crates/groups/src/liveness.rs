@@ -15,7 +15,7 @@ use crate::shard::{CoordinatorShard, Step};
 /// Each lease, and some slack for clocks that run at different rates.
 const EXPIRE_AFTER: Duration = LEASE.saturating_add(SLACK);
 const DISCONNECT_AFTER: Duration = LIFELINE_LEASE.saturating_add(timing::RETRY);
-const SLACK: Duration = Duration::from_secs(1);
+pub(crate) const SLACK: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Liveness {

@@ -1,5 +1,5 @@
 //! Steps that wait for the log, in a line for each stream. Rights go by stream, so this is what keeps one
-//! stream's readers from delaying another's.
+//! stream's readers from delaying another's. Kafka's groups span streams, and share one line.
 //!
 //! Work is counted in runs of hashes. A request's own are plain to see, but a short one may also walk, and be answered
 //! with, every run that its member owns. Members own different hashes, so an entry that has one heartbeat of each walks
@@ -7,8 +7,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_protocol::StreamId;
 use tidelog_protocol::wire::{Call, GroupChange, GroupRequest};
+use tidelog_protocol::{StreamId, codec};
 
 use crate::shard::{CoordinatorShard, Step};
 
@@ -17,17 +17,26 @@ const MAX_LINE_WEIGHT: usize = 1 << 18;
 const MAX_WEIGHT: usize = 2 * MAX_LINE_WEIGHT;
 /// What a step weighs however little it names.
 const STEP_WEIGHT: usize = 4;
+/// Kafka's groups have no runs, so their work is counted in bytes.
+pub(crate) const BYTES_PER_RUN: usize = 32;
 
 /// A step, and whom to answer.
 pub(crate) type Waiting = (Option<Call>, Step);
 
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
-    /// Steps that are about no one group have a line of their own.
-    lines: BTreeMap<Option<StreamId>, Line>,
+    lines: BTreeMap<LineId, Line>,
     /// The lines, in the order in which they will be served.
-    turns: VecDeque<Option<StreamId>>,
+    turns: VecDeque<LineId>,
     weight: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum LineId {
+    /// For steps that are about no one group.
+    Other,
+    Stream(StreamId),
+    Kafka,
 }
 
 #[derive(Debug, Default)]
@@ -42,13 +51,13 @@ impl Queue {
     }
 
     pub fn has_room_for(&self, step: &Step) -> bool {
-        let line = self.lines.get(&stream_of(step));
+        let line = self.lines.get(&line_of(step));
         line.is_none_or(|line| line.weight < MAX_LINE_WEIGHT) && self.weight < MAX_WEIGHT
     }
 
     pub fn push(&mut self, call: Option<Call>, step: Step) {
-        let line = self.lines.entry(stream_of(&step)).or_insert_with_key(|stream| {
-            self.turns.push_back(*stream);
+        let line = self.lines.entry(line_of(&step)).or_insert_with_key(|id| {
+            self.turns.push_back(*id);
             Line::default()
         });
         line.weight += weight(&step);
@@ -60,14 +69,14 @@ impl Queue {
     pub fn take_entry(&mut self, shard: &CoordinatorShard) -> Vec<Waiting> {
         let (mut entry, mut cost, lines) = (Vec::new(), 0, self.turns.len());
         for _ in 0..lines {
-            let Some(stream) = self.turns.pop_front_if(|_| cost < MAX_ENTRY_WEIGHT) else { break };
-            let mut line = self.lines.remove(&stream).expect("each turn has its line");
+            let Some(id) = self.turns.pop_front_if(|_| cost < MAX_ENTRY_WEIGHT) else { break };
+            let mut line = self.lines.remove(&id).expect("each turn has its line");
             self.weight -= line.weight;
             cost += line.take(MAX_ENTRY_WEIGHT.div_ceil(lines), shard, &mut entry);
             self.weight += line.weight;
             if !line.steps.is_empty() {
-                self.lines.insert(stream, line);
-                self.turns.push_back(stream);
+                self.lines.insert(id, line);
+                self.turns.push_back(id);
             }
         }
         entry
@@ -105,8 +114,13 @@ impl Line {
     }
 }
 
-fn stream_of(step: &Step) -> Option<StreamId> {
-    step.subject().0.map(|key| key.stream)
+fn line_of(step: &Step) -> LineId {
+    match step {
+        Step::Request(GroupRequest::Kafka(..) | GroupRequest::ListKafka(..)) | Step::TimeOut(..) => {
+            LineId::Kafka
+        }
+        _ => step.subject().0.map_or(LineId::Other, |key| LineId::Stream(key.stream)),
+    }
 }
 
 fn weight(step: &Step) -> usize {
@@ -114,7 +128,13 @@ fn weight(step: &Step) -> usize {
 }
 
 pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
-    let GroupRequest::Change(_, change) = request else { return 0 };
+    let change = match request {
+        GroupRequest::Change(_, change) => change,
+        GroupRequest::List(_) | GroupRequest::Describe(_) => return 0,
+        GroupRequest::ListKafka(..) | GroupRequest::Kafka(..) => {
+            return codec::encoded_bytes(request) / BYTES_PER_RUN;
+        }
+    };
     match change {
         GroupChange::Heartbeat(heartbeat) => heartbeat.progress.len() + heartbeat.holding.run_count(),
         GroupChange::Create(start) | GroupChange::Reset(_, start) => start.run_count(),

@@ -1,14 +1,18 @@
 //! The replicated state of one shard of the consumer groups.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::kafka_group::{self, Action, Rights, Ticket};
 use tidelog_protocol::wire::{
-    GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards, Tenure,
+    Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, Lifeline, Nonce, Refusal, Shards,
+    Tenure,
 };
-use tidelog_protocol::{MemberId, Offset, RangeMap, StreamId};
+use tidelog_protocol::{MemberId, StreamId};
 
 use crate::group::Group;
+use crate::kafka::{KafkaGroups, Timeout};
+use crate::queue::BYTES_PER_RUN;
 
 const MAX_GROUPS: usize = 10_000;
 const MAX_MEMBERS: usize = 20_000;
@@ -32,11 +36,13 @@ pub(crate) enum Step {
     /// The stream has been deleted.
     Forget(StreamId),
     /// The cluster was restored with these groups, and its fences begin here. Only the first one counts.
-    Inherit(u64, Vec<(GroupKey, RangeMap<Offset>)>),
+    Inherit(u64, Commits),
+    /// A timer of the Kafka group of this name has run out.
+    TimeOut(String, Timeout),
 }
 
 impl Step {
-    /// The group that it is about, and the member.
+    /// The native group that it is about, and the member.
     pub fn subject(&self) -> (Option<&GroupKey>, Option<MemberId>) {
         match self {
             Self::Request(GroupRequest::Change(key, GroupChange::Heartbeat(it))) => {
@@ -45,14 +51,17 @@ impl Step {
             Self::Expire(key, member) => (Some(key), Some(*member)),
             Self::Disconnect(key, lifeline) => (Some(key), Some(lifeline.member)),
             Self::Request(GroupRequest::Change(key, _) | GroupRequest::Describe(key)) => (Some(key), None),
-            Self::Request(GroupRequest::List(_)) | Self::Forget(_) | Self::Inherit(..) => (None, None),
+            Self::Request(GroupRequest::List(_) | GroupRequest::ListKafka(..) | GroupRequest::Kafka(..))
+            | Self::Forget(_)
+            | Self::Inherit(..)
+            | Self::TimeOut(..) => (None, None),
         }
     }
 }
 
-/// Which steps of a [`Command`] were refused, and why.
+/// Which steps of a [`Command`] were refused, and the answer to each.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Effect(pub(crate) BTreeMap<usize, Refusal>);
+pub struct Effect(pub(crate) BTreeMap<usize, Result<GroupResponse, Refusal>>);
 
 /// Consumer groups, their members and their commits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,17 +74,24 @@ pub struct CoordinatorShard {
     sizes: BTreeMap<StreamId, usize>,
     left_cleanly: VecDeque<MemberId>,
     done: VecDeque<Nonce>,
+    kafka: KafkaGroups,
 }
 
 impl CoordinatorShard {
     /// Applies the command of the entry at `index`. It is total and deterministic.
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
         self.index = self.first_fence + index;
-        let steps = command.0.iter().enumerate();
-        Effect(steps.filter_map(|(number, step)| Some((number, self.measured_step(step).err()?))).collect())
+        let refusals = command.0.iter().enumerate().filter_map(|(number, step)| match step {
+            Step::Request(GroupRequest::Kafka(name, rights, action)) => {
+                let error = self.kafka_step(number, name, rights, action).err()?;
+                Some((number, Ok(GroupResponse::Kafka(Err(error)))))
+            }
+            _ => Some((number, Err(self.measured_step(step).err()?))),
+        });
+        Effect(refusals.collect())
     }
 
-    /// Each group and how many members it has.
+    /// Each native group and how many members it has.
     pub fn groups(&self) -> impl Iterator<Item = (&GroupKey, usize)> {
         self.groups.iter().map(|(key, group)| (key, group.members().len()))
     }
@@ -86,11 +102,18 @@ impl CoordinatorShard {
     }
 
     /// A number that rises with every change, and each group's commits.
-    pub fn commits(&self) -> (u64, Vec<(GroupKey, RangeMap<Offset>)>) {
-        (
-            self.index,
-            self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone())).collect(),
-        )
+    pub fn commits(&self) -> (u64, Commits) {
+        let native = self.groups.iter().map(|(key, group)| (key.clone(), group.committed().clone()));
+        (self.index, Commits { native: native.collect(), kafka: self.kafka.commits() })
+    }
+
+    pub(crate) fn kafka(&self) -> &KafkaGroups {
+        &self.kafka
+    }
+
+    /// The streams that some group reads.
+    pub(crate) fn streams(&self) -> BTreeSet<StreamId> {
+        self.groups.keys().map(|key| key.stream).chain(self.kafka.streams()).collect()
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = (&GroupKey, MemberId)> {
@@ -109,8 +132,13 @@ impl CoordinatorShard {
         self.groups.get(key).into_iter().flat_map(Group::heirs)
     }
 
-    /// The answer to a request that has just been applied, and was not refused.
-    pub(crate) fn answer(&self, request: &GroupRequest, shards: Shards) -> Result<GroupResponse, Refusal> {
+    /// The answer to a request that was step `number` of the last entry, and was not refused.
+    pub(crate) fn answer(
+        &self,
+        number: usize,
+        request: &GroupRequest,
+        shards: Shards,
+    ) -> Result<GroupResponse, Refusal> {
         Ok(match request {
             GroupRequest::List(_) => GroupResponse::Groups(
                 self.groups().map(|(key, count)| (key.clone(), count as u32)).collect(),
@@ -123,6 +151,10 @@ impl CoordinatorShard {
                 self.answer_heartbeat(key, heartbeat)
             }
             GroupRequest::Change(..) => GroupResponse::Done,
+            GroupRequest::ListKafka(_, rights) => GroupResponse::Kafka(Ok(self.kafka.list(rights, shards.0))),
+            GroupRequest::Kafka(name, _, action) => {
+                GroupResponse::Kafka(self.kafka.answer(self.ticket(number), name, action))
+            }
         })
     }
 
@@ -143,8 +175,34 @@ impl CoordinatorShard {
         match step {
             Step::Request(GroupRequest::List(_)) => self.groups.len(),
             Step::Request(GroupRequest::Describe(_)) => group.map_or(0, Group::size),
+            Step::Request(GroupRequest::ListKafka(..)) => self.kafka.overhead_of_list() / BYTES_PER_RUN,
+            Step::Request(GroupRequest::Kafka(name, _, action)) => {
+                self.kafka.overhead_of(name, action) / BYTES_PER_RUN
+            }
             _ => group.map_or(0, Group::overhead),
         }
+    }
+
+    fn ticket(&self, step: usize) -> Ticket {
+        Ticket { index: self.index, step: step as u32 }
+    }
+
+    fn kafka_step(
+        &mut self,
+        number: usize,
+        name: &str,
+        rights: &Rights,
+        action: &Action,
+    ) -> Result<(), kafka_group::Error> {
+        let nonce = match action {
+            Action::Leave(nonce, _) | Action::DeleteOffsets(nonce, _) | Action::Delete(nonce) => Some(*nonce),
+            _ => None,
+        };
+        if nonce.is_none_or(|nonce| !self.done.contains(&nonce)) {
+            self.kafka.apply(self.ticket(number), name, rights, action)?;
+            nonce.into_iter().for_each(|nonce| remember(&mut self.done, nonce));
+        }
+        Ok(())
     }
 
     /// A step changes one group, and what at most one of its members owns.
@@ -174,16 +232,18 @@ impl CoordinatorShard {
     fn step(&mut self, step: &Step) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
-            Step::Request(GroupRequest::List(_) | GroupRequest::Describe(_)) => {}
+            Step::Request(_) => {}
+            Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
             Step::Disconnect(key, lifeline) => {
                 let group = self.groups.get_mut(key).filter(|group| group.relies_on(*lifeline));
                 group.map(|group| group.dismiss(lifeline.member));
             }
             Step::Inherit(..) if self.first_fence > 0 => {}
-            Step::Inherit(first_fence, groups) => {
+            Step::Inherit(first_fence, commits) => {
                 (self.first_fence, self.index) = (*first_fence, first_fence + self.index);
-                for (key, next) in groups {
+                commits.kafka.iter().for_each(|(name, offsets)| self.kafka.inherit(name, offsets));
+                for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
                     // They fitted in the old cluster, with their members.
                     _ = self.measured_step(&Step::Request(create));
@@ -192,6 +252,7 @@ impl CoordinatorShard {
             Step::Forget(stream) => {
                 self.groups.retain(|key, _| key.stream != *stream);
                 self.sizes.remove(stream);
+                self.kafka.forget(*stream);
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
 use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order};
+use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
 use tidelog_protocol::{Instant, LogId, NodeId, marks};
 
@@ -99,8 +100,8 @@ impl Shard {
                 let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 if shard.first_fence() < *first_fence {
-                    let ours = commits.iter().filter(|(key, _)| key.shard(COORDINATOR_SHARDS) == number);
-                    self.orders.push(coordinator.inherit(*first_fence, ours.cloned().collect()));
+                    let ours = commits.of_shard(number, COORDINATOR_SHARDS);
+                    self.orders.push(coordinator.inherit(*first_fence, ours));
                 }
                 coordinator
             })
@@ -139,6 +140,13 @@ impl Shard {
 impl CoordinatorShards {
     /// Gives `request` to its shard's coordinator, or moves it one step closer.
     pub fn ask(&mut self, hops: u8, call: Call, request: GroupRequest, map: &Map, cx: &mut Context) {
+        // The caller's map is behind. Its commit would be acknowledged, and then forgotten with the stream.
+        if let GroupRequest::Kafka(_, _, action) = &request
+            && let Action::Commit(_, _, offsets) = &**action
+            && let Some((topic, _)) = offsets.iter().find(|(_, topic)| map.has_deleted(topic.stream))
+        {
+            return cx.reply(call, Err(Refusal::UnknownStream(topic.clone())));
+        }
         let number = request.shard(COORDINATOR_SHARDS);
         let (log, shard) = (LogId::CoordinatorShard(number), &mut self.shards[number as usize]);
         if let Some(address) = cx.referral(shard.membership.wanted(), map) {

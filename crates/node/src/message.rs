@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_control::{Commits, Report};
-use tidelog_protocol::wire::{Bootstrap, Call, Caller, GroupRequest, Request};
+use tidelog_control::Report;
+use tidelog_protocol::wire::{Bootstrap, Call, Caller, Commits, GroupRequest, Request};
 use tidelog_protocol::{Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;

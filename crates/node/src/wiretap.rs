@@ -14,6 +14,8 @@ pub enum Gist {
     Raft(LogId, Purpose),
     /// A client's write or question, on its way to this partition.
     PartitionRequest(PartitionId),
+    /// A call on its way to a coordinator of consumer groups.
+    GroupCall,
     /// An answer on its way back to a client.
     Answer,
     /// A step in a reshard, for this partition.
@@ -60,6 +62,7 @@ fn gist(message: PeerMessage) -> Gist {
     match message {
         PeerMessage::Raft(log, message) => Gist::Raft(log, message.purpose()),
         PeerMessage::PartitionRequest(request) => Gist::PartitionRequest(request.partition()),
+        PeerMessage::GroupCall(..) => Gist::GroupCall,
         PeerMessage::Answer(..) => Gist::Answer,
         PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
         PeerMessage::Detour(.., encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),

@@ -15,6 +15,8 @@ pub enum Host {
     Consumer(usize),
     /// Runs a member of a consumer group.
     Worker(usize),
+    /// Runs a member of a Kafka group.
+    KafkaMember(usize),
     /// Makes administrative calls.
     Operator,
 }
@@ -42,6 +44,7 @@ impl fmt::Display for Host {
             Self::Gateway(index) => write!(f, "gateway{index}"),
             Self::Consumer(index) => write!(f, "consumer{index}"),
             Self::Worker(index) => write!(f, "worker{index}"),
+            Self::KafkaMember(index) => write!(f, "kafka{index}"),
             Self::Operator => f.write_str("operator"),
         }
     }
@@ -73,10 +76,11 @@ impl<T: Default> PerHost<T> {
     fn slot(host: Host) -> usize {
         match host {
             Host::Operator => 0,
-            Host::Node(index) => 4 * index + 1,
-            Host::Gateway(index) => 4 * index + 2,
-            Host::Consumer(index) => 4 * index + 3,
-            Host::Worker(index) => 4 * index + 4,
+            Host::Node(index) => 5 * index + 1,
+            Host::Gateway(index) => 5 * index + 2,
+            Host::Consumer(index) => 5 * index + 3,
+            Host::Worker(index) => 5 * index + 4,
+            Host::KafkaMember(index) => 5 * index + 5,
         }
     }
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_control::{Commits, Map};
-use tidelog_protocol::wire::Restored;
+use tidelog_control::Map;
+use tidelog_protocol::wire::{Commits, Restored};
 use tidelog_protocol::{ClusterId, Timestamp, codec, marks};
 
 use crate::name::CATALOGUES;

@@ -74,7 +74,7 @@ async fn restore(
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
-    let commits = shards.values().flat_map(|(_, commits)| commits).cloned().collect();
+    let commits = shards.values().map(|(_, commits)| commits).collect();
     let (map, losses) = map.restored(bootstrap, (commits, &folders), now);
     let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
     Ok(Catalogue { restored: Some(restored), ..Catalogue::new(bootstrap.cluster, now, &map, shards) })

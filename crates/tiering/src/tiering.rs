@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{Attempt, Change, Commits, Map, MapPage, Object};
-use tidelog_protocol::wire::{Bootstrap, Call, Refusal, Response, StorePlan};
+use tidelog_control::{Attempt, Change, Map, MapPage, Object};
+use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, StorePlan};
 use tidelog_protocol::{Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::Store;
 

@@ -40,7 +40,7 @@ use force_seal::Forcing;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use pages::{MapPage, Paged, Pages, Unloaded};
-pub use restore::{Commits, Folder, Inheritance, JUMP, Salvaged};
+pub use restore::{Folder, Inheritance, JUMP, Salvaged};
 pub use roster::NodeInfo;
 use roster::Roster;
 

@@ -10,17 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Bootstrap, GroupKey, Loss};
-use tidelog_protocol::{BootId, Ending, NodeId, Offset, PartitionId, RangeMap, Timestamp};
+use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
+use tidelog_protocol::{BootId, Ending, NodeId, PartitionId, Timestamp};
 
 use super::{Entry, Map, Object};
 use crate::{Applied, Remains};
 
 /// More than a cluster uses of any of those in years.
 pub const JUMP: u64 = 1 << 40;
-
-/// Each consumer group and its commits.
-pub type Commits = Vec<(GroupKey, RangeMap<Offset>)>;
 
 /// What one stopped node held, and has put in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

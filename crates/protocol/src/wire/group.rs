@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Nonce;
+use super::kafka_group::{self, Action, Offsets, Rights};
 use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
@@ -33,14 +34,19 @@ pub enum GroupRequest {
     Describe(GroupKey),
     /// Makes a change, and is answered once that is committed.
     Change(GroupKey, GroupChange),
+    /// Answered with [`GroupResponse::Kafka`]: the Kafka groups in this shard.
+    ListKafka(u32, Rights),
+    /// Something for the Kafka group of this name. It is answered with [`GroupResponse::Kafka`].
+    Kafka(String, Rights, Box<Action>),
 }
 
 impl GroupRequest {
     /// Which of `shards` shards can answer.
     pub fn shard(&self, shards: u32) -> u32 {
         match self {
-            Self::List(shard) => shard % shards.max(1),
+            Self::List(shard) | Self::ListKafka(shard, _) => shard % shards.max(1),
             Self::Describe(key) | Self::Change(key, _) => key.shard(shards),
+            Self::Kafka(name, ..) => shard_of(name, shards),
         }
     }
 }
@@ -48,7 +54,41 @@ impl GroupRequest {
 impl GroupKey {
     /// Which of `shards` shards has the group.
     pub fn shard(&self, shards: u32) -> u32 {
-        (twox_hash::XxHash3_64::oneshot(&codec::encode(self)) % u64::from(shards.max(1))) as u32
+        shard_of(self, shards)
+    }
+}
+
+fn shard_of(key: &impl Serialize, shards: u32) -> u32 {
+    (twox_hash::XxHash3_64::oneshot(&codec::encode(key)) % u64::from(shards.max(1))) as u32
+}
+
+/// Groups and their commits: all of them that a restore brings back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commits {
+    /// The native groups.
+    pub native: Vec<(GroupKey, RangeMap<Offset>)>,
+    /// The Kafka groups, by name.
+    pub kafka: Vec<(String, Offsets)>,
+}
+
+impl Commits {
+    /// Those that belong in `shard`, which is one of `shards`.
+    pub fn of_shard(&self, shard: u32, shards: u32) -> Self {
+        Self {
+            native: self.native.iter().filter(|(key, _)| key.shard(shards) == shard).cloned().collect(),
+            kafka: self.kafka.iter().filter(|(name, _)| shard_of(name, shards) == shard).cloned().collect(),
+        }
+    }
+}
+
+impl<'a> FromIterator<&'a Self> for Commits {
+    fn from_iter<I: IntoIterator<Item = &'a Self>>(shards: I) -> Self {
+        let mut all = Self::default();
+        for shard in shards {
+            all.native.extend_from_slice(&shard.native);
+            all.kafka.extend_from_slice(&shard.kafka);
+        }
+        all
     }
 }
 
@@ -142,6 +182,8 @@ pub enum GroupResponse {
     Groups(Vec<(GroupKey, u32)>, Shards),
     /// One group.
     Description(GroupState),
+    /// What came of a request about Kafka groups.
+    Kafka(Result<kafka_group::Answer, kafka_group::Error>),
 }
 
 /// How many shards the groups' state has.

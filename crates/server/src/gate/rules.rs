@@ -4,6 +4,7 @@
 //! the answer is "ask again", never yes or no.
 
 use tidelog_control::{Map, Standing};
+use tidelog_protocol::wire::kafka_group::{Action, Rights};
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClientFrame, GroupChange, GroupRequest,
     NodeFrame, Push, Refusal, Request,
@@ -82,10 +83,25 @@ impl<'a> Bearer<'a> {
         if !self.allowance.spend(self.now, || answer_bytes(self.map, request)) {
             return Err(Refusal::Unavailable("this credential is asking too often".into()));
         }
-        if let Request::Admin(AdminRequest::Change(.., by)) = request {
-            *by = Some(self.id);
+        match request {
+            Request::Admin(AdminRequest::Change(.., by)) => *by = Some(self.id),
+            Request::Group(GroupRequest::ListKafka(_, rights)) => *rights = self.rights(Right::Consume)?,
+            Request::Group(GroupRequest::Kafka(_, rights, action)) => {
+                *rights = self.rights(right_for(action))?
+            }
+            _ => {}
         }
         Ok(())
+    }
+
+    /// The streams on which it has `right`. Only its coordinator knows which of them a Kafka group reads.
+    fn rights(&self, right: Right) -> Result<Rights, Refusal> {
+        let (credential, Err(refusal)) = (self.credential()?, self.on_name(right, None)) else {
+            return Ok(Rights::All);
+        };
+        let named = credential.grants.iter().filter_map(|grant| grant.stream.clone());
+        let streams: Vec<_> = named.filter(|stream| credential.allows(right, Some(stream))).collect();
+        if streams.is_empty() { Err(refusal) } else { Ok(Rights::Only(streams)) }
     }
 
     /// The stream that a batch names is the client's word, so its partition is checked as well.
@@ -123,6 +139,14 @@ impl<'a> Bearer<'a> {
                 | GroupRequest::Change(group, GroupChange::Heartbeat(_) | GroupChange::Create(_)),
             ) => self.on_stream(Right::Consume, group.stream),
             Request::Group(GroupRequest::Change(group, _)) => self.on_stream(Right::Admin, group.stream),
+            Request::Group(GroupRequest::Kafka(_, _, action))
+                if let Action::Commit(_, _, offsets) = &**action =>
+            {
+                offsets.keys().try_for_each(|topic| self.on_name(Right::Consume, Some(topic)))
+            }
+            Request::Group(GroupRequest::Kafka(..) | GroupRequest::ListKafka(..)) => {
+                self.credential().map(drop)
+            }
             Request::Admin(AdminRequest::Change(
                 _,
                 AdminChange::Kinesis(name, KinesisChange::RegisterConsumer(_)),
@@ -190,6 +214,14 @@ impl<'a> Bearer<'a> {
         }
         let unknown = || Refusal::Unavailable("this node has not heard of that credential".into());
         self.map.credential(self.id).ok_or_else(unknown)
+    }
+}
+
+fn right_for(action: &Action) -> Right {
+    if matches!(action, Action::Delete(_) | Action::DeleteOffsets(..)) {
+        Right::Admin
+    } else {
+        Right::Consume
     }
 }
 

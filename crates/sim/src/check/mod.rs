@@ -8,7 +8,7 @@
 //! | P2 Order | [`History::check_order`] | answers and deliveries |
 //! | P3 Sealed, S1 | [`sealed`], [`lineage`] | deliveries, listings, every node's replicas and map |
 //! | P4 Majority | [`majority`], and the end of each run | answers, and which nodes were up |
-//! | P5 Checkpoints | [`checkpoints`], [`groups`], [`output`] | deliveries, checkpoints, and what applications wrote |
+//! | P5 Checkpoints | [`checkpoints`], [`groups`], [`kafka_groups`], [`output`] | deliveries, checkpoints, and what applications wrote |
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
 //! | P7 Resent readings | [`resent`], [`ages`] | the same as P1 |
 
@@ -16,6 +16,7 @@ mod ages;
 mod agreement;
 mod checkpoints;
 mod groups;
+mod kafka_groups;
 mod lineage;
 mod majority;
 mod objects;
@@ -29,6 +30,7 @@ use tidelog_protocol::wire::Restored;
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, StreamId};
 
 pub(crate) use self::checkpoints::Sink;
+pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
 use crate::objects::ObjectStore;
 use crate::{Checked, Glimpse, History, WriteId};
@@ -44,6 +46,7 @@ pub(crate) struct Checker {
     pub stored: objects::Stored,
     /// In a restored cluster: the first write that is its own, and what the restore said.
     pub inherited: Option<(WriteId, Restored)>,
+    pub kafka: kafka_groups::KafkaCommits,
     seals: sealed::Seals,
     groups: FastMap<StreamId, groups::GroupRecord>,
 }

@@ -2,6 +2,7 @@
 
 mod consumer;
 mod gateway;
+mod kafka_member;
 mod operator;
 mod worker;
 
@@ -11,6 +12,8 @@ use tidelog_protocol::{Instant, Now};
 pub(crate) use self::consumer::Consumer;
 pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
+pub use self::kafka_member::KAFKA_GROUP;
+pub(crate) use self::kafka_member::KafkaMember;
 pub(crate) use self::operator::Operator;
 pub use self::worker::Application;
 pub(crate) use self::worker::Worker;

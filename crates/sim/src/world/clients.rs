@@ -148,7 +148,9 @@ impl World {
     /// What some consumer is still waiting for.
     pub fn consumer_lag(&self) -> Option<String> {
         let of_readers = self.consumers.iter().find_map(|consumer| consumer.lag(&self.checker));
-        of_readers.or_else(|| self.workers.iter().find_map(|worker| worker.lag(&self.checker)))
+        of_readers
+            .or_else(|| self.workers.iter().find_map(|worker| worker.lag(&self.checker)))
+            .or_else(|| self.kafka_group_lag())
     }
 
     /// Runs the checks that need the whole history.
@@ -175,6 +177,7 @@ impl World {
         gateways
             .chain((0..self.consumers.len()).map(Host::Consumer))
             .chain((0..self.workers.len()).map(Host::Worker))
+            .chain((0..self.kafka_members.len()).map(Host::KafkaMember))
             .chain([Host::Operator])
     }
 

@@ -8,6 +8,7 @@ mod cluster;
 mod cpu;
 mod faults;
 mod files;
+mod kafka_members;
 mod object_store;
 mod restoring;
 mod server;
@@ -28,7 +29,7 @@ use self::server::Server;
 pub use self::setup::{DiskSpeed, Setup};
 use crate::agenda::Agenda;
 use crate::check::Checker;
-use crate::clients::{Client, Consumer, Gateway, Operator, Worker};
+use crate::clients::{Client, Consumer, Gateway, KafkaMember, Operator, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
 use crate::net::{Arrival, Net, Sockets};
@@ -55,6 +56,7 @@ pub struct World {
     gateways: Vec<Gateway>,
     consumers: Vec<Consumer>,
     workers: Vec<Worker>,
+    kafka_members: Vec<KafkaMember>,
     operator: Option<Operator>,
     pub(crate) checker: Checker,
     /// The node whose turn it just was, if a replica there was born, elected or changed its phase.
@@ -84,6 +86,7 @@ impl World {
             gateways,
             consumers,
             workers,
+            kafka_members: Vec::new(),
             operator,
             checker,
             milestone_on,
@@ -201,6 +204,7 @@ impl World {
             Host::Gateway(index) => &mut self.gateways[index],
             Host::Consumer(index) => &mut self.consumers[index],
             Host::Worker(index) => &mut self.workers[index],
+            Host::KafkaMember(index) => &mut self.kafka_members[index],
             Host::Operator => self.operator.as_mut().expect("it was woken"),
         };
         let mut sockets = self.net.sockets(host);

@@ -74,6 +74,11 @@ pub fn requests(partition: PartitionId) -> Mail {
     Mail::about(move |gist| matches!(gist, Gist::PartitionRequest(it) if *it == partition))
 }
 
+/// Calls that are being relayed to a coordinator of consumer groups.
+pub fn group_calls() -> Mail {
+    Mail::about(|gist| matches!(gist, Gist::GroupCall))
+}
+
 /// The answers that are being relayed back.
 pub fn answers() -> Mail {
     Mail::about(|gist| matches!(gist, Gist::Answer))

@@ -1,0 +1,212 @@
+//! Kafka's consumer groups, under the classic protocol. They share the shards, the log and the coordinator of native
+//! groups, and nothing else: they go by name alone, since one may read many topics, and their leader assigns the slots.
+//!
+//! All that Kafka's broker keeps in memory during a rebalance is replicated here, so a new coordinator carries on with
+//! it. Only the [`Timers`] start afresh.
+
+mod membership;
+mod offsets;
+mod timers;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::MAX_NAME_BYTES;
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Offsets, Rights, Stamp, Ticket};
+use tidelog_protocol::{StreamId, codec};
+
+use membership::Membership;
+use offsets::GroupOffsets;
+pub(crate) use timers::{Timeout, Timers};
+
+const MAX_GROUPS: usize = 10_000;
+/// Kafka has the same limit on a group's assignments together.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+const MAX_GROUP_BYTES: usize = 4 << 20;
+const MAX_BYTES: usize = 32 << 20;
+/// New groups leave some room for those that there are, whose members must be able to join again.
+const MAX_BYTES_FOR_NEW_GROUPS: usize = MAX_BYTES / 4 * 3;
+/// Kafka's default bounds.
+const SESSION_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_mins(30);
+/// The memory of a group or a topic, and of a member, apart from their texts.
+const ITEM_BYTES: usize = 512;
+
+/// The Kafka groups of one shard. A group exists for as long as it has members or offsets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KafkaGroups {
+    groups: BTreeMap<String, Group>,
+    bytes: usize,
+    /// When a group or its offsets were last deleted. An older commit must not bring them back.
+    deleted_at: Ticket,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Group {
+    members: Membership,
+    offsets: GroupOffsets,
+}
+
+impl Group {
+    fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.offsets.is_empty()
+    }
+
+    fn bytes(&self) -> usize {
+        if self.is_empty() { 0 } else { ITEM_BYTES + self.members.bytes() + self.offsets.bytes() }
+    }
+
+    fn is_open_to(&self, rights: &Rights) -> bool {
+        *rights == Rights::All || self.offsets.topics().all(|(topic, _)| rights.cover(topic))
+    }
+}
+
+/// Refuses what no state would accept, before it takes up room in the log.
+pub(crate) fn vet(name: &str, rights: &Rights, action: &Action) -> Result<(), Error> {
+    match action {
+        _ if name.is_empty() || name.len() > MAX_NAME_BYTES => Err(Error::InvalidGroupId),
+        _ if codec::encoded_bytes(&(rights, action)) > MAX_REQUEST_BYTES => Err(Error::TooLarge),
+        Action::Join(join) if !SESSION_TIMEOUTS.contains(&join.profile.session_timeout) => {
+            Err(Error::InvalidSessionTimeout)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Changes.
+impl KafkaGroups {
+    /// Does `action`, whose place in the log is `now`.
+    pub fn apply(&mut self, now: Ticket, name: &str, rights: &Rights, action: &Action) -> Result<(), Error> {
+        let group = self.groups.get(name);
+        if group.is_some_and(|group| !group.is_open_to(rights)) {
+            return Err(Error::Unauthorized);
+        }
+        let room = match group {
+            Some(it) => MAX_GROUP_BYTES.saturating_sub(it.bytes()).min(MAX_BYTES.saturating_sub(self.bytes)),
+            None if self.groups.len() >= MAX_GROUPS => 0,
+            None => MAX_BYTES_FOR_NEW_GROUPS.saturating_sub(self.bytes).min(MAX_GROUP_BYTES),
+        };
+        match action {
+            Action::Join(join) => self.change(name, |group| group.members.join(join, room)),
+            Action::Sync(speaker, assignments) => {
+                self.change(name, |group| group.members.sync(speaker, assignments, room))
+            }
+            Action::Leave(_, member) => self.change(name, |group| group.members.leave(member)),
+            Action::Commit(speaker, stamp, offsets) => {
+                let absent = if speaker.is_none() { self.deleted_at.into() } else { Stamp::default() };
+                self.change(name, |group| {
+                    group.members.may_commit(speaker.as_ref())?;
+                    group.offsets.commit(*stamp, absent, offsets, room)
+                })
+            }
+            Action::DeleteOffsets(..) | Action::Delete(_) if group.is_none() => Err(Error::GroupNotFound),
+            Action::Delete(_) if group.is_some_and(|it| !it.members.is_empty()) => Err(Error::NonEmptyGroup),
+            Action::Delete(_) => {
+                self.deleted_at = now;
+                self.change(name, |group| group.offsets = GroupOffsets::default());
+                Ok(())
+            }
+            Action::DeleteOffsets(_, slots) => {
+                self.deleted_at = now;
+                self.change(name, |group| group.offsets.delete(slots));
+                Ok(())
+            }
+            Action::TakeTicket
+            | Action::AwaitJoin(_)
+            | Action::Heartbeat(_)
+            | Action::Fetch(_)
+            | Action::Describe => Ok(()),
+        }
+    }
+
+    pub fn time_out(&mut self, name: &str, timeout: &Timeout) {
+        self.change(name, |group| match timeout {
+            Timeout::Session(member) => group.members.expel(member),
+            Timeout::Rebalance(stage) => group.members.stop_waiting(*stage),
+        })
+    }
+
+    /// Forgets the offsets in a stream that has been deleted.
+    pub fn forget(&mut self, stream: StreamId) {
+        self.groups.values_mut().for_each(|group| group.offsets.forget(stream));
+        self.groups.retain(|_, group| !group.is_empty());
+        self.bytes = self.groups.values().map(Group::bytes).sum();
+    }
+
+    /// Takes over a group of the cluster that this one was restored from.
+    pub fn inherit(&mut self, name: &str, offsets: &Offsets) {
+        let first = Stamp::default();
+        _ = self.change(name, |group| group.offsets.commit(first, first, offsets, usize::MAX));
+    }
+
+    /// Makes the group if need be, and drops it if it ends up with nothing.
+    fn change<T>(&mut self, name: &str, change: impl FnOnce(&mut Group) -> T) -> T {
+        let group = self.groups.entry(name.into()).or_default();
+        self.bytes -= group.bytes();
+        let result = change(group);
+        self.bytes += group.bytes();
+        if group.is_empty() {
+            self.groups.remove(name);
+        }
+        result
+    }
+}
+
+/// Questions.
+impl KafkaGroups {
+    /// The answer to an action that was not refused. Later steps of its entry have been applied too.
+    pub fn answer(&self, ticket: Ticket, name: &str, action: &Action) -> Result<Answer, Error> {
+        let group = self.groups.get(name);
+        let members = || group.map(|group| &group.members).ok_or(Error::UnknownMember);
+        match action {
+            Action::TakeTicket => Ok(Answer::Ticket(ticket)),
+            Action::Join(join) => members()?.answer_join(&join.name),
+            Action::AwaitJoin(member) => members()?.answer_join(member),
+            Action::Sync(speaker, _) => members()?.answer_sync(speaker, ticket),
+            Action::Heartbeat(speaker) => members()?.answer_heartbeat(speaker),
+            Action::Fetch(slots) => {
+                Ok(Answer::Offsets(group.map(|it| it.offsets.fetch(slots.as_ref())).unwrap_or_default()))
+            }
+            Action::Describe => Ok(group.ok_or(Error::GroupNotFound)?.members.describe()),
+            Action::Leave(..) | Action::Commit(..) | Action::DeleteOffsets(..) | Action::Delete(_) => {
+                Ok(Answer::Done)
+            }
+        }
+    }
+
+    pub fn list(&self, rights: &Rights, shards: u32) -> Answer {
+        let open = self.groups.iter().filter(|(_, group)| group.is_open_to(rights));
+        Answer::Groups(open.map(|(name, group)| (name.clone(), group.members.summary())).collect(), shards)
+    }
+
+    /// About how many bytes `action` walks or is answered with, besides its own.
+    pub fn overhead_of(&self, name: &str, action: &Action) -> usize {
+        self.groups.get(name).map_or(0, |Group { members, offsets }| match action {
+            Action::Fetch(slots) => offsets.bytes_of(slots.as_ref()),
+            Action::Describe => members.bytes(),
+            Action::Join(_) | Action::Leave(..) => members.overhead_of(action.member()) + members.len(),
+            Action::AwaitJoin(_) | Action::Sync(..) => members.overhead_of(action.member()),
+            _ => 0,
+        })
+    }
+
+    /// The same, for a listing.
+    pub fn overhead_of_list(&self) -> usize {
+        self.groups.len() * ITEM_BYTES
+    }
+
+    /// The streams that have offsets, with repeats.
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.groups.values().flat_map(|group| group.offsets.topics().map(|(_, stream)| stream))
+    }
+
+    pub fn commits(&self) -> Vec<(String, Offsets)> {
+        let with_offsets = self.groups.iter().filter(|(_, group)| !group.offsets.is_empty());
+        with_offsets.map(|(name, group)| (name.clone(), group.offsets.fetch(None))).collect()
+    }
+
+    fn memberships(&self) -> impl Iterator<Item = (&String, &Membership)> {
+        self.groups.iter().map(|(name, group)| (name, &group.members)).filter(|(_, it)| !it.is_empty())
+    }
+}

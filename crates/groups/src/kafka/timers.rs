@@ -1,0 +1,68 @@
+//! Sessions and rebalances that have lasted too long. No safety rests on these: generations fence whoever is expelled.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Instant, marks};
+
+use super::KafkaGroups;
+use super::membership::Stage;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Timeout {
+    /// The member with this id has been quiet for its session timeout.
+    Session(String),
+    /// The group has been in this stage for its rebalance timeout.
+    Rebalance(Stage),
+}
+
+/// The timers of the groups that have members. Each starts when [`expired`](Self::expired) first sees the need of it.
+#[derive(Debug, Default)]
+pub(crate) struct Timers(BTreeMap<String, GroupTimers>);
+
+#[derive(Debug, Default)]
+struct GroupTimers {
+    stage: Option<(Stage, Instant)>,
+    heard_at: BTreeMap<String, Instant>,
+}
+
+impl Timers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn on_heard(&mut self, now: Instant, group: &str, member: &str) {
+        if let Some(heard_at) = self.0.get_mut(group).and_then(|group| group.heard_at.get_mut(member)) {
+            *heard_at = now;
+        }
+    }
+
+    /// What has run out, by group. Each such timer starts again, so that a slow log gets no repeats.
+    pub fn expired(&mut self, now: Instant, groups: &KafkaGroups) -> Vec<(String, Timeout)> {
+        let (mut old, mut expired) = (std::mem::take(&mut self.0), Vec::new());
+        for (name, members) in groups.memberships() {
+            let (name, mut timers) =
+                old.remove_entry(name).unwrap_or_else(|| (name.clone(), GroupTimers::default()));
+            let mut heard = std::mem::take(&mut timers.heard_at);
+            for (id, timeout) in members.sessions() {
+                let (id, mut heard_at) = heard.remove_entry(id).unwrap_or_else(|| (id.clone(), now));
+                if now - heard_at >= timeout {
+                    marks::reached("a Kafka member's session timed out");
+                    tracing::info!(group = name, member = id, "a Kafka member's session has timed out");
+                    expired.push((name.clone(), Timeout::Session(id.clone())));
+                    heard_at = now;
+                }
+                timers.heard_at.insert(id, heard_at);
+            }
+            timers.stage.take_if(|(stage, _)| *stage != members.stage());
+            let (stage, since) = timers.stage.get_or_insert((members.stage(), now));
+            if members.patience().is_some_and(|patience| now - *since >= patience) {
+                marks::reached("a Kafka rebalance timed out");
+                expired.push((name.clone(), Timeout::Rebalance(*stage)));
+                *since = now;
+            }
+            self.0.insert(name, timers);
+        }
+        expired
+    }
+}

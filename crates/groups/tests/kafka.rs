@@ -1,0 +1,307 @@
+//! A Kafka group's rules, one request at a time. Whole groups are tested in the simulator, and with real clients.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_groups::{Coordinator, CoordinatorShard, Order};
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::kafka_group::{
+    Action, Answer, Committed, Error, Join, Joined, MAX_METADATA_BYTES, MemberName, Phase, Profile, Rights,
+    Speaker, Stamp, Ticket, TopicOffsets,
+};
+use tidelog_protocol::wire::{Call, CallId, Caller, GroupRequest, GroupResponse, Nonce, Shards};
+use tidelog_protocol::{BootId, Instant, NodeId, StreamId, codec};
+
+const CALL: Call =
+    Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None }, id: CallId(1) };
+const DONE: Result<Answer, Error> = Ok(Answer::Done);
+
+struct Shard {
+    shard: CoordinatorShard,
+    coordinator: Coordinator,
+    index: u64,
+    now: Instant,
+    group: String,
+    rights: Rights,
+    /// The topic's. Those before it have been deleted.
+    stream: StreamId,
+}
+
+impl Shard {
+    fn new() -> Self {
+        let (shard, now) = (CoordinatorShard::default(), Instant(0));
+        let (coordinator, group) = (Coordinator::new(now, &shard, Shards(1)), "billing".into());
+        Self { shard, coordinator, index: 0, now, group, rights: Rights::All, stream: StreamId(1) }
+    }
+
+    /// A stable group whose leader is `a`.
+    fn with(members: &[&str]) -> (Self, i32) {
+        let mut shard = Self::new();
+        for id in members.iter().chain(&members[..1]) {
+            shard.join(id).unwrap();
+        }
+        let generation = shard.joined("a").generation;
+        shard.ask(Action::Sync(speaker("a", generation), [].into())).unwrap();
+        (shard, generation)
+    }
+
+    /// Lets a tenth of a second pass.
+    fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<Answer, Error>> {
+        self.now = self.now + Duration::from_millis(100);
+        self.coordinator.turn(self.now, &self.shard, |id| id < self.stream, &mut orders);
+        if let Some(Order::Propose(command)) = orders.last().cloned() {
+            self.index += 1;
+            let effect = self.shard.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());
+            self.coordinator.on_applied(self.now, &self.shard, &command, effect, &mut orders);
+        }
+        orders.into_iter().find_map(|order| match order {
+            Order::Reply(_, Ok(GroupResponse::Kafka(answer))) => Some(answer),
+            _ => None,
+        })
+    }
+
+    fn request(&mut self, request: GroupRequest) -> Result<Answer, Error> {
+        let mut orders = Vec::new();
+        self.coordinator.on_request(self.now, CALL, request, &mut orders);
+        self.turn(orders).expect("every request is answered")
+    }
+
+    fn ask(&mut self, action: Action) -> Result<Answer, Error> {
+        self.request(GroupRequest::Kafka(self.group.clone(), self.rights.clone(), action.into()))
+    }
+
+    fn ticket(&mut self) -> Ticket {
+        let take = GroupRequest::Kafka("other".into(), Rights::All, Action::TakeTicket.into());
+        let Ok(Answer::Ticket(ticket)) = self.request(take) else { panic!("no ticket") };
+        ticket
+    }
+
+    fn joining(&mut self, id: &str) -> Join {
+        let profile = Profile {
+            client_id: String::new(),
+            host: String::new(),
+            session_timeout: Duration::from_secs(10),
+            rebalance_timeout: Duration::from_secs(5),
+            protocols: vec![("range".into(), Bytes::new())],
+        };
+        Join {
+            name: name(id),
+            is_new: true,
+            ticket: self.ticket(),
+            protocol_type: "consumer".into(),
+            profile,
+        }
+    }
+
+    fn join(&mut self, id: &str) -> Result<Answer, Error> {
+        let join = self.joining(id);
+        self.ask(Action::Join(join))
+    }
+
+    fn joined(&mut self, id: &str) -> Joined {
+        match self.ask(Action::AwaitJoin(name(id))) {
+            Ok(Answer::Joined(joined)) => joined,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn commit_of(&mut self, speaker: Option<Speaker>, offset: i64) -> Action {
+        let slots = [(0, Committed { offset, metadata: String::new() })].into();
+        let offsets = [("vans".into(), TopicOffsets { stream: self.stream, slots })].into();
+        Action::Commit(speaker, self.ticket().into(), offsets)
+    }
+
+    fn commit(&mut self, speaker: Option<Speaker>, offset: i64) -> Result<Answer, Error> {
+        let commit = self.commit_of(speaker, offset);
+        self.ask(commit)
+    }
+
+    fn offset(&mut self) -> Option<i64> {
+        let Ok(Answer::Offsets(offsets)) = self.ask(Action::Fetch(None)) else { panic!("no offsets") };
+        offsets.get("vans").map(|topic| topic.slots[&0].offset)
+    }
+
+    fn phase(&mut self) -> Result<Phase, Error> {
+        let Answer::Description(summary, _) = self.ask(Action::Describe)? else { panic!("no description") };
+        Ok(summary.phase)
+    }
+
+    fn wait(&mut self, seconds: u32) {
+        (0..10 * seconds).for_each(|_| _ = self.turn(Vec::new()));
+    }
+}
+
+/// `id@instance` is a static member.
+fn name(id: &str) -> MemberName {
+    MemberName { id: id.into(), instance: id.split_once('@').map(|(_, instance)| instance.into()) }
+}
+
+fn speaker(id: &str, generation: i32) -> Speaker {
+    Speaker { name: name(id), generation }
+}
+
+#[test]
+fn a_kafka_generation_begins_only_when_every_member_has_joined() {
+    let (mut shard, old) = Shard::with(&["a", "b"]);
+    assert_eq!(shard.join("c"), Ok(Answer::Wait));
+    assert_eq!(shard.ask(Action::Heartbeat(speaker("a", old))), Err(Error::RebalanceInProgress));
+    assert_eq!(shard.join("a"), Ok(Answer::Wait));
+    assert_eq!(shard.commit(Some(speaker("b", old)), 5), DONE);
+    shard.join("b").unwrap();
+    assert_eq!((shard.joined("a").members.len(), shard.joined("b").members.len()), (3, 0));
+    assert_eq!(shard.commit(Some(speaker("b", old + 1)), 6), Err(Error::RebalanceInProgress));
+}
+
+#[test]
+fn only_the_leaders_first_sync_assigns() {
+    let (mut shard, old) = Shard::with(&["a", "b"]);
+    ["a", "b"].into_iter().for_each(|id| _ = shard.join(id));
+    let mut sync = |id, slots: &'static str| match shard
+        .ask(Action::Sync(speaker(id, old + 1), [("b".into(), slots.into())].into()))
+    {
+        Ok(Answer::Synced(synced)) => Some(synced.assignment),
+        _ => None,
+    };
+    assert_eq!(sync("b", "all"), None);
+    sync("a", "first");
+    sync("a", "second");
+    assert_eq!(sync("b", "all"), Some("first".into()));
+}
+
+#[test]
+fn a_commit_of_an_old_kafka_generation_is_refused() {
+    let (mut shard, old) = Shard::with(&["a", "b"]);
+    ["a", "b"].into_iter().for_each(|id| _ = shard.join(id));
+    shard.ask(Action::Sync(speaker("a", old + 1), [].into())).unwrap();
+    assert_eq!(shard.commit(Some(speaker("a", old + 1)), 9), DONE);
+    assert_eq!(shard.commit(Some(speaker("b", old)), 5), Err(Error::IllegalGeneration));
+    assert_eq!(shard.commit(None, 5), Err(Error::UnknownMember));
+    assert_eq!(shard.offset(), Some(9));
+}
+
+#[test]
+fn a_late_kafka_commit_undoes_nothing() {
+    let mut shard = Shard::new();
+    let on_old_connection = shard.commit_of(None, 3);
+    let Action::Commit(_, mut stamp, first) = shard.commit_of(None, 9) else { unreachable!() };
+    let Action::Commit(_, _, rewind) = shard.commit_of(None, 5) else { unreachable!() };
+    let [first, rewind] = [first, rewind].map(|offsets| Action::Commit(None, stamp.take(), offsets));
+    assert_eq!([first.clone(), rewind, first].map(|commit| shard.ask(commit)), [DONE; 3]);
+    assert_eq!(shard.ask(on_old_connection), Err(Error::Superseded));
+    assert_eq!(shard.offset(), Some(5));
+}
+
+#[test]
+fn a_late_kafka_join_fences_nobody() {
+    let mut shard = Shard::new();
+    let first_run = Action::Join(shard.joining("a@1"));
+    shard.ask(first_run.clone()).unwrap();
+    shard.join("b@1").unwrap();
+    assert_eq!(shard.ask(first_run), Err(Error::FencedInstance));
+    let generation = shard.joined("b@1").generation;
+    assert_eq!(shard.ask(Action::Heartbeat(speaker("b@1", generation))), DONE);
+}
+
+#[test]
+fn a_static_members_last_run_is_fenced_off() {
+    let (mut shard, generation) = Shard::with(&["a", "b@1"]);
+    shard.join("c@1").unwrap();
+    assert_eq!(shard.commit(Some(speaker("c@1", generation)), 9), DONE);
+    assert_eq!(shard.commit(Some(speaker("b@1", generation)), 5), Err(Error::FencedInstance));
+    let by_instance = MemberName { id: String::new(), ..name("c@1") };
+    assert_eq!(shard.ask(Action::Leave(Nonce(1), by_instance)), DONE);
+    assert_eq!(shard.phase(), Ok(Phase::PreparingRebalance));
+}
+
+#[test]
+fn a_rebalance_that_times_out_keeps_static_members_and_needs_a_leader() {
+    let (mut shard, old) = Shard::with(&["a", "b@1"]);
+    shard.join("c").unwrap();
+    shard.wait(6);
+    assert_eq!(shard.ask(Action::Heartbeat(speaker("b@1", old))), Err(Error::IllegalGeneration));
+    assert_eq!(shard.joined("c").members.len(), 2);
+    let expelled = Join { is_new: false, ..shard.joining("a") };
+    assert_eq!(shard.ask(Action::Join(expelled)), Err(Error::UnknownMember));
+    shard.wait(6);
+    assert_eq!(shard.ask(Action::AwaitJoin(name("c"))), Err(Error::UnknownMember), "it never assigned");
+    shard.wait(5);
+    assert_eq!(shard.phase(), Err(Error::GroupNotFound));
+}
+
+#[test]
+fn members_vote_among_the_assignors_that_all_have() {
+    let mut shard = Shard::new();
+    let mut join = |id, protocols: &[&str]| {
+        let mut join = shard.joining(id);
+        join.profile.protocols = protocols.iter().map(|name| (name.to_string(), Bytes::new())).collect();
+        shard.ask(Action::Join(join)).err()
+    };
+    join("a", &["own", "sticky", "range"]);
+    join("b", &["range", "sticky"]);
+    join("c", &["range", "own", "sticky"]);
+    assert_eq!(join("d", &["own"]), Some(Error::InconsistentProtocol));
+    join("a", &["own", "sticky", "range"]);
+    assert_eq!(shard.joined("a").protocol, "range");
+}
+
+#[test]
+fn a_deleted_kafka_group_stays_deleted_and_a_new_one_stays() {
+    let (mut shard, generation) = Shard::with(&["a"]);
+    shard.commit(Some(speaker("a", generation)), 1).unwrap();
+    assert_eq!(shard.ask(Action::Delete(Nonce(1))), Err(Error::NonEmptyGroup));
+    shard.wait(11);
+    let late = shard.commit_of(None, 5);
+    assert_eq!(shard.ask(Action::Delete(Nonce(2))), DONE);
+    assert_eq!(shard.ask(late), Err(Error::Superseded));
+    assert_eq!(shard.commit(None, 7), DONE);
+    assert_eq!(shard.ask(Action::Delete(Nonce(2))), DONE);
+    assert_eq!(shard.offset(), Some(7));
+}
+
+#[test]
+fn offsets_go_with_their_topic() {
+    let mut shard = Shard::new();
+    shard.commit(None, 5).unwrap();
+    shard.stream = StreamId(2);
+    shard.wait(6);
+    assert_eq!(shard.phase(), Err(Error::GroupNotFound));
+    shard.commit(None, 1).unwrap();
+    shard.stream = StreamId(1);
+    assert_eq!(shard.commit(None, 6), Err(Error::Superseded));
+    assert_eq!(shard.offset(), Some(1));
+}
+
+#[test]
+fn a_kafka_group_is_closed_to_those_who_may_not_read_its_topics() {
+    let mut shard = Shard::new();
+    shard.commit(None, 5).unwrap();
+    shard.rights = Rights::Only(vec!["alerts".into()]);
+    for action in
+        [Action::Join(shard.joining("a")), Action::Fetch(None), Action::Describe, Action::Delete(Nonce(1))]
+    {
+        assert_eq!(shard.ask(action), Err(Error::Unauthorized));
+    }
+    assert_eq!(
+        shard.request(GroupRequest::ListKafka(0, shard.rights.clone())),
+        Ok(Answer::Groups(vec![], 1))
+    );
+    shard.rights = Rights::Only(vec!["vans".into()]);
+    assert_eq!(shard.offset(), Some(5));
+}
+
+#[test]
+fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
+    let mut shard = Shard::new();
+    shard.commit(None, 5).unwrap();
+    let slots =
+        (0..200).map(|slot| (slot, Committed { offset: 0, metadata: "x".repeat(MAX_METADATA_BYTES) }));
+    let offsets = [("vans".into(), TopicOffsets { stream: StreamId(1), slots: slots.collect() })];
+    let commit = Action::Commit(None, Stamp::default(), offsets.into());
+    let fit = (0..100).take_while(|number| {
+        shard.request(GroupRequest::Kafka(number.to_string(), Rights::All, commit.clone().into())).is_ok()
+    });
+    assert!((25..=32).contains(&fit.count()));
+    assert_eq!(shard.commit(None, 6), DONE);
+    assert!(shard.join("a").is_ok());
+    assert_eq!(codec::decode(&codec::encode(&shard.shard)), Ok(shard.shard));
+}

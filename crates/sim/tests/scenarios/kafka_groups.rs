@@ -1,0 +1,134 @@
+//! Kafka groups whose coordinator or members fail. All the while, no acknowledged commit may go back or be made twice.
+
+use tidelog_control::COORDINATOR_SHARDS;
+use tidelog_protocol::LogId;
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Rights};
+use tidelog_protocol::wire::{GroupRequest, GroupResponse, Request, Response};
+use tidelog_sim::{Host, KAFKA_GROUP, Promise, World, ms, secs};
+
+use crate::script::{Scenario, Stage, group_calls};
+
+fn request(action: Action) -> GroupRequest {
+    GroupRequest::Kafka(KAFKA_GROUP.into(), Rights::All, action.into())
+}
+
+fn shard() -> LogId {
+    LogId::CoordinatorShard(request(Action::Describe).shard(COORDINATOR_SHARDS))
+}
+
+fn ask(world: &mut World, action: Action) -> Result<Answer, Error> {
+    match world.ask(Request::Group(request(action))) {
+        Ok(Ok(Response::Group(GroupResponse::Kafka(answer)))) => answer,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Runs until the members have all the slots between them, and have committed in them.
+#[track_caller]
+fn settle(s: &mut Stage) {
+    s.until("the group is stable", |world| world.kafka_group_lag().is_none());
+    s.wait(ms(300));
+}
+
+fn start(s: &mut Stage, members: usize, is_static: bool) {
+    (0..members).for_each(|_| _ = s.add_kafka_member(is_static));
+    settle(s);
+}
+
+/// The new coordinator carries on with the rebalance, whichever step it had got to.
+#[test]
+fn a_coordinator_is_killed_while_twenty_kafka_members_rebalance() {
+    for delay in [0, 10, 30, 60, 100, 150, 200, 250, 300, 400] {
+        Scenario::of(3, 1).variant(format!("after {delay} ms")).play(|s| {
+            start(s, 19, false);
+            let coordinator = s.leader(shard());
+            s.add_kafka_member(false);
+            s.wait(ms(delay));
+            s.cut_power(coordinator);
+            let is_stable = s.comes_true(secs(5), |world| world.kafka_group_lag().is_none());
+            s.expect(Promise::Recovery, is_stable, "the rebalance has not ended");
+            s.wait(ms(300));
+        });
+    }
+}
+
+#[test]
+fn a_stable_kafka_group_keeps_its_generation_when_every_node_restarts() {
+    Scenario::of(3, 1).play(|s| {
+        start(s, 3, false);
+        let generation = s.kafka_generation(0);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.wait(secs(10));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(10));
+        s.expect(Promise::Recovery, s.kafka_generation(0) == generation, "the group has rebalanced");
+    });
+}
+
+/// It wakes with a commit in hand, for slots in which its successor has got much further.
+#[test]
+fn a_kafka_member_commits_after_it_has_been_expelled() {
+    Scenario::of(3, 1).on_seeds(8).reaches("a Kafka member's session timed out").play(|s| {
+        start(s, 2, false);
+        s.pause(Host::KafkaMember(0));
+        s.wait(secs(8));
+        s.resume(Host::KafkaMember(0));
+        s.wait(secs(1));
+    });
+}
+
+#[test]
+fn a_kafka_rebalance_goes_on_without_a_member_that_does_not_join() {
+    Scenario::of(3, 1).reaches("a Kafka rebalance timed out").play(|s| {
+        start(s, 2, false);
+        s.pause(Host::KafkaMember(0));
+        let newcomer = s.add_kafka_member(false);
+        s.until("the newcomer has slots", |world| world.kafka_generation(newcomer).is_some());
+    });
+}
+
+#[test]
+fn a_static_kafka_member_restarts_without_a_rebalance() {
+    Scenario::of(3, 1).play(|s| {
+        start(s, 3, true);
+        let generation = s.kafka_generation(0);
+        for member in 0..3 {
+            s.restart_kafka_member(member);
+            settle(s);
+        }
+        s.expect(Promise::Recovery, s.kafka_generation(0) == generation, "the group has rebalanced");
+    });
+}
+
+/// Each commit is followed by higher ones, and each join by that of its instance's next run.
+#[test]
+fn kafka_commits_and_joins_come_again_much_later() {
+    let scenario = Scenario::of(5, 1).reaches("a Kafka member's join came twice, or late");
+    scenario.play(|s| {
+        let joins = s.copy(group_calls());
+        start(s, 6, true);
+        s.lift(joins);
+        let commits = s.copy(group_calls());
+        s.wait(secs(1));
+        s.release(commits);
+        s.wait(secs(1));
+        (0..6).for_each(|member| s.restart_kafka_member(member));
+        settle(s);
+        s.deliver(joins);
+        s.wait(secs(1));
+    });
+}
+
+#[test]
+fn a_restored_cluster_has_its_kafka_groups_offsets() {
+    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+        start(s, 1, false);
+        s.dismiss_kafka_member(0);
+        s.wait(secs(15));
+        let offsets = ask(s, Action::Fetch(None));
+        s.expect(Promise::Scenario, offsets != Ok(Answer::Offsets([].into())), "nothing was committed");
+        s.restore_beside(3);
+        let restored = ask(s, Action::Fetch(None));
+        s.expect(Promise::Checkpoints, restored == offsets, format_args!("it has {restored:?}"));
+    });
+}
