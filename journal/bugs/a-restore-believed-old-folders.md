@@ -14,6 +14,24 @@ The other way to fix the second was what running nodes do: compare peers' waterm
 That misses a snapshot which no surviving peer can expose, and needs the operator to remember two flags in a disaster. Counting needs neither.
 What is kept still goes by a plain majority, so honest folders lose nothing.
 
-**Left:** the third fix needs a catalogue or a list from after the restart. If the cluster is lost within seconds of it, the old lists are
-believed. And if an old folder shortens a parent whose split or merge was under way, its children are still kept, so a key may have a gap
-in the range that the restore lists.
+## Four more, staged by hand
+
+The first two were left over from the above. The other two came from asking when a log that has a majority is still not the end of its keys.
+Each scenario failed before its fix.
+
+| cause | fix | scenario |
+|---|---|---|
+| The third fix needs a catalogue from after the restart. A cluster that was lost before it had written one was restored with "no saved record is lost". | A salvage marks the folder before it publishes its list. A node that finds the mark publishes a later, empty list before it starts. | `a_cluster_goes_on_after_a_salvage_and_is_lost_before_its_next_catalogue` |
+| An old folder shortened a parent in mid-reshard, and its child was kept. So a key had a gap. | `Open` carries the parents' endings, and not only the offset after them. A child is kept only if its parents' logs have those digests. | `an_old_folder_shortens_a_parent_whose_child_has_opened` |
+| Only the frozen parent of a merge was salvaged, so the merge was rolled back and that parent passed for whole. The child had saved its keys. | A frozen parent is only as sure as its coordinator. | `only_the_frozen_parent_of_a_merge_is_salvaged` |
+| Followers had a seal in their logs, and no salvaged map had the reshard. The partition passed for whole, and its child was not missed. | A log that has stopped for a reshard that the map has not heard of is listed as a loss. | `no_salvaged_map_knows_of_the_reshard_that_sealed_a_log` |
+
+A fifth was found by reading, and has no scenario. A reshard was settled by the best log even if that could not be uploaded, and the parent was then
+empty and not listed. Such logs are now passed over.
+
+For the first, the node could have deleted its list. But a write of the list that had timed out may land after the deletion. It could also have
+withdrawn in the background, but it must acknowledge nothing until then, so it may as well not start. For the second, comparing the child's
+first offset with the parent's end needs no new field, but says nothing of the shorter parent of a merge.
+
+**Left:** a restore tolerates one old folder in each partition. If copies of *all* the folders are salvaged, and the nodes themselves run on and are
+lost before their next catalogue, nothing can tell. And what was uploaded for a salvage that was then withdrawn stays in the store until a restore.

@@ -1,4 +1,7 @@
 //! Reading a stopped node's folder for `tidelog salvage`. Its logs are only read, as for a forced seal.
+//!
+//! A restore takes a salvaged folder for all that its node ever acknowledged. So the folder is marked before its list
+//! is published, and a node starts on a marked folder only once that list has been [withdrawn](Salvage::withdraw).
 
 use std::sync::Arc;
 
@@ -14,6 +17,7 @@ use crate::{Config, suspicion};
 
 /// A folder that is being salvaged.
 pub struct Salvage {
+    disk: Arc<dyn Disk>,
     store: Store,
     map: Map,
     cluster: ClusterId,
@@ -44,7 +48,7 @@ impl Salvage {
                 "it is not a node's folder: give the --dir that the node ran with",
             ));
         }
-        let mut store = Store::open(disk, config.storage, random)?;
+        let mut store = Store::open(disk.clone(), config.storage, random)?;
         let map = MapCopy::load(&mut store, u64::MAX).map().clone();
         let Some(cluster) = map.store_url().and(map.bootstrap()).map(|it| it.cluster) else {
             return Err(SalvageError::Unfit(
@@ -52,7 +56,12 @@ impl Salvage {
             ));
         };
         let (attempt, chunk_bytes) = (salvage::attempt(&map, random.random()), config.tiering.chunk_bytes);
-        Ok(Self { store, map, cluster, attempt, chunk_bytes })
+        Ok(Self { disk, store, map, cluster, attempt, chunk_bytes })
+    }
+
+    /// Whether a folder has been salvaged, and that has not been withdrawn.
+    pub fn is_marked(disk: &dyn Disk) -> Result<bool, OpenError> {
+        Ok(disk.list()?.contains(&FileName::Salvaged))
     }
 
     /// The store that the node's cluster had.
@@ -68,8 +77,7 @@ impl Salvage {
             ));
         }
         let is_intact = !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
-        let (node, boots) = (self.store.node(), self.store.boots().collect());
-        let mut folder = Folder { node, boots, is_intact, logs: Default::default() };
+        let mut folder = Folder { is_intact, ..self.empty_folder() };
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
             let Some((mut log, export)) = self.read(id) else { continue };
             if let Some(export) = export {
@@ -78,9 +86,34 @@ impl Salvage {
             log.is_intact &= log.object.is_some() || log.remains.start.is_none();
             folder.logs.insert(id, log);
         }
-        let list = salvage::List { map: self.map, folder };
+        self.mark(true)?;
+        self.publish(bucket, folder).await
+    }
+
+    /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,
+    /// since deleting the earlier one would not undo a write of it that has yet to land.
+    pub async fn withdraw(self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        self.publish(bucket, self.empty_folder()).await?;
+        Ok(self.mark(false)?)
+    }
+
+    fn empty_folder(&self) -> Folder {
+        let (node, boots) = (self.store.node(), self.store.boots().collect());
+        Folder { node, boots, is_intact: false, logs: Default::default() }
+    }
+
+    async fn publish(&self, bucket: &dyn Bucket, folder: Folder) -> Result<Folder, SalvageError> {
+        let list = salvage::List { map: self.map.clone(), folder };
         salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
         Ok(list.folder)
+    }
+
+    fn mark(&self, is_salvaged: bool) -> Result<(), OpenError> {
+        match is_salvaged {
+            true => self.disk.resize(FileName::Salvaged, 0)?,
+            false => self.disk.remove(FileName::Salvaged)?,
+        }
+        Ok(self.disk.sync_folder()?)
     }
 
     /// What the folder has of a partition that the store lacks.
@@ -95,10 +128,16 @@ impl Salvage {
         };
         if let Some((ending, export)) = partition.ending.zip(store.export(id, self.chunk_bytes)) {
             let remains = Remains { partition: id, start: Some(partition.start), is_sealed: true, ending };
-            return Some((
-                Salvaged { remains, committed: ending, is_intact: true, object: None },
-                export().ok(),
-            ));
+            let (stopped_for, parents_endings, object) = Default::default();
+            let file = Salvaged {
+                remains,
+                committed: ending,
+                stopped_for,
+                parents_endings,
+                is_intact: true,
+                object,
+            };
+            return Some((file, export().ok()));
         }
         let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
         let Partition { stream, range, .. } = partition;
@@ -110,6 +149,7 @@ impl Salvage {
         let export = start
             .and_then(|start| store.export_log(&Partition { start, ..partition }, ending, self.chunk_bytes));
         let is_intact = !log.is_demoted() && ending.position.index == log.last_index();
-        Some((Salvaged { remains, committed, is_intact, object: None }, export))
+        let (stopped_for, parents_endings) = (wreck.stopped_for(), wreck.parents_endings().to_vec());
+        Some((Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None }, export))
     }
 }

@@ -1,7 +1,7 @@
 //! What the partitions in a reshard say to each other, in about the order in which a merge says it.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Decision, Ending, Intent, IntentId, NodeId, Offset, PartitionId};
+use tidelog_protocol::{Decision, Ending, Intent, IntentId, NodeId, PartitionId};
 
 use crate::piece::{Piece, Source};
 
@@ -44,8 +44,8 @@ pub enum Signal {
     Overdue(Intent),
     /// To the participant: the committed decision.
     Decided(IntentId, Decision),
-    /// To a child, once the seal is committed: where it starts, and each parent's last piece.
-    Open(Intent, Offset, Vec<Piece>),
+    /// To a child, once the seal is committed: each parent's ending and last piece.
+    Open(Intent, Vec<Ending>, Vec<Piece>),
     /// A child's answer, once it takes writes.
     Opened(IntentId, PartitionId),
 }

@@ -24,8 +24,8 @@ pub(crate) enum Command {
     Append { advances: Advances, has_key_seqs: bool },
     /// A reserved child takes in some of a parent's key table.
     Inherit(Piece),
-    /// A child starts taking writes, at this offset, if the last piece from each parent leaves no gap.
-    Open(Offset, Vec<Piece>),
+    /// A child starts taking writes, after these endings, if the last piece from each parent leaves no gap.
+    Open(Vec<Ending>, Vec<Piece>),
     /// The participant in a merge stops taking writes, until it hears the decision.
     Freeze(Intent),
     /// The commit point of a reshard, in the coordinator's log. In a merge, it carries the participant's ending and
@@ -59,6 +59,8 @@ pub(crate) struct State {
     /// No intent up to this one can seal or freeze the partition any more.
     intent_floor: IntentId,
     pub start: Offset,
+    /// How its parents ended. After a disaster, this may be the only true word of that.
+    pub parents_endings: Vec<Ending>,
     pub next_offset: Offset,
     pub digest: Digest,
     pub bytes: u64,
@@ -100,10 +102,14 @@ impl State {
         match command {
             Command::Append { advances, has_key_seqs } => self.append(advances, has_key_seqs, block),
             Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
-            Command::Open(start, last_pieces) if last_pieces.iter().all(|piece| self.may_inherit(piece)) => {
+            Command::Open(endings, last_pieces)
+                if last_pieces.iter().all(|piece| self.may_inherit(piece)) =>
+            {
                 assert!(self.phase == Phase::Reserved, "a partition opens once");
                 last_pieces.iter().for_each(|piece| self.inherit(piece));
+                let start = Ending::start_after(&endings);
                 (self.phase, self.start, self.next_offset) = (Phase::Open, start, start);
+                self.parents_endings = endings;
             }
             Command::Freeze(intent) if self.may_stop_for(intent.id) => {
                 self.phase = Phase::Frozen(intent, self.ending(position));

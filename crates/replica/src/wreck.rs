@@ -4,7 +4,7 @@
 //! look uncommitted here, so the whole log counts.
 
 use tidelog_consensus::replay_wreck;
-use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition};
+use tidelog_protocol::{Ending, IntentId, LogId, LogPosition, Offset, Partition};
 use tidelog_storage::Store;
 
 use crate::Spec;
@@ -32,6 +32,19 @@ impl Wreck {
     /// Whether the log holds a seal.
     pub fn is_sealed(&self) -> bool {
         matches!(self.state.phase, Phase::Sealed(..))
+    }
+
+    /// The reshard for which the log has stopped taking writes, if it has.
+    pub fn stopped_for(&self) -> Option<IntentId> {
+        match &self.state.phase {
+            Phase::Frozen(intent, _) | Phase::Sealed(intent, _) => Some(intent.id),
+            Phase::Reserved | Phase::Open => None,
+        }
+    }
+
+    /// How its parents ended, if they opened it.
+    pub fn parents_endings(&self) -> &[Ending] {
+        &self.state.parents_endings
     }
 
     /// How the partition ends if this is all of it.

@@ -1,4 +1,4 @@
-//! Salvaging a stopped node's folder into a real object store.
+//! Salvaging a stopped node's folder into a real object store, and withdrawing that if the node is started again.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,17 +8,39 @@ use rand::SeedableRng;
 use tidelog_control::Folder;
 use tidelog_node::{Config, Salvage, SalvageError};
 use tidelog_protocol::Random;
-use tidelog_storage::RealDisk;
+use tidelog_storage::{Disk, FileName, RealDisk};
+use tidelog_tiering::Bucket;
 
 /// Uploads what the folder has and its cluster's object store lacks. It gives the store's URL and what went there.
 pub fn salvage(dir: &Path) -> Result<(String, Folder)> {
     ensure!(dir.is_dir(), "{} is not a folder: give the --dir that the node ran with", dir.display());
-    let blame = |error: SalvageError| anyhow!("{}: {error}", dir.display());
+    let blame = |error: anyhow::Error| anyhow!("{}: {error}", dir.display());
     let disk = RealDisk::open(dir).map_err(|error| blame(error.into()))?;
-    let config = Config::new("".into(), Vec::new());
-    let salvage = Salvage::open(Arc::new(disk), &config, &mut Random::from_os_rng()).map_err(blame)?;
+    run(Arc::new(disk), async |salvage, bucket| salvage.upload(bucket).await).map_err(blame)
+}
+
+/// Readies a folder for a node, if it has been salvaged.
+pub(crate) fn withdraw(dir: &Path, disk: Arc<dyn Disk>) -> Result<()> {
+    if Salvage::is_marked(&*disk)? {
+        let (url, ()) = run(disk, async |salvage, bucket| salvage.withdraw(bucket).await).map_err(|error| {
+            anyhow!(
+                "this folder has been salvaged, and a restore must not trust that once the node has run again. \
+                 Withdrawing it failed: {error}. Correct that, or delete {} if nothing will be restored from the store",
+                dir.join(FileName::Salvaged.to_string()).display()
+            )
+        })?;
+        tracing::warn!(url, "withdrew this folder's salvage: salvage it again before any restore");
+    }
+    Ok(())
+}
+
+fn run<T>(
+    disk: Arc<dyn Disk>,
+    work: impl AsyncFnOnce(Salvage, &dyn Bucket) -> Result<T, SalvageError>,
+) -> Result<(String, T)> {
+    let salvage = Salvage::open(disk, &Config::new("".into(), Vec::new()), &mut Random::from_os_rng())?;
     let url = salvage.url().to_owned();
     let bucket = tidelog_bucket::open(&url, Arc::default());
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    Ok((url, runtime.block_on(salvage.upload(&*bucket)).map_err(blame)?))
+    Ok((url, runtime.block_on(work(salvage, &*bucket))?))
 }

@@ -20,7 +20,7 @@ use crate::mailbox::Mailbox;
 use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
 use crate::node_loop::{Command, NodeLoop};
 use crate::object_store::ObjectStore;
-use crate::{NodeHandle, Options, Routes, Security, http, process};
+use crate::{NodeHandle, Options, Routes, Security, http, process, salvage};
 
 /// What connections must leave for the store's files.
 const FILE_DESCRIPTORS: usize = 600;
@@ -44,6 +44,8 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;
     let disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
+    let disk = Arc::new(disk);
+    salvage::withdraw(&dir, disk.clone()).map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
 
     network_faults.map(net::drill::start).transpose()?;
     let poll = mio::Poll::new()?;
@@ -56,7 +58,7 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     std::mem::forget(http_listener.map(serve_http).transpose()?);
 
     let (clock, advertise) = (Clock::new(), config.advertise.clone());
-    let node = Node::start(config, Arc::new(disk), Random::from_os_rng(), clock.now())
+    let node = Node::start(config, disk, Random::from_os_rng(), clock.now())
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
     let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
     tracing::info!(version, %listen, %advertise, http, tls = keys.is_some(), dir = %dir.display(), "started");

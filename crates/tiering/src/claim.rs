@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
-use tidelog_control::Map;
+use tidelog_control::{Folder, Map};
 use tidelog_protocol::wire::{Bootstrap, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, NodeId, Timestamp, marks};
 
@@ -67,10 +67,11 @@ async fn restore(
 ) -> Result<Catalogue, Error> {
     let lists = salvage::lists(bucket, old.cluster).await?;
     let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
-    let salvaged_nodes = folders.iter().map(|folder| folder.node).collect::<BTreeSet<_>>().len();
     let catalogued = old.map()?;
     let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
     let map = newer.max_by_key(Map::index).unwrap_or(catalogued);
+    let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
+    let salvaged_nodes = folders.iter().filter(counts).map(|it| it.node).collect::<BTreeSet<_>>().len();
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();

@@ -20,6 +20,7 @@ mod pages;
 mod reshard;
 mod restore;
 mod roster;
+mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,9 +41,10 @@ use force_seal::Forcing;
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use pages::{MapPage, Paged, Pages, Unloaded};
-pub use restore::{Folder, Inheritance, JUMP, Salvaged};
+pub use restore::{Inheritance, JUMP};
 pub use roster::NodeInfo;
 use roster::Roster;
+pub use salvage::{Folder, Salvaged};
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -11,39 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
-use tidelog_protocol::{BootId, Ending, NodeId, PartitionId, Timestamp};
+use tidelog_protocol::{Ending, Intent, PartitionId, Timestamp};
 
+use super::reshard::participants;
+use super::salvage::{Completeness, Folder, Salvage, Salvaged};
 use super::{Entry, Map, Object};
-use crate::{Applied, Remains};
+use crate::Applied;
 
 /// More than a cluster uses of any of those in years.
 pub const JUMP: u64 = 1 << 40;
-
-/// What one stopped node held, and has put in the store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Folder {
-    /// The node.
-    pub node: NodeId,
-    /// The runs of the node that it has been through.
-    pub boots: Vec<BootId>,
-    /// Whether it has every log that it ever made.
-    pub is_intact: bool,
-    /// Its logs and files.
-    pub logs: BTreeMap<PartitionId, Salvaged>,
-}
-
-/// One log or file of a [`Folder`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Salvaged {
-    /// How far it goes.
-    pub remains: Remains,
-    /// How far it is known to be committed. A later leader may have saved other records in place of the rest.
-    pub committed: Ending,
-    /// Whether it has every entry that it ever acknowledged.
-    pub is_intact: bool,
-    /// The records, unless the partition never opened there.
-    pub object: Option<Object>,
-}
 
 /// What a restored cluster starts with besides its map.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,16 +39,16 @@ impl Map {
         at: Timestamp,
     ) -> (Self, Vec<Loss>) {
         let applied = &mut Applied::default();
-        let unsettled: BTreeSet<_> = self.engaged.keys().copied().collect();
-        for intent in self.intents().cloned().collect::<Vec<_>>() {
-            let best = super::reshard::participants(&intent).filter_map(|id| logs_of(id, folders).pop());
-            self.settle(&intent, &best.map(|it| it.remains).collect::<Vec<_>>(), at, applied);
+        let (salvage, intents) = (Salvage::new(&self, folders), self.intents().cloned().collect::<Vec<_>>());
+        for intent in &intents {
+            let best = participants(intent).filter_map(|id| salvage.logs(id).pop());
+            self.settle(intent, &best.map(|it| it.remains).collect::<Vec<_>>(), at, applied);
         }
         // Taken before any partition is emptied, since readers of the old cluster may have got this far.
         let ends =
             self.partitions.values().map(|it| it.partition.ending.map_or(it.partition.start, |it| it.offset));
         let start = ends.max().unwrap_or(0).saturating_add(JUMP);
-        let (endings, losses) = self.keep_what_is_stored(folders, &unsettled);
+        let (endings, losses) = self.keep_what_is_stored(&salvage, &intents);
 
         self.forget_the_old_cluster(bootstrap);
         self.inheritance = Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits };
@@ -106,32 +82,35 @@ impl Map {
     /// Empties the partitions that cannot be kept. Returns how each open one is to end.
     fn keep_what_is_stored(
         &mut self,
-        folders: &[Folder],
-        unsettled: &BTreeSet<PartitionId>,
+        salvage: &Salvage<'_>,
+        settled: &[Intent],
     ) -> (Vec<(PartitionId, Ending)>, Vec<Loss>) {
         let (mut cut_short, mut endings, mut losses) = (BTreeSet::new(), Vec::new(), Vec::new());
-        let current: Vec<_> = folders.iter().filter(|folder| !self.has_run_since(folder)).collect();
+        let open = self.all_open().map(|entry| entry.partition.id);
+        let unpublished: BTreeMap<_, _> = (open.chain(settled.iter().flat_map(Intent::parents)))
+            .map(|id| (id, salvage.completeness(id, self, settled)))
+            .collect();
         for entry in self.partitions.values_mut().filter(|entry| !entry.is_archived) {
             let (id, Some(lineage)) = (entry.partition.id, self.streams.get_mut(&entry.partition.stream))
             else {
                 continue;
             };
             let short_parents = entry.partition.parents.iter().filter(|it| cut_short.contains(*it)).count();
-            let logs = logs_of(id, folders);
+            let logs = salvage.logs(id);
             let kept = stored(entry, &logs).filter(|_| short_parents == 0);
             let ending = kept.map_or(Ending::empty_at(entry.partition.start), |(ending, _)| ending);
-            let was_published = entry.partition.ending.is_some() && !unsettled.contains(&id);
-            let (replicas, intact) = (entry.partition.replicas.len(), intact_replicas(entry, &current));
-            // Each saved record is in a majority, so the best log of any majority has them all.
-            let is_whole =
-                short_parents == 0 && if was_published { kept.is_some() } else { 2 * intact > replicas };
-            // A folder from an old snapshot looks intact. A majority that holds without any one of them cannot be fooled.
-            let is_certain = is_whole && (was_published || intact >= replicas.min(replicas / 2 + 2));
+            let completeness = match unpublished.get(&id) {
+                _ if short_parents > 0 => Completeness::MayBeShort,
+                Some(completeness) => *completeness,
+                None if kept.is_some() => Completeness::Whole,
+                None => Completeness::MayBeShort,
+            };
+            let is_whole = completeness != Completeness::MayBeShort;
             if !is_whole {
                 cut_short.insert(id);
             }
             // The loss of a partition whose parents were all cut short has been told with theirs.
-            if !is_certain && short_parents < entry.partition.parents.len().max(1) {
+            if completeness != Completeness::Whole && short_parents < entry.partition.parents.len().max(1) {
                 let log = kept.and_then(|(_, object)| logs.iter().find(|log| log.object == Some(object)));
                 let sure = log.map_or(ending, |log| log.committed);
                 let (range, since) = (entry.partition.range, sure.last_saved_at.max(entry.opened_at));
@@ -151,12 +130,6 @@ impl Map {
         (endings, losses)
     }
 
-    /// Whether the node has been started since the folder was salvaged or copied, and may have saved more.
-    fn has_run_since(&self, folder: &Folder) -> bool {
-        let latest = self.node(folder.node).and_then(|node| node.boots().next());
-        latest.is_some_and(|boot| !folder.boots.contains(&boot))
-    }
-
     fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap) {
         let old = std::mem::take(self);
         let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
@@ -174,27 +147,10 @@ impl Map {
 }
 
 /// The most that the store has of a partition.
-fn stored(entry: &Entry, logs: &[Salvaged]) -> Option<(Ending, Object)> {
+fn stored(entry: &Entry, logs: &[&Salvaged]) -> Option<(Ending, Object)> {
     let uploaded = entry.partition.ending.zip(entry.object);
     let mut salvaged = logs.iter().rev().filter_map(|it| Some((it.remains.ending, it.object?)));
     let Some(published) = entry.partition.ending else { return salvaged.next() };
     // Any other log of a sealed partition may end in records that were never saved.
     uploaded.or_else(|| Some((published, salvaged.find(|(it, _)| it.digest == published.digest)?.1)))
-}
-
-/// The logs of one partition, the best last. By Raft's order, that has all that any other knows to be committed.
-fn logs_of(id: PartitionId, folders: &[Folder]) -> Vec<Salvaged> {
-    let mut logs: Vec<_> = folders.iter().filter_map(|folder| folder.logs.get(&id)).copied().collect();
-    logs.sort_by_key(|log| log.remains.ending.position);
-    logs
-}
-
-/// How many of a partition's replicas seem to have all that they acknowledged. A node's copies count once.
-fn intact_replicas(Entry { partition, .. }: &Entry, folders: &[&Folder]) -> usize {
-    let is_intact = |it: &Folder| it.logs.get(&partition.id).map_or(it.is_intact, |log| log.is_intact);
-    partition
-        .replicas
-        .iter()
-        .filter(|node| folders.iter().any(|it| it.node == **node && is_intact(it)))
-        .count()
 }

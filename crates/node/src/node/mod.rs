@@ -56,7 +56,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// Recovers whatever `disk` holds. This blocks; nothing afterwards does.
+    /// Recovers whatever `disk` holds. This blocks; nothing afterwards does. Any salvage of it must have been
+    /// [withdrawn](crate::Salvage::withdraw).
     pub fn start(
         config: Config,
         disk: Arc<dyn Disk>,

@@ -1,6 +1,6 @@
 //! A reserved child takes in its parents' keys, and waits to hear that they are sealed. It never drops itself.
 
-use tidelog_protocol::{Intent, Offset};
+use tidelog_protocol::{Ending, Intent};
 
 use super::{Signal, Turn};
 use crate::piece::{Piece, Source};
@@ -12,8 +12,8 @@ pub(super) struct AsChild {
     intent: Option<Intent>,
     /// The latest piece from each parent, until it has been answered.
     pieces: Vec<Piece>,
-    /// Where to open, and each parent's last piece.
-    opening: Option<(Offset, Vec<Piece>)>,
+    /// Each parent's ending and last piece.
+    opening: Option<(Vec<Ending>, Vec<Piece>)>,
 }
 
 impl AsChild {
@@ -27,8 +27,8 @@ impl AsChild {
         self.pieces.push(piece);
     }
 
-    pub fn on_open(&mut self, intent: Intent, start: Offset, last_pieces: Vec<Piece>) {
-        (self.intent, self.opening) = (Some(intent), Some((start, last_pieces)));
+    pub fn on_open(&mut self, intent: Intent, endings: Vec<Ending>, last_pieces: Vec<Piece>) {
+        (self.intent, self.opening) = (Some(intent), Some((endings, last_pieces)));
     }
 
     pub fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Command> {
@@ -50,7 +50,7 @@ impl AsChild {
         self.pieces.retain(|piece| state.may_inherit(piece));
         self.opening.take_if(|(_, pieces)| !pieces.iter().all(|piece| state.may_inherit(piece)));
         match &self.opening {
-            Some((start, last_pieces)) => Some(Command::Open(*start, last_pieces.clone())),
+            Some((endings, last_pieces)) => Some(Command::Open(endings.clone(), last_pieces.clone())),
             None => self.pieces.first().cloned().map(Command::Inherit),
         }
     }

@@ -233,12 +233,11 @@ impl Attempt {
     }
 
     fn open_children(&self, endings: &[Ending], state_transfer: &StateTransfer, turn: &mut Turn<'_>) {
-        let start = Ending::start_after(endings);
         for child in self.children().filter(|child| !self.opened.contains(child)) {
             if let Some(piece) = state_transfer.last_piece(child, turn) {
                 let pieces =
                     std::iter::once(piece).chain(turn.state.participants_last_piece.clone()).collect();
-                turn.signal(&self.intent, child, Signal::Open(self.intent.clone(), start, pieces));
+                turn.signal(&self.intent, child, Signal::Open(self.intent.clone(), endings.to_vec(), pieces));
             }
         }
     }

@@ -82,7 +82,7 @@ impl Resharding {
                     }
                 }
             }
-            Signal::Open(intent, start, last_pieces) => self.child.on_open(intent, start, last_pieces),
+            Signal::Open(intent, endings, last_pieces) => self.child.on_open(intent, endings, last_pieces),
             Signal::Prepared(intent, from) => self.coordinator.on_prepared(intent, from),
             Signal::Progress(intent) => self.coordinator.on_progress(turn.now, intent),
             Signal::Frozen(intent, ending, piece) => self.coordinator.on_frozen(intent, (ending, piece)),

@@ -4,15 +4,14 @@
 //! writes, with no answers. So the usual checks hold for whatever it delivers, and those here say what it must.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::machine::PoolOptions;
-use tidelog_node::Salvage;
+use tidelog_node::{Salvage, SalvageError};
 use tidelog_protocol::wire::Restored;
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream};
-use tidelog_tiering::Catalogue;
+use tidelog_tiering::{Bucket, Catalogue};
 
 use super::World;
 use super::cluster::RECOVERY_TIME;
@@ -32,19 +31,35 @@ impl World {
         self.cut_power(node);
         self.repair_disk(node);
         self.set_store(Service::GOOD);
+        let folder = self.work_on_salvage(node, async |salvage, bucket| salvage.upload(bucket).await)?;
+        tracing::info!("n{node} is salvaged: {folder:?}");
+        Ok(())
+    }
+
+    /// What a node's shell does before it starts the node.
+    pub(super) fn withdraw_salvage(&mut self, node: usize) -> Checked {
+        if Salvage::is_marked(&*self.servers[node].disk).is_ok_and(|is_marked| is_marked) {
+            self.work_on_salvage(node, async |salvage, bucket| salvage.withdraw(bucket).await)?;
+        }
+        Ok(())
+    }
+
+    /// It gives `None` for a folder that cannot be opened.
+    fn work_on_salvage<T>(
+        &mut self,
+        node: usize,
+        work: impl AsyncFnOnce(Salvage, &dyn Bucket) -> Result<T, SalvageError>,
+    ) -> Checked<Option<T>> {
         let server = &self.servers[node];
         let Ok(salvage) = Salvage::open(server.disk.clone(), &server.config, &mut self.random) else {
-            return Ok(());
+            return Ok(None);
         };
-        let (store, bucket) = (self.objects.clone(), Arc::new(self.objects.clone()));
-        let mut upload = Box::pin(salvage.upload(&*bucket));
+        let store = self.objects.clone();
+        let mut work = Box::pin(work(salvage, &store));
         loop {
-            match store.poll(&mut upload) {
-                Ok(Ok(folder)) => {
-                    tracing::info!("n{node} is salvaged: {folder:?}");
-                    return Ok(());
-                }
-                Ok(Err(error)) => broken!(Recovery, "n{node} cannot be salvaged: {error}"),
+            match store.poll(&mut work) {
+                Ok(Ok(done)) => return Ok(Some(done)),
+                Ok(Err(error)) => broken!(Recovery, "n{node}'s salvage fails: {error}"),
                 Err(at) => self.run_for(at - self.now)?,
             }
         }

@@ -29,6 +29,7 @@ mod memory;
 mod object_store;
 mod producers;
 mod readers;
+mod salvage;
 mod script;
 mod sealing;
 mod sides;

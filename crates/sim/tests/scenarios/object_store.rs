@@ -4,12 +4,11 @@ use tidelog_client::Error;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::{Progress, Service};
-use tidelog_storage::MemoryDisk;
 
 use crate::script::*;
 
 /// Partitions are released as soon as may be, and each but the last makes a page.
-fn archiving(nodes: usize, partitions: u32) -> Scenario {
+pub fn archiving(nodes: usize, partitions: u32) -> Scenario {
     let scenario = Scenario::of(nodes, partitions).with_store().with_stream(|it| it.local_retention = ms(1));
     scenario.with_nodes(|config| {
         (config.control.catalogue_every, config.control.linger) = (ms(300), ms(100));
@@ -248,86 +247,6 @@ fn a_cluster_that_has_been_replaced_deletes_nothing() {
     });
 }
 
-/// At some steps the merge is decided, and only its parents' logs say so.
-#[test]
-fn salvaging_two_folders_of_three_in_the_middle_of_a_merge_loses_nothing() {
-    for step in Step::ALL.into_iter().filter(|step| *step != Step::Inheriting) {
-        archiving(3, 2).losing_records().variant(format!("{step:?}")).play(|s| {
-            s.start_traffic();
-            let merge = s.merge(P1, P2);
-            s.reach(&merge, step);
-            s.nodes().for_each(|node| s.cut_power(node));
-            (0..2).for_each(|node| s.salvage(node).unwrap());
-            s.restore_beside(3);
-            s.review_restore(|_| true);
-        });
-    }
-}
-
-#[test]
-fn one_of_two_salvaged_folders_is_behind() {
-    archiving(3, 1).losing_records().play(|s| {
-        s.start_traffic();
-        s.save_everywhere();
-        s.cut_power(0);
-        s.save_everywhere();
-        (1..3).for_each(|node| s.cut_power(node));
-        (0..2).for_each(|node| s.salvage(node).unwrap());
-        s.restore_beside(3);
-        s.review_restore(|_| true);
-    });
-}
-
-/// Stops every node, with some saved records on nodes 1 and 2 alone. Gives node 1's disk as it was before them.
-fn save_without_node_0(s: &mut Stage) -> MemoryDisk {
-    s.start_traffic();
-    s.save_everywhere();
-    s.cut_power(0);
-    let backup = s.back_up(1);
-    s.save_everywhere();
-    (1..3).for_each(|node| s.cut_power(node));
-    backup
-}
-
-#[test]
-fn an_old_copy_of_a_folder_is_salvaged_after_the_folder() {
-    archiving(3, 1).losing_records().play(|s| {
-        let backup = save_without_node_0(s);
-        let copy = s.clone_machine(1, &backup, Restoration::Blocks);
-        [0, 1, copy].into_iter().for_each(|node| s.salvage(node).unwrap());
-        s.restore_beside(3);
-        s.review_restore(|_| true);
-    });
-}
-
-/// Nothing shows that records are missing, so the restore must say that they may be.
-#[test]
-fn one_of_two_salvaged_folders_is_from_an_old_snapshot() {
-    archiving(3, 1).losing_records().play(|s| {
-        let backup = save_without_node_0(s);
-        s.restore(1, &backup, Restoration::Blocks);
-        (0..2).for_each(|node| s.salvage(node).unwrap());
-        s.restore_beside(3);
-        s.review_restore(|_| false);
-    });
-}
-
-#[test]
-fn a_cluster_goes_on_after_a_salvage_and_is_lost_later() {
-    archiving(3, 1).losing_records().play(|s| {
-        s.start_traffic();
-        s.save_everywhere();
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
-        s.nodes().for_each(|node| s.start(node));
-        s.save_everywhere();
-        s.wait(secs(2));
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.restore_beside(3);
-        s.review_restore(|_| false);
-    });
-}
-
 /// The cache has room for one run, and keeps one that is half read for a second.
 #[test]
 fn readers_that_have_gone_do_not_hold_up_the_next() {
@@ -350,28 +269,5 @@ fn readers_that_have_gone_do_not_hold_up_the_next() {
         s.set_store(Service::GOOD);
         let has_finished = s.comes_true(secs(10), |world| *world.progress(reader) == Progress::Finished);
         s.expect(Promise::Recovery, has_finished, "the reader waits behind those that have gone");
-    });
-}
-
-/// Its last record was never saved, and a later leader has saved another at that offset.
-#[test]
-fn only_a_deposed_leaders_folder_is_salvaged() {
-    archiving(3, 1).losing_records().play(|s| {
-        s.save(Van(1));
-        let leader = s.leader(P1);
-        s.hold(appends(P1).from(leader));
-        s.send(Van(1));
-        s.wait(ms(100));
-        s.cut_power(leader);
-        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
-        s.cut(&[gateway], &nodes);
-        let successor = s.successor(P1, leader);
-        let producer = s.write_through(successor);
-        let other = s.write(producer, Van(2), None).unwrap();
-        s.saved(other);
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.salvage(leader).unwrap();
-        s.restore_beside(3);
-        s.review_restore(|_| false);
     });
 }

@@ -28,13 +28,17 @@ pub enum FileName {
     OrphanShared(u64),
     /// Holds room for a start on a full disk, and nothing else.
     Spare,
+    /// Empty. It says that the object store may have a list of what the folder held.
+    Salvaged,
 }
 
 impl FileName {
     /// The inverse of `to_string`.
     pub fn parse(text: &str) -> Option<Self> {
-        if text == "spare" {
-            return Some(Self::Spare);
+        match text {
+            "spare" => return Some(Self::Spare),
+            "salvaged" => return Some(Self::Salvaged),
+            _ => {}
         }
         let (kind, number) = text.rsplit_once('-')?;
         let number: u64 = number.parse().ok()?;
@@ -67,6 +71,7 @@ impl fmt::Display for FileName {
             Self::Incoming(partition) => write!(f, "incoming-{partition}"),
             Self::Orphan(partition) => write!(f, "orphan-{partition}"),
             Self::Spare => write!(f, "spare"),
+            Self::Salvaged => write!(f, "salvaged"),
         }
     }
 }

@@ -76,7 +76,8 @@ impl Store {
                 | FileName::Sealed(_)
                 | FileName::Orphan(_)
                 | FileName::OrphanShared(_)
-                | FileName::Spare => true,
+                | FileName::Spare
+                | FileName::Salvaged => true,
                 // Those that are not go once the store is running.
                 FileName::Shared(_) => true,
                 FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),

@@ -164,6 +164,23 @@ fn salvaging_a_majority_of_folders_loses_nothing() {
 }
 
 #[test]
+fn a_node_that_starts_on_a_salvaged_folder_withdraws_the_salvage() {
+    let (mut old, store) = archiving(1, "--replicas 1");
+    old.save_numbers(0..100);
+    old.kill_all().unwrap();
+    let dir = old.nodes()[0].dir.clone();
+    tidelog(&format!("salvage {}", dir.display())).succeeds();
+    assert!(dir.join("salvaged").exists());
+    old.up().unwrap();
+    old.save_numbers(100..200);
+    old.kill_all().unwrap();
+    assert!(!dir.join("salvaged").exists());
+
+    let (_new, said) = restored(&store);
+    assert_eq!((said["lost"].as_array().unwrap().len(), &said["salvaged_nodes"]), (2, &json!(0)), "{said}");
+}
+
+#[test]
 fn a_running_cluster_takes_a_store_and_then_no_other() {
     let cluster = TestCluster::with_stream(1, 1);
     let init = |name: &str| {

@@ -16,6 +16,7 @@ impl World {
         if self.is_running(node) || self.servers[node].is_scrapped {
             return Ok(());
         }
+        self.withdraw_salvage(node)?;
         let (host, now) = (Host::Node(node), self.now);
         tracing::info!("{host} starts");
         self.begin_process(host);

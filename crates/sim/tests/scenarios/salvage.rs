@@ -1,0 +1,236 @@
+//! A restore from salvaged folders keeps a prefix of each key, and says what it may have lost.
+
+use tidelog_protocol::PartitionId;
+use tidelog_sim::Service;
+use tidelog_storage::MemoryDisk;
+
+use crate::object_store::archiving;
+use crate::script::*;
+
+/// At some steps the merge is decided, and only its parents' logs say so.
+#[test]
+fn salvaging_two_folders_of_three_in_the_middle_of_a_merge_loses_nothing() {
+    for step in Step::ALL.into_iter().filter(|step| *step != Step::Inheriting) {
+        archiving(3, 2).losing_records().variant(format!("{step:?}")).play(|s| {
+            s.start_traffic();
+            let merge = s.merge(P1, P2);
+            s.reach(&merge, step);
+            s.nodes().for_each(|node| s.cut_power(node));
+            (0..2).for_each(|node| s.salvage(node).unwrap());
+            s.restore_beside(3);
+            s.review_restore(|_| true);
+        });
+    }
+}
+
+#[test]
+fn one_of_two_salvaged_folders_is_behind() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        s.save_everywhere();
+        s.cut_power(0);
+        s.save_everywhere();
+        (1..3).for_each(|node| s.cut_power(node));
+        (0..2).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.review_restore(|_| true);
+    });
+}
+
+/// Stops every node, with some saved records on nodes 1 and 2 alone. Gives node 1's disk as it was before them.
+fn save_without_node_0(s: &mut Stage) -> MemoryDisk {
+    s.start_traffic();
+    s.save_everywhere();
+    s.cut_power(0);
+    let backup = s.back_up(1);
+    s.save_everywhere();
+    (1..3).for_each(|node| s.cut_power(node));
+    backup
+}
+
+#[test]
+fn an_old_copy_of_a_folder_is_salvaged_after_the_folder() {
+    archiving(3, 1).losing_records().play(|s| {
+        let backup = save_without_node_0(s);
+        let copy = s.clone_machine(1, &backup, Restoration::Blocks);
+        [0, 1, copy].into_iter().for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.review_restore(|_| true);
+    });
+}
+
+/// Nothing shows that records are missing, so the restore must say that they may be.
+#[test]
+fn one_of_two_salvaged_folders_is_from_an_old_snapshot() {
+    archiving(3, 1).losing_records().play(|s| {
+        let backup = save_without_node_0(s);
+        s.restore(1, &backup, Restoration::Blocks);
+        (0..2).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+/// The folders themselves bear no mark, so only the map can tell.
+#[test]
+fn a_cluster_goes_on_after_copies_of_its_folders_are_salvaged() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        for node in 0..3 {
+            let folder = s.back_up(node);
+            s.salvage_and_keep(node).unwrap();
+            s.restore(node, &folder, Restoration::Blocks);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+#[test]
+fn a_cluster_goes_on_after_a_salvage_and_is_salvaged_again() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        for _ in 0..2 {
+            s.nodes().for_each(|node| s.start(node));
+            s.save_everywhere();
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+        }
+        s.restore_beside(3);
+        s.review_restore(|_| true);
+    });
+}
+
+#[test]
+fn a_cluster_goes_on_after_a_salvage_and_is_lost_later() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+/// Its last record was never saved, and a later leader has saved another at that offset.
+#[test]
+fn only_a_deposed_leaders_folder_is_salvaged() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.save(Van(1));
+        let leader = s.leader(P1);
+        s.hold(appends(P1).from(leader));
+        s.send(Van(1));
+        s.wait(ms(100));
+        s.cut_power(leader);
+        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+        s.cut(&[gateway], &nodes);
+        let successor = s.successor(P1, leader);
+        let producer = s.write_through(successor);
+        let other = s.write(producer, Van(2), None).unwrap();
+        s.saved(other);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.salvage(leader).unwrap();
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+/// No catalogue shows that the nodes have run again.
+#[test]
+fn a_cluster_goes_on_after_a_salvage_and_is_lost_before_its_next_catalogue() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.start_traffic();
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+        s.hold_store_requests("catalogue/", secs(60));
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.set_store(Service::GOOD);
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+/// The parent seems to have a majority, and its child has later records of the same vans.
+#[test]
+fn an_old_folder_shortens_a_parent_whose_child_has_opened() {
+    for is_merge in [false, true] {
+        archiving(7, 2).losing_records().variant(format!("merge: {is_merge}")).play(|s| {
+            s.save_everywhere();
+            let [lost, old, behind] = s.members(P2);
+            s.cut_power(behind);
+            let backup = s.back_up(old);
+            s.save_everywhere();
+            s.hold(outcomes());
+            let reshard = if is_merge { s.merge(P1, P2) } else { s.roll(P2) };
+            s.reach(&reshard, Step::Opened);
+            s.save_everywhere();
+            s.assume(s.map().intent_of(P2).is_some());
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.restore(old, &backup, Restoration::Blocks);
+            s.nodes().filter(|node| *node != lost).for_each(|node| s.salvage(node).unwrap());
+            s.restore_beside(3);
+            s.review_restore(|_| false);
+        });
+    }
+}
+
+/// Stops every node, and salvages those of `kept`'s replicas that have none of `lost`. They must be a majority.
+fn salvage_only(s: &mut Stage, kept: &[usize], lost: &[PartitionId]) {
+    let has_lost = |node| lost.iter().any(|id| s.replicas_of((*id).into()).any(|(it, _)| it == node));
+    let salvaged: Vec<_> = kept.iter().copied().filter(|node| !has_lost(*node)).collect();
+    s.assume(salvaged.len() >= 2);
+    s.nodes().for_each(|node| s.cut_power(node));
+    salvaged.into_iter().for_each(|node| s.salvage(node).unwrap());
+}
+
+/// No salvaged log shows the seal, so the merge is rolled back. But the child has saved the frozen parent's vans.
+#[test]
+fn only_the_frozen_parent_of_a_merge_is_salvaged() {
+    archiving(9, 2).losing_records().play(|s| {
+        s.save_everywhere();
+        let members = s.members::<3>(P2);
+        s.hold(outcomes().or(signals!(Decided)));
+        let merge = s.merge(P1, P2);
+        s.reach(&merge, Step::Opened);
+        s.write_through(members[0]);
+        for van in [s.van_in(P1), s.van_in(P2)] {
+            s.save(van);
+        }
+        salvage_only(s, &members, &[P1, merge.child()]);
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
+/// A follower takes the seal from its leader, whatever its own map has.
+#[test]
+fn no_salvaged_map_knows_of_the_reshard_that_sealed_a_log() {
+    archiving(9, 1).losing_records().play(|s| {
+        s.save_everywhere();
+        let [_, followers @ ..] = s.members::<3>(P1);
+        s.assume(s.replicas_of(METADATA).all(|(node, _)| !followers.contains(&node)));
+        s.hold_store_requests("catalogue/", secs(60));
+        followers.into_iter().for_each(|node| _ = s.hold(map_news().to(node)));
+        s.hold(outcomes());
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        s.save_everywhere();
+        salvage_only(s, &followers, &[roll.child()]);
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
