@@ -69,6 +69,12 @@ impl BlockWriter {
         self.count += 1;
     }
 
+    /// Adds one encoded record of a topic, and gives it its slot offset.
+    pub fn push_stamped(&mut self, record: &[u8], slot_offset: u64) {
+        Record::stamp_into(record, slot_offset, &mut self.bytes);
+        self.count += 1;
+    }
+
     /// The offset that the next record will get.
     pub fn next_offset(&self) -> Offset {
         self.first_offset + Offset::from(self.count)

@@ -6,6 +6,8 @@ use std::str::FromStr;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
 
+use crate::Slots;
+
 /// A point in the hash space. It prints as 16 hex digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyHash(#[serde(with = "postcard::fixint::le")] pub u64);
@@ -18,6 +20,8 @@ pub enum HashFunction {
     Xxh3,
     /// The top 64 bits of MD5, which is how Kinesis clients expect keys to be placed.
     Md5,
+    /// A slot as Kafka's clients choose one, and a place in it by XXH3. This makes the stream a topic.
+    Slots(Slots),
 }
 
 impl HashFunction {
@@ -26,7 +30,43 @@ impl HashFunction {
         KeyHash(match self {
             Self::Xxh3 => twox_hash::XxHash3_64::oneshot(key),
             Self::Md5 => (u128::from_be_bytes(Md5::digest(key).into()) >> 64) as u64,
+            Self::Slots(slots) => slots.place(slots.of_key(key), key).0,
         })
+    }
+
+    /// The slots, if the stream is a topic.
+    pub fn slots(self) -> Option<Slots> {
+        if let Self::Slots(slots) = self { Some(slots) } else { None }
+    }
+
+    /// The hashes that must stay in one partition with `hash`: its slot, or else itself alone.
+    pub fn unsplittable(self, hash: KeyHash) -> HashRange {
+        self.slots().map_or(HashRange::only(hash), |slots| slots.range(slots.of_hash(hash)))
+    }
+
+    /// Where to cut a partition's range in two, as evenly as is allowed. `None` if it cannot be cut.
+    pub fn middle(self, range: HashRange) -> Option<KeyHash> {
+        let middle = match self.slots() {
+            Some(slots) => {
+                let within = slots.within(range);
+                slots.range(within.start.midpoint(within.end)).first()
+            }
+            None => range.middle(),
+        };
+        (middle > range.first()).then_some(middle)
+    }
+
+    /// The ranges of a new stream's partitions.
+    pub fn first_ranges(self, count: u32) -> Vec<HashRange> {
+        match self.slots() {
+            Some(slots) => slots.slices(count).collect(),
+            None => HashRange::ALL.slices(count).collect(),
+        }
+    }
+
+    /// The most open partitions that the stream can have.
+    pub fn max_partitions(self) -> u32 {
+        self.slots().map_or(u32::MAX, Slots::count)
     }
 }
 

@@ -16,6 +16,7 @@ mod checkpoint;
 mod cipher;
 mod fast_map;
 mod hash;
+mod headers;
 mod ids;
 mod kinesis;
 mod lineage;
@@ -24,6 +25,7 @@ mod prefetch;
 mod range_map;
 mod rate_limit;
 mod record;
+mod slots;
 mod stream;
 mod time;
 
@@ -33,6 +35,7 @@ pub use checkpoint::{Checkpoint, DamagedCheckpoint};
 pub use cipher::Cipher;
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
+pub use headers::{Header, HeaderBuf, Headers};
 pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,
     StreamId,
@@ -44,6 +47,7 @@ pub use prefetch::prefetch;
 pub use range_map::RangeMap;
 pub use rate_limit::RateLimit;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
+pub use slots::{Partitioner, Slots};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 

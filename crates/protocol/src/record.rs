@@ -2,20 +2,28 @@
 //!
 //! ```text
 //! hash: 8 bytes | flags: 1 byte | key_seq: varint, if flagged | key: length, bytes | value: length, bytes
+//! and then, each if flagged:
+//! created at: varint, 0 if there is none or else the time plus 1 | headers: length, bytes
+//! slot offset: varint
 //! ```
 
-use crate::KeyHash;
-use crate::codec::{self, Malformed, take_field};
+use crate::codec::{self, Malformed, take_field, take_varint};
+use crate::{Headers, KeyHash, Timestamp};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1024;
-/// The longest value.
+/// The longest value, together with its headers.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 const HAS_KEY_SEQ: u8 = 1;
 const EXPLICIT_HASH: u8 = 2;
 const FILLER: u8 = 4;
 const MAY_BE_STORED: u8 = 8;
+const NULL_KEY: u8 = 16;
+const NULL_VALUE: u8 = 32;
+const HAS_TIME_OR_HEADERS: u8 = 64;
+const HAS_SLOT_OFFSET: u8 = 128;
+const FLAGS_AT: usize = size_of::<KeyHash>();
 
 /// A view of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +42,16 @@ pub struct Record<'a> {
     pub filler: bool,
     /// It has a `key_seq`, and was sent before under another number, whose status the producer never heard.
     pub may_be_stored: bool,
+    /// The key, which is empty, is what Kafka's clients call null.
+    pub null_key: bool,
+    /// The same for the value.
+    pub null_value: bool,
+    /// The time that its producer gave it.
+    pub created_at: Option<Timestamp>,
+    /// Its headers.
+    pub headers: Headers<'a>,
+    /// In a topic, its place among the records of its [slot](crate::Slots). Only the leader sets it.
+    pub slot_offset: Option<u64>,
 }
 
 impl<'a> Record<'a> {
@@ -42,7 +60,14 @@ impl<'a> Record<'a> {
 
     /// An ordinary record.
     pub const fn new(hash: KeyHash, key: &'a [u8], value: &'a [u8]) -> Self {
-        Self { hash, key, value, key_seq: None, explicit_hash: false, filler: false, may_be_stored: false }
+        Self { hash, key, value, key_seq: None, explicit_hash: false, filler: false, may_be_stored: false,
+null_key: false, null_value: false, created_at: None, headers: Headers::NONE, slot_offset: None }
+    }
+
+    /// Whether its key, and its value and headers, are short enough.
+    #[inline]
+    pub fn is_within_limits(&self) -> bool {
+        self.key.len() <= MAX_KEY_BYTES && self.value.len() + self.headers.encoded().len() <= MAX_VALUE_BYTES
     }
 
     /// Appends the record to `out`.
@@ -51,7 +76,11 @@ impl<'a> Record<'a> {
         let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
             | flag(EXPLICIT_HASH, self.explicit_hash)
             | flag(FILLER, self.filler)
-            | flag(MAY_BE_STORED, self.may_be_stored);
+            | flag(MAY_BE_STORED, self.may_be_stored)
+            | flag(NULL_KEY, self.null_key)
+            | flag(NULL_VALUE, self.null_value)
+            | flag(HAS_TIME_OR_HEADERS, self.created_at.is_some() || !self.headers.is_empty())
+            | flag(HAS_SLOT_OFFSET, self.slot_offset.is_some());
         out.extend_from_slice(&self.hash.0.to_le_bytes());
         out.push(flags);
         if let Some(key_seq) = self.key_seq {
@@ -61,6 +90,23 @@ impl<'a> Record<'a> {
             codec::put_varint(field.len() as u64, out);
             out.extend_from_slice(field);
         }
+        if flags & HAS_TIME_OR_HEADERS != 0 {
+            codec::put_varint(self.created_at.map_or(0, |time| time.0.saturating_add(1)), out);
+            codec::put_varint(self.headers.encoded().len() as u64, out);
+            out.extend_from_slice(self.headers.encoded());
+        }
+        if let Some(slot_offset) = self.slot_offset {
+            codec::put_varint(slot_offset, out);
+        }
+    }
+
+    /// Appends a record that is already encoded, and has no slot offset, with this one.
+    #[inline]
+    pub(crate) fn stamp_into(encoded: &[u8], slot_offset: u64, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(encoded);
+        out[start + FLAGS_AT] |= HAS_SLOT_OFFSET;
+        codec::put_varint(slot_offset, out);
     }
 
     /// Changes the hash of a record that is already encoded.
@@ -77,20 +123,28 @@ impl<'a> Record<'a> {
         let (&flags, mut rest) = rest.split_first().ok_or(Malformed)?;
         let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
-        let known_flags = flags & !(HAS_KEY_SEQ | EXPLICIT_HASH | FILLER | MAY_BE_STORED) == 0;
-        if !known_flags || key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
-            return Err(Malformed);
-        }
-        *bytes = rest;
-        let record = Self {
-            hash: KeyHash(u64::from_le_bytes(*hash)),
-            key,
-            value,
+        let mut record = Self {
             key_seq,
             explicit_hash: flags & EXPLICIT_HASH != 0,
             filler: flags & FILLER != 0,
             may_be_stored: flags & MAY_BE_STORED != 0,
+            null_key: flags & NULL_KEY != 0,
+            null_value: flags & NULL_VALUE != 0,
+            ..Self::new(KeyHash(u64::from_le_bytes(*hash)), key, value)
         };
+        if flags & (HAS_TIME_OR_HEADERS | HAS_SLOT_OFFSET) != 0 {
+            if flags & HAS_TIME_OR_HEADERS != 0 {
+                record.created_at = take_varint(&mut rest)?.checked_sub(1).map(Timestamp);
+                record.headers = Headers::parse(take_field(&mut rest)?)?;
+            }
+            if flags & HAS_SLOT_OFFSET != 0 {
+                record.slot_offset = Some(take_varint(&mut rest)?);
+            }
+        }
+        if !record.is_within_limits() {
+            return Err(Malformed);
+        }
+        *bytes = rest;
         Ok((record, &start[..start.len() - rest.len()]))
     }
 }

@@ -158,3 +158,23 @@ proptest! {
         prop_assert!(token[..at].parse::<Checkpoint>().is_err());
     }
 }
+
+proptest! {
+    #[test]
+    fn what_kafka_adds_to_a_record_comes_back(
+        (null_key, null_value, time, slot_offset) in any::<(bool, bool, Option<u32>, u64)>(),
+        headers in vec(any::<(Vec<u8>, Option<Vec<u8>>)>(), 0..4),
+    ) {
+        let (mut buf, mut bytes, mut block) = (HeaderBuf::default(), Vec::new(), BlockWriter::new(0, 0));
+        headers.iter().for_each(|(name, value)| buf.push(name, value.as_deref()));
+        let (created_at, plain) = (time.map(|it| Timestamp(it.into())), Record::new(KeyHash(1), b"", b""));
+        let sent = Record { null_key, null_value, created_at, headers: buf.as_headers(), ..plain };
+        sent.encode_into(&mut bytes);
+        block.push_stamped(&bytes, slot_offset);
+        let block = block.finish(Timestamp(0));
+        let (_, read, _) = Block::parse(&block).unwrap().iter().next().unwrap();
+        prop_assert_eq!(read, Record { slot_offset: Some(slot_offset), ..sent });
+        let owned = read.headers.iter().map(|it| (it.name.to_vec(), it.value.map(<[u8]>::to_vec)));
+        prop_assert_eq!(owned.collect::<Vec<_>>(), headers);
+    }
+}

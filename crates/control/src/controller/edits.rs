@@ -20,6 +20,9 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
     match change {
         AdminChange::CreateStream { name, partitions, hash, settings } => {
             check_new_stream(map, &name, partitions)?;
+            require(partitions <= hash.max_partitions(), || {
+                format!("a topic of {} slots cannot have {partitions} partitions", hash.max_partitions())
+            })?;
             check_settings(&settings)?;
             check_replicas(map, settings.replicas)?;
             let replicas = (0..partitions)

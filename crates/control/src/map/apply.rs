@@ -2,7 +2,7 @@
 
 use tidelog_protocol::wire::{AdminResponse, Bootstrap, Nonce, Refusal};
 use tidelog_protocol::{
-    HashRange, KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp,
+    KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp,
 };
 
 use super::{Entry, Lineage, Map};
@@ -142,7 +142,7 @@ impl Map {
                 kinesis,
             }),
         );
-        for (range, replicas) in HashRange::ALL.slices(replicas.len() as u32).zip(replicas) {
+        for (range, replicas) in hash.first_ranges(replicas.len() as u32).into_iter().zip(replicas) {
             let id = self.allocate(&replicas, applied);
             let (parents, children) = Default::default();
             let partition =

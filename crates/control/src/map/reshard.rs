@@ -24,12 +24,20 @@ impl Map {
             }
             Reshard::Split(id, at) => {
                 let parent @ Partition { range, .. } = self.free_parent(stream, id)?;
-                let at = at.unwrap_or(range.middle());
+                let hash = self.stream(stream).map(|it| it.hash).unwrap_or_default();
+                let at = at.or(hash.middle(*range)).unwrap_or(range.middle());
                 let halves = range.split_at(at).ok_or_else(|| {
                     Refusal::Invalid(format!(
                         "partition {id} takes {range}, so a split at {at} would leave one child no hashes"
                     ))
                 })?;
+                // Siblings inside a slot would have no common order.
+                let slot = hash.unsplittable(at);
+                if slot.first() != at {
+                    return Err(Refusal::Invalid(format!(
+                        "a topic is split only between slots, and {at} is inside the slot that takes {slot}"
+                    )));
+                }
                 Ok(Shape { parents: vec![parent], ranges: vec![halves.0, halves.1] })
             }
             Reshard::Merge(one, other) => {

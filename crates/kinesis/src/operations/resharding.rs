@@ -114,6 +114,8 @@ impl UpdateShardCount {
         let before = admin.describe(stream, false).await?;
         let is_manual = before.stream.settings.autoscale.is_none();
         Kind::Validation.unless(is_manual, "an ON_DEMAND stream chooses its own number of shards")?;
+        let has_slots_enough = target_shard_count <= before.stream.hash.max_partitions();
+        Kind::Validation.unless(has_slots_enough, "a topic cannot have more shards than slots")?;
         let current_shard_count = before.partitions.len();
         rescale(admin, before, target_shard_count).await?;
         Ok(Rescaled {
@@ -127,7 +129,7 @@ impl UpdateShardCount {
 
 /// Each round is planned from the stream as it then is, so a request that was cut short can simply be repeated.
 async fn rescale(admin: &Admin, mut description: Description, shards: u32) -> Result<()> {
-    let edges = HashRange::ALL.slices(shards).map(HashRange::first).collect();
+    let edges = description.stream.hash.first_ranges(shards).into_iter().map(HashRange::first).collect();
     let name = &description.stream.name.clone();
     for _ in 0..MAX_ROUNDS {
         let mut open: Vec<_> =

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Autoscale, Partition, StreamId};
+use tidelog_protocol::{Autoscale, HashFunction, Partition, StreamId};
 
 use super::cut::Profile;
 use super::trend::{SURE, Trend};
@@ -24,6 +24,7 @@ const CROWDED_KEYS: f32 = 0.25;
 pub(super) struct Choice<'a> {
     survey: &'a Survey<'a>,
     stream: StreamId,
+    hash: HashFunction,
     min: usize,
     max: usize,
     /// The part of the merge delay that comes after a fall in load has been noticed.
@@ -52,19 +53,21 @@ struct Part<'a> {
 
 impl<'a> Choice<'a> {
     pub fn new(survey: &'a Survey<'a>, stream: StreamId, scale: Autoscale, trend: &Trend) -> Self {
+        let hash = survey.map.stream(stream).map(|it| it.hash).unwrap_or_default();
+        let [min, max] = [scale.min, scale.max].map(|count| count.min(hash.max_partitions()) as usize);
         let open = || survey.map.open_partitions(stream);
         let shares: f64 = open().filter_map(|it| survey.loads.get(it.id)).map(|load| load.share).sum();
         let weigh = |worth: f64| -> Vec<_> {
-            open().map(|it| Part::new(survey, it, trend, shares.max(f64::EPSILON), worth)).collect()
+            open().map(|it| Part::new(survey, (it, hash), trend, shares.max(f64::EPSILON), worth)).collect()
         };
         let mut parts = weigh(1.0);
-        let worth = (parts.iter().map(|part| part.load).sum::<f64>() / f64::from(scale.max)).max(1.0);
+        let worth = (parts.iter().map(|part| part.load).sum::<f64>() / max as f64).max(1.0);
         if worth > 1.0 {
             parts = weigh(worth);
         }
-        let (min, max, count) = (scale.min as usize, scale.max as usize, coming_count(survey, stream));
+        let count = coming_count(survey, stream);
         let hold = scale.merge_delay.saturating_sub(Autoscale::MIN_MERGE_DELAY);
-        Self { survey, stream, min, max, hold, count, worth, parts, wishes: Vec::new() }
+        Self { survey, stream, hash, min, max, hold, count, worth, parts, wishes: Vec::new() }
     }
 
     pub fn wishes(mut self, trend: &mut Trend) -> Vec<Wish> {
@@ -99,7 +102,7 @@ impl<'a> Choice<'a> {
         for n in order {
             let part = &self.parts[n];
             let Some(report) = part.report else { continue };
-            let median = || Profile::new(&report.sample, part.gross)?.median();
+            let median = || Profile::new(&report.sample, self.hash, part.gross)?.median();
             let (at, reason) = if self.count < self.min {
                 (
                     median(),
@@ -116,7 +119,7 @@ impl<'a> Choice<'a> {
             };
             if self.count >= self.max {
                 crowded_out += 1;
-            } else if part.partition.range.width() > 1 {
+            } else if self.hash.middle(part.partition.range).is_some() {
                 self.wish(Reshard::Split(part.partition.id, at), reason);
                 self.parts[n].report = None;
                 self.count += 1;
@@ -174,13 +177,13 @@ impl<'a> Choice<'a> {
 }
 
 impl<'a> Part<'a> {
-    fn new(survey: &Survey<'a>, partition: &'a Partition, trend: &Trend, shares: f64, worth: f64) -> Self {
+    fn new(survey: &Survey<'a>, (partition, hash): (&'a Partition, HashFunction), trend: &Trend, shares: f64, worth: f64) -> Self {
         let Some(known) = survey.loads.get(partition.id) else {
             return Self { partition, report: None, gross: 0.0, load: 0.0, doubt: 0.0 };
         };
         let gross = trend.total() * known.share / shares / worth;
         // Only a busy partition can hide a hot key, which saves sorting the others' samples.
-        let profile = (gross > FULLEST_MERGE).then(|| Profile::new(&known.sample, gross)).flatten();
+        let profile = (gross > FULLEST_MERGE).then(|| Profile::new(&known.sample, hash, gross)).flatten();
         let load = profile.map_or(gross, |profile| profile.load());
         let doubt = SURE * trend.noise(load.max(COLD) * worth, known.share_window_s) / worth;
         let is_measured = known.reported_for >= survey.map.report_interval() / 2;

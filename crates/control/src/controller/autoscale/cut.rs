@@ -1,11 +1,11 @@
 //! Where to split a partition, going by a sample of its hashes.
 //!
 //! No split can spread one key. So a key counts for at most one partition's worth, however hot it is,
-//! and what is left decides whether and where to cut.
+//! and what is left decides whether and where to cut. In a topic the same goes for a slot.
 
 use std::collections::VecDeque;
 
-use tidelog_protocol::KeyHash;
+use tidelog_protocol::{HashFunction, KeyHash};
 
 /// Fewer hashes than this say too little about the median.
 const FEWEST_HASHES: usize = 12;
@@ -18,12 +18,13 @@ const SMALLEST_CHILD: f64 = 0.3;
 pub(super) struct Profile {
     weights: Vec<(KeyHash, f64)>,
     load: f64,
+    function: HashFunction,
 }
 
 impl Profile {
     /// Spreads `load` over the sample. `None` if the sample is too small.
-    pub fn new(sample: &VecDeque<KeyHash>, load: f64) -> Option<Self> {
-        let mut hashes = Vec::from(sample.clone());
+    pub fn new(sample: &VecDeque<KeyHash>, function: HashFunction, load: f64) -> Option<Self> {
+        let mut hashes: Vec<_> = sample.iter().map(|hash| function.unsplittable(*hash).last()).collect();
         hashes.sort_unstable();
         let weigh = |run: &[KeyHash]| {
             let weight = load * run.len() as f64 / hashes.len() as f64;
@@ -31,7 +32,7 @@ impl Profile {
         };
         let weights: Vec<_> = hashes.chunk_by(|a, b| a == b).map(weigh).collect();
         let load = weights.iter().map(|(_, weight)| weight).sum();
-        (hashes.len() >= FEWEST_HASHES).then_some(Self { weights, load })
+        (hashes.len() >= FEWEST_HASHES).then_some(Self { weights, load, function })
     }
 
     /// The load that splitting could spread.
@@ -48,6 +49,6 @@ impl Profile {
             (f64::min(left, self.load - left), KeyHash(below.0.midpoint(above.0) + 1))
         });
         let (smaller_child, at) = cuts.max_by(|a, b| a.0.total_cmp(&b.0))?;
-        (smaller_child >= SMALLEST_CHILD).then_some(at)
+        (smaller_child >= SMALLEST_CHILD).then(|| self.function.unsplittable(at).first())
     }
 }

@@ -23,6 +23,9 @@ pub fn print(description: Description, json: bool) -> Result<()> {
         return output::line(answer);
     }
     output::table(settings::HEADER, [settings::row(&stream)])?;
+    if let Some(slots) = stream.hash.slots() {
+        output::line(format!("\nIt is a topic, in which Kafka's clients see {} partitions.", slots.count()))?;
+    }
     let header = "\nID\tSTATE\tHASHES\tOFFSETS\tRECORDS/S\tPARENTS\tLEADER\tREPLICAS";
     output::table(header, partitions.iter().map(|status| row(status, &addresses)))
 }

@@ -5,7 +5,7 @@ mod settings;
 
 use anyhow::Result;
 use serde_json::json;
-use tidelog_protocol::{HashFunction, StreamSettings};
+use tidelog_protocol::{HashFunction, Partitioner, Slots, StreamSettings};
 
 use crate::output;
 use crate::session::Session;
@@ -29,8 +29,15 @@ enum Action {
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
         partitions: Option<u32>,
         /// How keys are placed. It cannot be changed later
-        #[arg(long, value_enum, default_value = "xxh3")]
+        #[arg(long, value_enum, default_value = "xxh3", conflicts_with = "slots")]
         hash: Hash,
+        /// Make it a topic, in which Kafka's clients see this many partitions. It cannot be changed later, and
+        /// caps the real partitions
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(Slots::MAX)))]
+        slots: Option<u32>,
+        /// How native producers choose a key's slot. Match the topic's Kafka producers
+        #[arg(long, value_enum, default_value = "murmur2", requires = "slots")]
+        partitioner: SlotHash,
         #[command(flatten)]
         settings: Settings,
     },
@@ -75,18 +82,31 @@ enum Hash {
     Md5,
 }
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum SlotHash {
+    /// As Java's client, franz-go and KafkaJS do
+    Murmur2,
+    /// As librdkafka does by default
+    Crc32,
+}
+
 pub async fn run(Args { action, session }: Args) -> Result<()> {
     let admin = session.admin()?;
     let done = |verb, stream| {
         session.answer(json!({"outcome": "done", "stream": stream}), format!("{verb} {stream}."))
     };
     match action {
-        Action::Create { stream, partitions, hash, settings } => {
+        Action::Create { stream, partitions, hash, slots, partitioner, settings } => {
             let settings = settings.applied_to(StreamSettings::default())?;
             let partitions = partitions.or(settings.autoscale.map(|autoscale| autoscale.min)).unwrap_or(1);
-            let hash = match hash {
-                Hash::Xxh3 => HashFunction::Xxh3,
-                Hash::Md5 => HashFunction::Md5,
+            let partitioner = match partitioner {
+                SlotHash::Murmur2 => Partitioner::Murmur2,
+                SlotHash::Crc32 => Partitioner::Crc32,
+            };
+            let hash = match (slots.and_then(|count| Slots::new(count, partitioner)), hash) {
+                (Some(slots), _) => HashFunction::Slots(slots),
+                (None, Hash::Xxh3) => HashFunction::Xxh3,
+                (None, Hash::Md5) => HashFunction::Md5,
             };
             admin.create_stream(&stream, partitions, hash, settings).await?;
             done("Created", stream)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tidelog_protocol::{Autoscale, HashFunction, Stream, StreamSettings};
+use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, Stream, StreamSettings};
 
 use crate::usage::Usage;
 use crate::{output, units};
@@ -114,7 +114,12 @@ pub fn for_scripts(stream: &Stream) -> Value {
         "hash": match stream.hash {
             HashFunction::Xxh3 => "xxh3",
             HashFunction::Md5 => "md5",
+            HashFunction::Slots(slots) => match slots.partitioner() {
+                Partitioner::Murmur2 => "murmur2",
+                Partitioner::Crc32 => "crc32",
+            },
         },
+        "slots": stream.hash.slots().map(Slots::count),
         "created_at_ms": stream.created_at,
         "replicas": replicas,
         "autoscale": autoscale.map(|scale| json!({

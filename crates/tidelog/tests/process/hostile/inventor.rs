@@ -137,7 +137,7 @@ impl<'a> Inventor<'a> {
             let hash =
                 if is_misplaced || explicit_hash { KeyHash(hash) } else { HashFunction::Xxh3.hash(&key) };
             let key_seq = self.shape.random_bool(0.5).then_some(key_seq);
-            Record { hash, key: &key, value: &value, key_seq, explicit_hash, filler, may_be_stored }
+            Record { key_seq, explicit_hash, filler, may_be_stored, ..Record::new(hash, &key, &value) }
                 .encode_into(&mut records);
         }
         self.items_left = self.items_left.saturating_sub(records.len() / 20);

@@ -65,7 +65,7 @@ fn any_batch(random: &mut Random) -> ClientFrame {
         let key_seq = random.random_bool(0.5).then(|| edge(random));
         let (explicit_hash, filler) = (random.random_bool(0.1), random.random_bool(0.1));
         let may_be_stored = random.random_bool(0.1);
-        Record { hash, key: &key, value: b"v", key_seq, explicit_hash, filler, may_be_stored }
+        Record { key_seq, explicit_hash, filler, may_be_stored, ..Record::new(hash, &key, b"v") }
             .encode_into(&mut records);
     }
     records.truncate(records.len().saturating_sub(random.random_bool(0.05).into()));

@@ -1,0 +1,90 @@
+//! A record's headers: named values, in order, whose names may repeat.
+//!
+//! ```text
+//! for each: name: length, bytes | value: 0 if it is null, or else its length plus 1, bytes
+//! ```
+
+use std::fmt;
+
+use crate::codec::{Malformed, put_varint, take_field, take_varint};
+
+/// One header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header<'a> {
+    /// Its name.
+    pub name: &'a [u8],
+    /// Its value, which Kafka's clients may leave null.
+    pub value: Option<&'a [u8]>,
+}
+
+/// A view of a record's headers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Headers<'a>(&'a [u8]);
+
+/// Headers that are being put together.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HeaderBuf(Vec<u8>);
+
+impl<'a> Header<'a> {
+    fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let name = take_field(bytes)?;
+        let Some(length) = take_varint(bytes)?.checked_sub(1) else { return Ok(Self { name, value: None }) };
+        let length = usize::try_from(length).map_err(|_| Malformed)?;
+        Ok(Self { name, value: Some(bytes.split_off(..length).ok_or(Malformed)?) })
+    }
+}
+
+impl<'a> Headers<'a> {
+    /// No headers.
+    pub const NONE: Headers<'static> = Headers(&[]);
+
+    pub(crate) fn parse(encoded: &'a [u8]) -> Result<Self, Malformed> {
+        let mut rest = encoded;
+        while !rest.is_empty() {
+            Header::take(&mut rest)?;
+        }
+        Ok(Self(encoded))
+    }
+
+    /// Each header.
+    pub fn iter(&self) -> impl Iterator<Item = Header<'a>> + use<'a> {
+        let mut rest = self.0;
+        std::iter::from_fn(move || Header::take(&mut rest).ok())
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The bytes that they take in a record.
+    pub fn encoded(&self) -> &'a [u8] {
+        self.0
+    }
+}
+
+impl HeaderBuf {
+    /// Adds one.
+    pub fn push(&mut self, name: &[u8], value: Option<&[u8]>) {
+        put_varint(name.len() as u64, &mut self.0);
+        self.0.extend_from_slice(name);
+        put_varint(value.map_or(0, |value| value.len() as u64 + 1), &mut self.0);
+        self.0.extend_from_slice(value.unwrap_or_default());
+    }
+
+    /// Removes them all, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// The view that a record takes.
+    pub fn as_headers(&self) -> Headers<'_> {
+        Headers(&self.0)
+    }
+}
+
+impl fmt::Debug for Headers<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
