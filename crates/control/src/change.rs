@@ -132,6 +132,8 @@ pub enum Edit {
     UseStore(String),
     /// Drops a node that has stopped, if nothing names it.
     RemoveNode(NodeId),
+    /// Takes so many ids for Kafka's idempotent producers.
+    IssueProducerIds(u16),
 }
 
 /// A stream that is about to be made.

@@ -141,7 +141,8 @@ impl Salvage {
         }
         let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
         let Partition { stream, range, .. } = partition;
-        let spec = Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas: Vec::new(), opens_at };
+        let (hash, (replicas, forgotten_producers)) = (map.stream(stream)?.hash, Default::default());
+        let spec = Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers };
         let wreck = Wreck::read(&spec, u64::MAX, store);
         let (start, ending) = (wreck.start(), wreck.ending());
         let committed = Wreck::read(&spec, log.committed(), store).ending();

@@ -34,6 +34,7 @@ pub fn batch(partition: u64) -> Batch<'static> {
         first_seq: 0,
         unsettled: 0,
         fresh: true,
+        for_slot: false,
         records: b"records",
     }
 }

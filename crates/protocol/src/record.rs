@@ -60,8 +60,20 @@ impl<'a> Record<'a> {
 
     /// An ordinary record.
     pub const fn new(hash: KeyHash, key: &'a [u8], value: &'a [u8]) -> Self {
-        Self { hash, key, value, key_seq: None, explicit_hash: false, filler: false, may_be_stored: false,
-null_key: false, null_value: false, created_at: None, headers: Headers::NONE, slot_offset: None }
+        Self {
+            hash,
+            key,
+            value,
+            key_seq: None,
+            explicit_hash: false,
+            filler: false,
+            may_be_stored: false,
+            null_key: false,
+            null_value: false,
+            created_at: None,
+            headers: Headers::NONE,
+            slot_offset: None,
+        }
     }
 
     /// Whether its key, and its value and headers, are short enough.

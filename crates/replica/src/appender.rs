@@ -9,11 +9,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writes};
-use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Records, codec, marks};
+use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Record, Records, codec, marks};
 
 use crate::Outlook;
 use crate::keys::Span;
 use crate::producers::{Advances, Row, RowCache};
+use crate::slots::Stamper;
 use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
 
@@ -33,6 +34,7 @@ pub(crate) struct Appender {
     drafts: u64,
     /// What each key with records in flight has had, and the offset of its last.
     keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
+    stamper: Stamper,
     /// One past the last record in flight.
     next_offset: Offset,
     in_flight: VecDeque<InFlight>,
@@ -110,6 +112,9 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
+        if batch.for_slot {
+            return self.add_slot_batch(draft, batch, (spec, state), around);
+        }
         let producer = batch.producer;
         let known = self.ahead.get(&producer).map(|(next_seq, _)| *next_seq).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
@@ -138,8 +143,7 @@ impl Appender {
                 marks::reached("key table turned a record away");
                 skipped.push((seq, skip));
             } else {
-                draft.block.push(encoded);
-                self.load.add(record.hash, encoded.len(), around.random);
+                self.push(draft, (&record, encoded), (spec, state), around);
             }
         }
         if next_seq > expected_seq {
@@ -147,6 +151,44 @@ impl Appender {
             draft.advances.push(producer, row, next_seq);
         }
         Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped })
+    }
+
+    /// The same for a batch that goes by Kafka's rules.
+    #[inline(never)]
+    fn add_slot_batch(
+        &mut self,
+        draft: &mut Draft,
+        batch: &Batch<'_>,
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> Result<AckStatus, AckStatus> {
+        check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        let placement =
+            self.stamper.place(batch, (spec, &state.slots), (self.drafts, draft.refuses_new_keys))?;
+        if placement.is_new {
+            for (record, encoded) in Records(batch.records).flatten() {
+                self.push(draft, (&record, encoded), (spec, state), around);
+            }
+        }
+        Ok(placement.status)
+    }
+
+    /// Appends a record. In a topic, whoever wrote it, it gets its slot's next offset.
+    #[inline(always)]
+    fn push(
+        &mut self,
+        draft: &mut Draft,
+        (record, encoded): (&Record<'_>, &[u8]),
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) {
+        match spec.hash.slots() {
+            None => draft.block.push(encoded),
+            Some(slots) => draft
+                .block
+                .push_stamped(encoded, self.stamper.stamp(slots.of_hash(record.hash), &state.slots)),
+        }
+        self.load.add(record.hash, encoded.len(), around.random);
     }
 
     /// Judges a `key_seq` that would be the draft's next record.
@@ -175,13 +217,23 @@ impl Appender {
 
     /// Puts the draft, which has waited `since` then, in the log. If it holds only repeats, its acks
     /// wait for the originals.
-    pub fn propose(&mut self, draft: Draft, since: Instant, group: &mut Group, around: &Surroundings<'_>) {
+    pub fn propose(
+        &mut self,
+        (draft, since): (Draft, Instant),
+        state: &State,
+        group: &mut Group,
+        around: &Surroundings<'_>,
+    ) {
         let Draft { block, advances, has_key_seqs, acks, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
         let index = if has_records || !advances.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
-            group.propose(&codec::encode(&Command::Append { advances, has_key_seqs }), block)
+            let command = match self.stamper.finish_draft(&state.slots) {
+                slots if slots.is_empty() => Command::Append { advances, has_key_seqs },
+                slots => Command::AppendToSlots { advances, has_key_seqs, slots },
+            };
+            group.propose(&codec::encode(&command), block)
         } else {
             // A repeat is answered only when the original has committed.
             self.in_flight.back().map_or(0, |last| last.index)
@@ -202,6 +254,7 @@ impl Appender {
             self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
             self.ahead.retain(|_, (_, draft)| *draft > entry.draft);
+            self.stamper.on_applied(entry.draft);
             effects.extend(entry.acks.into_iter().map(|(caller, acks)| Effect::Answer(caller, acks.into())));
         }
     }
@@ -225,6 +278,9 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
         }
         if !record.explicit_hash && record.hash != spec.hash.hash(record.key) {
             return Err("a record's hash is not the hash of its key");
+        }
+        if record.slot_offset.is_some() {
+            return Err("only the leader gives a record its slot offset");
         }
         if record.explicit_hash && record.key_seq.is_some() {
             return Err("a record with an explicit hash cannot have a key_seq");

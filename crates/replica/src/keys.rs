@@ -211,7 +211,7 @@ fn row_at(rows: &[u8], place: u32) -> Row<'_> {
     Row::parse(&rows[place as usize..]).expect("the index holds the places of rows")
 }
 
-fn second_of(time: Timestamp) -> u32 {
+pub(crate) fn second_of(time: Timestamp) -> u32 {
     (time.0 / 1000).try_into().unwrap_or(u32::MAX)
 }
 

@@ -16,6 +16,7 @@ mod replica;
 mod request;
 mod reshard;
 mod signal;
+mod slots;
 mod spec;
 mod state;
 mod wreck;

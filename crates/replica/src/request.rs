@@ -36,6 +36,8 @@ pub enum Question {
     End,
     /// The last `key_seq` saved for this key.
     LastKeySeq(Bytes),
+    /// Where each of its slots ends.
+    SlotEnds,
 }
 
 impl PartitionRequest {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Decision, Ending, Intent, IntentId, NodeId, PartitionId};
 
-use crate::piece::{Piece, Source};
+use crate::piece::{Piece, Reach, Source};
 
 /// From the leader of one partition in a reshard to the leader of another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub enum Signal {
         /// Whose stream it is.
         source: Source,
         /// How far it has got.
-        reached: u64,
+        reached: Reach,
         /// Where the next piece should go.
         leader: NodeId,
     },

@@ -1,9 +1,10 @@
 //! What a node tells a replica: once, when it opens it, and afresh at every turn.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_protocol::{
-    HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, StreamId, TimeOfDay,
+    HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, RangeMap, StreamId, TimeOfDay,
 };
 
 /// What never changes about a partition.
@@ -22,6 +23,16 @@ pub struct Spec {
     /// Where it starts, if it is open from the first: a stream's first partitions are, and those that
     /// follow a forced seal. All others wait for their parents.
     pub opens_at: Option<Offset>,
+    /// In a topic, the highest producer id whose rows were lost with some ancestor. Only a leader heeds it, so
+    /// replicas need not agree on it.
+    pub forgotten_producers: RangeMap<u64>,
+}
+
+impl Spec {
+    /// The slots of a partition of its stream that takes `range`. There are none unless it is a topic.
+    pub(crate) fn slots_within(&self, range: HashRange) -> Range<u32> {
+        self.hash.slots().map_or(0..0, |slots| slots.within(range))
+    }
 }
 
 /// Settings that trade one cost against another.

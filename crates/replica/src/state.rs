@@ -11,9 +11,11 @@ use tidelog_protocol::{Block, Decision, Digest, Ending, Intent, IntentId, LogPos
 use tidelog_protocol::{Partition, codec, marks};
 use tidelog_storage::Store;
 
+use crate::Spec;
 use crate::keys::KeyTable;
-use crate::piece::{Piece, Source};
+use crate::piece::{Piece, Reach, Source};
 use crate::producers::{Advances, ProducerTable};
+use crate::slots::{SlotAdvances, SlotTable};
 
 pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
 
@@ -37,6 +39,10 @@ pub(crate) enum Command {
     Abort(IntentId),
     /// Dates the keys that were saved since the last sweep, and forgets those that have long had no record.
     SweepKeys { now: Timestamp, silent_since: Timestamp },
+    /// The same for the producers of slots alone, where keys never expire.
+    SweepSlots { now: Timestamp, silent_since: Timestamp },
+    /// As `Append`, in a topic.
+    AppendToSlots { advances: Advances, has_key_seqs: bool, slots: SlotAdvances },
 }
 
 /// Where a partition is in its life.
@@ -67,17 +73,24 @@ pub(crate) struct State {
     last_saved_at: Timestamp,
     pub producers: ProducerTable,
     pub keys: KeyTable,
+    pub slots: SlotTable,
     /// How far it has got in each stream of its parents' keys.
-    inherited: BTreeMap<Source, u64>,
+    inherited: BTreeMap<Source, Reach>,
     /// Kept by a merge's coordinator, for the child.
     pub participants_last_piece: Option<Piece>,
 }
 
 impl State {
     /// The state before the first entry: open at an offset, or else reserved.
-    pub fn new(opens_at: Option<Offset>) -> Self {
-        let open = |start| Self { phase: Phase::Open, start, next_offset: start, ..Self::default() };
-        opens_at.map_or_else(Self::default, open)
+    pub fn new(spec: &Spec) -> Self {
+        let (phase, start) = spec.opens_at.map_or((Phase::Reserved, 0), |start| (Phase::Open, start));
+        let slots = SlotTable::new(spec.slots_within(spec.range), start);
+        Self { phase, start, next_offset: start, slots, ..Self::default() }
+    }
+
+    /// The size of the tables that its children would inherit.
+    pub fn heritable_bytes(&self) -> usize {
+        self.keys.encoded().len() + self.slots.row_count() * SlotTable::ROW_BYTES
     }
 
     /// Takes in a snapshot or an entry, as the log holds it.
@@ -101,6 +114,10 @@ impl State {
     pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
         match command {
             Command::Append { advances, has_key_seqs } => self.append(advances, has_key_seqs, block),
+            Command::AppendToSlots { advances, has_key_seqs, slots } => {
+                self.append(advances, has_key_seqs, block);
+                self.slots.apply(slots);
+            }
             Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
             Command::Open(endings, last_pieces)
                 if last_pieces.iter().all(|piece| self.may_inherit(piece)) =>
@@ -127,7 +144,11 @@ impl State {
                 }
             }
             Command::Abort(id) => self.abort(id),
-            Command::SweepKeys { now, silent_since } => self.keys.sweep(now, silent_since),
+            Command::SweepKeys { now, silent_since } => {
+                self.keys.sweep(now, silent_since);
+                self.slots.sweep(now, silent_since);
+            }
+            Command::SweepSlots { now, silent_since } => self.slots.sweep(now, silent_since),
             Command::Inherit(_) | Command::Open(..) | Command::Freeze(_) | Command::Seal(..) => {
                 marks::reached("late command ignored")
             }
@@ -149,8 +170,8 @@ impl State {
         }
     }
 
-    pub fn inherited(&self, source: Source) -> u64 {
-        self.inherited.get(&source).copied().unwrap_or(0)
+    pub fn inherited(&self, source: Source) -> Reach {
+        self.inherited.get(&source).copied().unwrap_or_default()
     }
 
     pub fn may_inherit(&self, piece: &Piece) -> bool {
@@ -159,6 +180,7 @@ impl State {
 
     fn inherit(&mut self, piece: &Piece) {
         self.keys.inherit(&piece.rows);
+        self.slots.inherit(&piece.slot_rows);
         self.inherited.insert(piece.source, piece.to.max(self.inherited(piece.source)));
     }
 
@@ -211,7 +233,7 @@ mod tests {
     }
 
     fn after(commands: impl IntoIterator<Item = Command>) -> State {
-        let mut state = State::new(Some(0));
+        let mut state = State { phase: Phase::Open, ..State::default() };
         commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, &[]));
         state
     }

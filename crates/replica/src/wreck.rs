@@ -19,7 +19,7 @@ pub struct Wreck {
 impl Wreck {
     /// Replays this node's log up to `last_index`, or as far as it can be read.
     pub fn read(spec: &Spec, last_index: u64, store: &mut Store) -> Self {
-        let (mut state, log) = (State::new(spec.opens_at), store.log(LogId::Partition(spec.id)));
+        let (mut state, log) = (State::new(spec), store.log(LogId::Partition(spec.id)));
         let position = replay_wreck(&log, last_index, |entry| state.take_in(entry));
         Self { state, position }
     }

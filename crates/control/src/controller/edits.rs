@@ -63,6 +63,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             }
             Ok(Edit::Kinesis(named(name)?.id, change, survey.time.latest))
         }
+        AdminChange::IssueProducerIds(count) => Ok(Edit::IssueProducerIds(count)),
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
     }
 }

@@ -1,9 +1,7 @@
 //! Applying changes. It is total and deterministic: a change that no longer fits does nothing.
 
 use tidelog_protocol::wire::{AdminResponse, Bootstrap, Nonce, Refusal};
-use tidelog_protocol::{
-    KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp,
-};
+use tidelog_protocol::{KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp};
 
 use super::{Entry, Lineage, Map};
 use crate::{Applied, Change, Edit, NewStream, Registration};
@@ -85,6 +83,7 @@ impl Map {
         if self.answers.get(nonce).is_some() {
             return;
         }
+        let mut response = AdminResponse::Done;
         let result = match edit {
             Ok(Edit::CreateStream(new)) => self.create_stream(new, applied),
             Ok(Edit::ConfigureStream(id, settings)) => {
@@ -107,12 +106,16 @@ impl Map {
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
+            Ok(Edit::IssueProducerIds(count)) => {
+                response = self.issue_producer_ids(*count);
+                Ok(())
+            }
             Err(refusal) => Err(refusal.clone()),
         };
         if result.is_ok() && matches!(edit, Ok(Edit::Reshard(_) | Edit::Condemn(_))) {
             self.answers.promise(nonce);
         } else {
-            self.answers.give(nonce, result.map(|()| AdminResponse::Done));
+            self.answers.give(nonce, result.map(|()| response));
             applied.answered.push(nonce);
         }
     }
@@ -132,15 +135,10 @@ impl Map {
         let kinesis = Box::new(KinesisState { first_partition, first_count, ..KinesisState::default() });
         self.streams.insert(
             stream,
-            Lineage::new(Stream {
-                id: stream,
-                name,
-                hash,
-                created_at: at,
-                settings,
-                had_key_expiry: false,
-                kinesis,
-            }),
+            Lineage::new(
+                Stream { id: stream, name, hash, created_at: at, settings, had_key_expiry: false, kinesis },
+                self.last_producer_at_deletion,
+            ),
         );
         for (range, replicas) in hash.first_ranges(replicas.len() as u32).into_iter().zip(replicas) {
             let id = self.allocate(&replicas, applied);
@@ -155,6 +153,7 @@ impl Map {
     fn delete_stream(&mut self, id: StreamId, applied: &mut Applied) -> Result<(), Refusal> {
         let lineage = self.streams.remove(&id).ok_or_else(just_deleted)?;
         self.names.remove(&lineage.stream.name);
+        self.last_producer_at_deletion = self.last_producer;
         let intents: Vec<_> = self.intents().filter(|intent| intent.stream == id).map(|it| it.id).collect();
         for intent in intents {
             self.end(intent, Err(Refusal::UnknownStream(lineage.stream.name.clone())), applied);

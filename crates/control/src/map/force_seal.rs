@@ -167,6 +167,7 @@ impl Map {
             at,
         );
         self.forcing.successors.insert(id);
+        self.forget_producers(stream, range);
         applied.touched.push(parent);
         Some(id)
     }

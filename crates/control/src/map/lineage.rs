@@ -29,6 +29,8 @@ pub(crate) struct Lineage {
     floor: RangeMap<Offset>,
     /// The partitions that were sealed before all of those, oldest first.
     pub pages: VecDeque<PageSummary>,
+    /// See [`Map::forgotten_producers`](super::Map::forgotten_producers).
+    pub(super) forgotten_producers: RangeMap<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,9 +44,21 @@ struct Span {
 const ENDLESS: Offset = Offset::MAX;
 
 impl Lineage {
-    pub(super) fn new(stream: Stream) -> Self {
+    pub(super) fn new(stream: Stream, forgotten_producer: u64) -> Self {
+        let forgotten_producers = RangeMap::filled(forgotten_producer);
         let (open, routes, spans, sealed, floor, pages) = Default::default();
-        Self { stream, epoch: 1, sealed_bytes: 0, open, routes, spans, sealed, floor, pages }
+        Self {
+            stream,
+            epoch: 1,
+            sealed_bytes: 0,
+            open,
+            routes,
+            spans,
+            sealed,
+            floor,
+            pages,
+            forgotten_producers,
+        }
     }
 
     /// The open partitions, in hash order.

@@ -17,6 +17,7 @@ mod kinesis;
 mod lineage;
 mod listing;
 mod pages;
+mod producer_ids;
 mod reshard;
 mod restore;
 mod roster;
@@ -74,6 +75,9 @@ pub struct Map {
     last_stream: StreamId,
     last_partition: PartitionId,
     last_intent: IntentId,
+    last_producer: u64,
+    /// Those up to here may have written to a topic that is gone, and will carry on in the next of its name.
+    last_producer_at_deletion: u64,
 }
 
 /// An open or sealed partition, and the map's notes on it.

@@ -33,6 +33,7 @@ impl Clients {
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
+            Request::SlotEnds(partition) => ask_leader(call, partition, Question::SlotEnds, cx),
             Request::LastKeySeq { ref stream, ref key } => {
                 match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
                     Some(partition) => ask_leader(call, partition.id, Question::LastKeySeq(key.clone()), cx),

@@ -87,7 +87,8 @@ impl Partitions {
         };
         let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
         let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);
-        Some((Spec { id, stream, range, hash: map.stream(stream)?.hash, replicas, opens_at }, trust))
+        let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
+        Some((Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers }, trust))
     }
 
     fn begin_finalizing(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {

@@ -33,7 +33,7 @@ impl Partitions {
             Task::Ask(_, _, Question::LastKeySeq(_)) => {
                 return cx.answer(request.caller, request.unavailable());
             }
-            Task::Ask(call, _, Question::End) if released::is_released(id, map) => {
+            Task::Ask(call, _, Question::End | Question::SlotEnds) if released::is_released(id, map) => {
                 let Ok((_, succession)) = released::succession(id, map, &mut cx.tiering) else {
                     return cx.answer(request.caller, request.unavailable());
                 };
@@ -42,7 +42,7 @@ impl Partitions {
                     NodeFrame::Reply(*call, Ok(Response::End(End::Sealed(succession)))),
                 );
             }
-            Task::Ask(call, _, Question::End) => {
+            Task::Ask(call, _, Question::End | Question::SlotEnds) => {
                 let end = succession(id, self.replicas.get(id), map)
                     .map(|(_, succession)| Response::End(End::Sealed(succession)));
                 let end = end.ok_or_else(|| Refusal::NotFound(format!("partition {id} no longer exists")));
@@ -71,6 +71,9 @@ impl Partitions {
         let id = batch.partition;
         Some(match map.standing(id) {
             Standing::Gone if map.stream(batch.stream).is_none() => AckStatus::StreamDeleted,
+            _ if batch.for_slot => {
+                AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(batch, map) }
+            }
             _ if let Some(next_seq) = self.replicas.get(id).and_then(|it| it.final_count(batch.producer)) => {
                 AckStatus::Sealed { next_seq, routes: self.routes_for(batch, map) }
             }

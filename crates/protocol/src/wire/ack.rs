@@ -94,7 +94,8 @@ pub enum AckStatus {
         routes: Routes,
     },
     /// The node that the producer is connected to knows that the partition has ended, and passed this
-    /// `fresh` batch to nobody. It says nothing of any other attempt.
+    /// `fresh` batch to nobody. It says nothing of any other attempt. A batch for a slot gets this from any node, and
+    /// the children will know whether it is stored.
     Bounced {
         /// The batch's first number.
         first_seq: u64,
@@ -121,6 +122,10 @@ pub enum AckStatus {
     /// The probe has met a node that reaches no majority of the partition's replicas. The one at this address
     /// may. It is only advice, and says nothing of any attempt.
     Referral(Address),
+    /// The batch is for a slot, which has had a later epoch of its producer.
+    StaleEpoch,
+    /// The batch is for a slot, which has had later numbers of its producer, and does not remember these.
+    Behind,
 }
 
 impl AckStatus {

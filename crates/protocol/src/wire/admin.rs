@@ -73,6 +73,8 @@ pub enum AdminChange {
     UseStore(String),
     /// Forgets the node at this address, which must have stopped and hold nothing.
     RemoveNode(Address),
+    /// Takes so many ids for Kafka's idempotent producers. Answered with [`AdminResponse::ProducerIds`].
+    IssueProducerIds(u16),
 }
 
 /// A way to seal partitions and open others.
@@ -105,6 +107,8 @@ pub enum AdminResponse {
     Credentials(Vec<Credential>),
     /// A credential's secret.
     Secret(Hidden),
+    /// Ids that are above all earlier ones.
+    ProducerIds(std::ops::Range<u64>),
 }
 
 /// What forcing a seal would mean for one partition.

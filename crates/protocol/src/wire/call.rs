@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AdminRequest, AdminResponse, End, GroupKey, GroupRequest, GroupResponse, HistoryPage, LineagePage,
-    PartitionStatus, Probe, Restored, Routes, StorePlan,
+    PartitionStatus, Probe, Restored, Routes, SlotEnds, StorePlan,
 };
 use crate::net::ConnId;
 use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
@@ -96,6 +96,8 @@ pub enum Request {
     },
     /// Has the node try an object store, whether or not it is part of a cluster.
     PrepareStore(StorePlan),
+    /// As [`End`](Self::End), for each slot of a topic's partition. One that is sealed is answered as that is.
+    SlotEnds(PartitionId),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -149,6 +151,8 @@ pub enum Response {
     LeftOut(Vec<PartitionStatus>),
     /// The store will do. A claim for a cluster that is being restored says what it found.
     PrepareStore(Option<Restored>),
+    /// The ends.
+    SlotEnds(SlotEnds),
 }
 
 /// Who a node is.

@@ -13,6 +13,7 @@ mod greeting;
 mod group;
 mod produce;
 mod read;
+mod slots;
 mod store;
 
 use bytes::Bytes;
@@ -27,6 +28,7 @@ pub use greeting::*;
 pub use group::*;
 pub use produce::*;
 pub use read::*;
+pub use slots::*;
 pub use store::*;
 
 /// From a client to a node.

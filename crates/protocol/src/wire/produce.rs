@@ -21,7 +21,7 @@ pub struct Tag(pub u32, pub u32);
 /// and costs far less than sending them again.
 ///
 /// ```text
-/// producer: 16 bytes | the other numbers, in order: varints | fresh: 1 byte | records: length, bytes
+/// producer: 16 bytes | the other numbers, in order: varints | fresh, for slot: 1 byte | records: length, bytes
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -42,6 +42,9 @@ pub struct Batch<'a> {
     pub unsettled: u32,
     /// Every lower number is known to be decided, and these records have never been sent before.
     pub fresh: bool,
+    /// Its records are all of one slot, and are stored whole or not at all. Its producer and its first number make a
+    /// [`Sequence`](super::Sequence), and its ack gives a slot offset.
+    pub for_slot: bool,
     /// The encoded records, end to end.
     pub records: &'a [u8],
 }
@@ -50,13 +53,14 @@ impl<'a> Batch<'a> {
     /// Appends the batch to `out`.
     #[inline]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
-        let Self { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, records } = *self;
+        let Self { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, for_slot, records } =
+            *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
         for number in [tag.0.into(), tag.1.into(), stream.0, partition.0, epoch, first_seq, unsettled.into()]
         {
             put_varint(number, out);
         }
-        out.push(fresh.into());
+        out.push(u8::from(fresh) | u8::from(for_slot) << 1);
         put_varint(records.len() as u64, out);
         out.extend_from_slice(records);
     }
@@ -66,6 +70,7 @@ impl<'a> Batch<'a> {
     fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let (producer, mut rest) = bytes.split_first_chunk().ok_or(Malformed)?;
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
+        let flags;
         let batch = Self {
             producer: ProducerId(u128::from_le_bytes(*producer)),
             tag: Tag(narrow(take_varint(&mut rest)?)?, narrow(take_varint(&mut rest)?)?),
@@ -74,7 +79,11 @@ impl<'a> Batch<'a> {
             epoch: take_varint(&mut rest)?,
             first_seq: take_varint(&mut rest)?,
             unsettled: narrow(take_varint(&mut rest)?)?,
-            fresh: take_varint(&mut rest)? != 0,
+            fresh: {
+                flags = take_varint(&mut rest)?;
+                flags & 1 != 0
+            },
+            for_slot: flags & 2 != 0,
             records: take_field(&mut rest)?,
         };
         *bytes = rest;

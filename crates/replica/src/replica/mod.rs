@@ -50,7 +50,7 @@ impl Replica {
         // Partitions that opened together would otherwise all save their snapshots at the same moment.
         tuning.snapshot_after_bytes += around.random.random_range(0..=tuning.snapshot_after_bytes);
         let mut group = Group::open(LogId::Partition(spec.id), &spec.replicas, trust, around);
-        let mut state = State::new(spec.opens_at);
+        let mut state = State::new(&spec);
         // Its first turn may be put off, and the node looks at its state meanwhile.
         group.restore(|snapshot| state.take_in(snapshot));
         Self {
@@ -100,6 +100,7 @@ impl Replica {
         let is_transferring =
             self.lead.as_ref().is_some_and(|it| it.resharding.is_transferring_state(&self.state));
         self.state.keys.note_changes(is_transferring);
+        self.state.slots.note_changes(is_transferring);
         let refuses_new_keys = outlook.refuses_new_keys || self.key_table_fullness() >= 1.0;
         self.serve_waiting(Outlook { refuses_new_keys, ..outlook }, around, effects);
         if self.lead.is_some() {
@@ -117,7 +118,8 @@ impl Replica {
             Committed::Snapshot(bytes) => *state = codec::decode(bytes).expect(UNREADABLE),
             Committed::Entry { position, command, block } => {
                 let command = codec::decode(command).expect(UNREADABLE);
-                phase_may_have_changed |= !matches!(command, Command::Append { .. });
+                phase_may_have_changed |=
+                    !matches!(command, Command::Append { .. } | Command::AppendToSlots { .. });
                 state.apply(position, command, block);
                 effects.extend((!block.is_empty()).then(|| Effect::Committed(block.clone())));
             }
@@ -195,14 +197,14 @@ impl Replica {
             + self.lead.as_ref().map_or(0, |lead| lead.appender.row_cache.memory_bytes())
     }
 
-    /// The memory that its table of keys holds.
+    /// The memory that its table of keys holds, and that of its slots, which a roll does not empty either.
     pub fn key_table_bytes(&self) -> usize {
-        self.state.keys.memory_bytes()
+        self.state.keys.memory_bytes() + self.state.slots.memory_bytes()
     }
 
     /// How near that table is to its [limit](Tuning::max_key_table_bytes), which is 1.
     pub fn key_table_fullness(&self) -> f32 {
-        self.state.keys.encoded().len() as f32 / self.tuning.max_key_table_bytes as f32
+        self.state.heritable_bytes() as f32 / self.tuning.max_key_table_bytes as f32
     }
 
     /// The memory that both hold.

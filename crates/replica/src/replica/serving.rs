@@ -55,6 +55,9 @@ impl Replica {
                 Task::Ask(id, _, question) if self.may_tell_end() => {
                     let response = match question {
                         Question::End => Response::End(End::Open(self.state.next_offset)),
+                        Question::SlotEnds => {
+                            Response::SlotEnds(self.state.slots.ends(self.state.next_offset))
+                        }
                         Question::LastKeySeq(key) => {
                             Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
                         }
@@ -177,7 +180,7 @@ impl Replica {
                 lead.appender.add(&mut draft, (request.caller, writes), (&self.spec, &self.state), around);
             effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
         }
-        lead.appender.propose(draft, since, &mut self.group, around);
+        lead.appender.propose((draft, since), &self.state, &mut self.group, around);
     }
 
     /// Gives up every request that is waiting.

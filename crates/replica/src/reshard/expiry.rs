@@ -1,4 +1,4 @@
-//! Forgetting keys that have long been silent. That moves every row of the table, so it takes turns with reshards.
+//! Forgetting keys, and the producers of slots, that have long been silent. That moves every row of the table, so it takes turns with reshards.
 //!
 //! The leader's own clock has no say. A row is saved without a date, and the next sweep gives it the latest that the
 //! cluster's time may be. Its age is judged by the earliest. So a leader that does not know the time takes writes as
@@ -15,6 +15,8 @@ use crate::state::{Command, Phase};
 const SWEEPS_A_LIFE: u32 = 8;
 /// Also how soon a sweep that could not be made is tried again.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// How long a slot remembers an idle producer, unless its stream's keys expire. It is what Kafka does.
+const PRODUCER_LIFE: Duration = Duration::from_hours(24);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -24,7 +26,9 @@ pub(super) struct Expiry {
 
 impl Expiry {
     pub fn advance(&mut self, turn: &Turn<'_>) -> Option<Command> {
-        let Some(life) = turn.outlook.key_expiry.filter(|_| !turn.state.keys.encoded().is_empty()) else {
+        let key_life = turn.outlook.key_expiry.filter(|_| !turn.state.keys.encoded().is_empty());
+        let producer_life = turn.outlook.key_expiry.unwrap_or(PRODUCER_LIFE);
+        let Some(life) = key_life.or((turn.state.slots.row_count() > 0).then_some(producer_life)) else {
             self.sweep_at = None;
             return None;
         };
@@ -37,7 +41,11 @@ impl Expiry {
         self.sweep_at = Some(turn.now + LEAST_PAUSE.max(life / SWEEPS_A_LIFE));
         let silent_since = Timestamp(time.earliest.0.saturating_sub(life.as_millis() as u64));
         let sweep = Command::SweepKeys { now: time.latest, silent_since };
-        turn.state.keys.needs_sweep(silent_since).then_some(sweep)
+        if key_life.is_some() && turn.state.keys.needs_sweep(silent_since) {
+            return Some(sweep);
+        }
+        let sweep = Command::SweepSlots { now: time.latest, silent_since };
+        turn.state.slots.needs_sweep(silent_since).then_some(sweep)
     }
 
     pub fn wake_at(&self) -> Instant {

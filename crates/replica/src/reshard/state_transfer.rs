@@ -1,4 +1,4 @@
-//! Handing a parent's key table on to its children, nearly all of it before writes pause.
+//! Handing a parent's tables of keys and of slots on to its children, nearly all of them before writes pause.
 //!
 //! The leader lays out one stream: every row that the table had when it began, and then every row that has
 //! changed since. It sends that in pieces, through the child's own log, while writes still flow. What is
@@ -7,6 +7,7 @@
 //! A new leader starts a stream of its own. Rows hold only committed state and the later of two wins, so
 //! streams can overlap, and any one that is complete is enough.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 
 use super::{Signal, Turn};
 use crate::Effect;
-use crate::piece::{Piece, Source};
+use crate::piece::{Piece, Reach, Source};
+use crate::slots::SlotTable;
 
 /// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
@@ -27,9 +29,9 @@ const ROW_BYTES: usize = 32;
 pub(super) struct StateTransfer {
     intent: Intent,
     source: Source,
-    /// The table's size, and the number of changes noted, when the stream began.
-    base_bytes: usize,
-    earlier_changes: usize,
+    /// The key table's base is measured in bytes, and the slot table's in rows.
+    keys: Lane,
+    slots: Lane,
     heirs: Vec<Heir>,
     /// Asked for as it began, and answered while the children elect their leaders.
     round: Round,
@@ -37,11 +39,26 @@ pub(super) struct StateTransfer {
     least_left_bytes: usize,
 }
 
+/// One table's size, and the number of its changes that had been noted, when the stream began.
+struct Lane {
+    base: usize,
+    earlier_changes: usize,
+}
+
+impl Lane {
+    /// The places of the base, and the `changes`, that lie beyond `reached`.
+    fn left<'a>(&self, reached: u64, changes: &'a [u32]) -> (Range<usize>, &'a [u32]) {
+        let reached = reached as usize;
+        let changes_sent = self.earlier_changes + reached.saturating_sub(self.base);
+        (reached.min(self.base)..self.base, changes.get(changes_sent..).unwrap_or_default())
+    }
+}
+
 struct Heir {
     id: PartitionId,
     range: HashRange,
     /// How much of the stream it has committed.
-    reached: u64,
+    reached: Reach,
     /// Who answered the last piece. The first goes to every replica, and so does any that is sent again.
     leader: Option<NodeId>,
     /// When the piece that is on its way was first sent, and when it will be again.
@@ -68,19 +85,20 @@ impl StateTransfer {
         let heir = |child: &tidelog_protocol::Child| Heir {
             id: child.id,
             range: child.range,
-            reached: 0,
+            reached: Reach::default(),
             leader: None,
             in_flight: None,
             last_piece_took: Duration::ZERO,
         };
+        let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         Self {
             intent: intent.clone(),
             source: Source(turn.spec.id, turn.term),
-            base_bytes: turn.state.keys.encoded().len(),
-            earlier_changes: turn.state.keys.changes().len(),
+            keys: Lane { base: keys.encoded().len(), earlier_changes: keys.changes().len() },
+            slots: Lane { base: slots.row_count(), earlier_changes: slots.changes().len() },
             heirs: intent.children.iter().map(heir).collect(),
             round: turn.group.confirm_leadership(),
-            least_left_bytes: turn.state.keys.encoded().len(),
+            least_left_bytes: turn.state.heritable_bytes(),
         }
     }
 
@@ -92,7 +110,7 @@ impl StateTransfer {
         self.source == source
     }
 
-    pub fn on_inherited(&mut self, now: Instant, child: PartitionId, reached: u64, leader: NodeId) {
+    pub fn on_inherited(&mut self, now: Instant, child: PartitionId, reached: Reach, leader: NodeId) {
         if let Some(heir) = self.heirs.iter_mut().find(|heir| heir.id == child && reached > heir.reached) {
             heir.last_piece_took =
                 heir.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
@@ -141,7 +159,7 @@ impl StateTransfer {
         let is_followed = turn.group.is_confirmed(self.round);
         // The controller refuses such a merge too, but by reports that may be old.
         let is_too_large = self.intent.participant.is_some()
-            && turn.state.keys.encoded().len() > turn.tuning.max_key_table_bytes;
+            && turn.state.heritable_bytes() > turn.tuning.max_key_table_bytes;
         is_followed && !is_too_large && self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
     }
 
@@ -149,7 +167,8 @@ impl StateTransfer {
     pub fn last_piece(&self, child: PartitionId, turn: &Turn<'_>) -> Option<Piece> {
         let heir = self.heirs.iter().find(|heir| heir.id == child)?;
         // Once the base is across, the rest is no more than was written since the last piece.
-        let may_finish = heir.reached >= self.base_bytes as u64 || self.has_nearly_all(heir, turn);
+        let base = Reach { keys: self.keys.base as u64, slots: self.slots.base as u64 };
+        let may_finish = heir.reached >= base || self.has_nearly_all(heir, turn);
         may_finish.then(|| self.piece(heir, usize::MAX, turn))
     }
 
@@ -162,22 +181,15 @@ impl StateTransfer {
     }
 
     fn left_bytes(&self, heir: &Heir, turn: &Turn<'_>) -> usize {
-        let (base, changes) = self.left_for(heir, turn);
-        base.len() + changes.len() * ROW_BYTES
-    }
-
-    /// The places of the base that `heir` lacks, and the changes.
-    fn left_for<'a>(&self, heir: &Heir, turn: &Turn<'a>) -> (Range<usize>, &'a [u32]) {
-        let reached = heir.reached as usize;
-        let changes_sent = self.earlier_changes + reached.saturating_sub(self.base_bytes);
-        (
-            reached.min(self.base_bytes)..self.base_bytes,
-            turn.state.keys.changes().get(changes_sent..).unwrap_or_default(),
-        )
+        let (base, changes) = self.keys.left(heir.reached.keys, turn.state.keys.changes());
+        let (slots_base, slots_changes) = self.slots.left(heir.reached.slots, turn.state.slots.changes());
+        let changed_rows = changes.len() + slots_changes.len().min(turn.state.slots.row_count());
+        base.len() + slots_base.len() * SlotTable::ROW_BYTES + changed_rows * ROW_BYTES
     }
 
     fn piece(&self, heir: &Heir, max_bytes: usize, turn: &Turn<'_>) -> Piece {
-        let (keys, (base, changes)) = (&turn.state.keys, self.left_for(heir, turn));
+        let (keys, slots) = (&turn.state.keys, &turn.state.slots);
+        let (base, changes) = self.keys.left(heir.reached.keys, keys.changes());
         let base = keys.rows_in(base).map(|row| (row, row.bytes()));
         let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), heir.reached, 0);
         for (row, length) in base.chain(changes.iter().map(|place| (keys.row_at(*place), 1))) {
@@ -187,8 +199,21 @@ impl StateTransfer {
             if heir.range.contains(turn.spec.hash.hash(row.key)) {
                 row.write(&mut rows);
             }
-            (to, scanned_bytes) = (to + length as u64, scanned_bytes + row.bytes());
+            (to.keys, scanned_bytes) = (to.keys + length as u64, scanned_bytes + row.bytes());
         }
-        Piece { source: self.source, from: heir.reached, to, rows: rows.into() }
+
+        // A busy producer's row changes with every batch, and is sent once.
+        let (left, changes) = self.slots.left(heir.reached.slots, slots.changes());
+        let (room, mut places) = (max_bytes.saturating_sub(scanned_bytes), BTreeSet::new());
+        let changed = changes.iter().map(|place| *place as usize);
+        for place in left.chain(changed) {
+            if places.len() * SlotTable::ROW_BYTES >= room {
+                break;
+            }
+            places.insert(place);
+            to.slots += 1;
+        }
+        let slot_rows = slots.rows_for(turn.spec.slots_within(heir.range), places.into_iter());
+        Piece { source: self.source, from: heir.reached, to, rows: rows.into(), slot_rows }
     }
 }

@@ -129,7 +129,7 @@ impl<'a> Bearer<'a> {
             }
             Request::Lineage { from, .. } => self.on_stream(Right::Consume, from.stream),
             Request::Partition(stream, _) => self.on_name(Right::Consume, Some(stream)),
-            Request::End(partition) => self
+            Request::End(partition) | Request::SlotEnds(partition) => self
                 .on_partition(Right::Produce, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),
             Request::Lifeline(group, _) => self.on_stream(Right::Consume, group.stream),
@@ -161,6 +161,12 @@ impl<'a> Bearer<'a> {
                 | AdminChange::Reshard(name, _),
                 _,
             )) => self.on_name(Right::Admin, Some(name)),
+            // An id belongs to no stream, so the right to write to any will do.
+            Request::Admin(AdminRequest::Change(_, AdminChange::IssueProducerIds(_), _)) => {
+                let grants = &self.credential()?.grants;
+                let may_write = grants.iter().any(|grant| grant.right != Right::Consume);
+                if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
+            }
             // Until there is a cluster, there is no newer map to wait for.
             Request::Bootstrap(_) | Request::PrepareStore(_)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>

@@ -113,6 +113,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         first_seq: 0,
         unsettled: 0,
         fresh: true,
+        for_slot: false,
         records: &records,
     };
     let subscription =

@@ -97,7 +97,18 @@ impl<T> Pool<T> {
         let Numbering { first_seq, unsettled, fresh } =
             queue.next_batch(now, records, self.endpoints.random());
         self.queues.schedule(slot);
-        Batch { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, records }
+        Batch {
+            tag,
+            producer,
+            stream,
+            partition,
+            epoch,
+            first_seq,
+            unsettled,
+            fresh,
+            for_slot: false,
+            records,
+        }
     }
 
     /// Has every queue whose ack is overdue, or whose pause is over, send a probe.

@@ -177,7 +177,13 @@ impl<'a> Choice<'a> {
 }
 
 impl<'a> Part<'a> {
-    fn new(survey: &Survey<'a>, (partition, hash): (&'a Partition, HashFunction), trend: &Trend, shares: f64, worth: f64) -> Self {
+    fn new(
+        survey: &Survey<'a>,
+        (partition, hash): (&'a Partition, HashFunction),
+        trend: &Trend,
+        shares: f64,
+        worth: f64,
+    ) -> Self {
         let Some(known) = survey.loads.get(partition.id) else {
             return Self { partition, report: None, gross: 0.0, load: 0.0, doubt: 0.0 };
         };

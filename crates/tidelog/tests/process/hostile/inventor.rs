@@ -119,8 +119,19 @@ impl<'a> Inventor<'a> {
             let (tag, producer, stream, partition, epoch, first_seq, unsettled, fresh) =
                 Deserialize::deserialize(&mut *self)?;
             let records = &self.records();
-            Batch { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, records }
-                .encode_into(&mut batches);
+            Batch {
+                tag,
+                producer,
+                stream,
+                partition,
+                epoch,
+                first_seq,
+                unsettled,
+                fresh,
+                for_slot: false,
+                records,
+            }
+            .encode_into(&mut batches);
         }
         Ok(batches)
     }

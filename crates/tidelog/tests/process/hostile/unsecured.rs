@@ -80,6 +80,7 @@ fn any_batch(random: &mut Random) -> ClientFrame {
         first_seq: edge(random),
         unsettled: edge(random) as u32,
         fresh: random.random(),
+        for_slot: random.random_bool(0.2),
         records: &records,
     };
     ClientFrame::Produce([batch].into_iter().collect())

@@ -1,0 +1,31 @@
+//! The ids of Kafka's idempotent producers.
+//!
+//! A slot that has no row for a producer must tell a new one, which starts at zero, from one that it has forgotten,
+//! which does not. Ids only rise, so one number does that: the highest that may have been forgotten.
+
+use tidelog_protocol::wire::AdminResponse;
+use tidelog_protocol::{HashRange, RangeMap, StreamId};
+
+use super::Map;
+
+impl Map {
+    pub(super) fn issue_producer_ids(&mut self, count: u16) -> AdminResponse {
+        let first = self.last_producer + 1;
+        self.last_producer += u64::from(count);
+        AdminResponse::ProducerIds(first..self.last_producer + 1)
+    }
+
+    /// The partitions that follow in `range` start without the rows of any producer that there has been so far.
+    pub(super) fn forget_producers(&mut self, stream: StreamId, range: HashRange) {
+        if let Some(lineage) = self.streams.get_mut(&stream).filter(|it| it.stream.hash.slots().is_some()) {
+            lineage.forgotten_producers.raise(range, self.last_producer);
+        }
+    }
+
+    /// For each hash of a topic, the highest producer id whose rows may have been lost with a partition.
+    pub fn forgotten_producers(&self, stream: StreamId, range: HashRange) -> RangeMap<u64> {
+        let mut forgotten = RangeMap::default();
+        self.streams.get(&stream).into_iter().for_each(|it| forgotten.copy(range, &it.forgotten_producers));
+        forgotten
+    }
+}

@@ -1,0 +1,166 @@
+//! The replicated state of a partition's slots. In a stream that is not a topic it stays empty.
+
+use std::ops::Range;
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Sequence, SlotEnds};
+use tidelog_protocol::{KeyedHasher, Offset, Timestamp, marks};
+
+use super::row::{Placed, Row};
+use crate::keys::second_of;
+
+/// A slot and a producer id.
+pub(super) type RowKey = (u32, u64);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotTable {
+    first_slot: u32,
+    slots: Vec<Slot>,
+    /// A row keeps its place until a sweep.
+    rows: IndexMap<RowKey, Row, KeyedHasher>,
+    /// While a leader is copying the table to children, the place of each row that has changed since.
+    #[serde(skip)]
+    changes: Option<Vec<u32>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Slot {
+    /// The next slot offset. It is never above the partition's next offset.
+    pub next: u64,
+    /// The highest issued id whose row has expired.
+    pub forgotten: u64,
+}
+
+/// What one entry does to the table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotAdvances {
+    /// The next offset of each slot that has records in it.
+    pub(super) ends: Vec<(u32, u64)>,
+    pub(super) batches: Vec<(RowKey, Placed)>,
+}
+
+/// Part of a table, on its way to a child: all the child's slots, and some of their rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SlotRows {
+    slots: Vec<(u32, Slot)>,
+    rows: Vec<(RowKey, Row)>,
+}
+
+impl SlotAdvances {
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+}
+
+impl SlotTable {
+    /// What a row weighs in a snapshot or a piece, at most.
+    pub const ROW_BYTES: usize = size_of::<(RowKey, Row)>();
+
+    /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
+    pub fn new(slots: Range<u32>, start: Offset) -> Self {
+        let first_slot = slots.start;
+        Self { first_slot, slots: vec![Slot { next: start, forgotten: 0 }; slots.len()], ..Self::default() }
+    }
+
+    pub(super) fn numbers(&self) -> Range<u32> {
+        self.first_slot..self.first_slot + self.slots.len() as u32
+    }
+
+    pub(super) fn slot(&self, slot: u32) -> Slot {
+        self.slots[(slot - self.first_slot) as usize]
+    }
+
+    fn slot_mut(&mut self, slot: u32) -> &mut Slot {
+        &mut self.slots[(slot - self.first_slot) as usize]
+    }
+
+    pub(super) fn row(&self, key: RowKey) -> Option<&Row> {
+        self.rows.get(&key)
+    }
+
+    /// The ends of its slots, when the partition ends at `offset`.
+    pub fn ends(&self, offset: Offset) -> SlotEnds {
+        SlotEnds { offset, first_slot: self.first_slot, next: self.slots.iter().map(|it| it.next).collect() }
+    }
+
+    pub fn apply(&mut self, SlotAdvances { ends, batches }: SlotAdvances) {
+        for (slot, next) in ends {
+            let slot = self.slot_mut(slot);
+            assert!(slot.next < next, "a slot offset is given once");
+            slot.next = next;
+        }
+        for (key, batch) in batches {
+            let entry = self.rows.entry(key);
+            self.changes.iter_mut().for_each(|changes| changes.push(entry.index() as u32));
+            entry
+                .and_modify(|row| *row = Row::with(Some(*row), batch))
+                .or_insert_with(|| Row::with(None, batch));
+        }
+    }
+
+    /// The part of the table that a child with these `slots` needs, with only the rows at these `places`.
+    pub fn rows_for(&self, slots: Range<u32>, places: impl Iterator<Item = usize>) -> SlotRows {
+        let rows = places.filter_map(|place| self.rows.get_index(place));
+        SlotRows {
+            rows: rows.filter(|((slot, _), _)| slots.contains(slot)).map(|(key, row)| (*key, *row)).collect(),
+            slots: self.numbers().filter(|it| slots.contains(it)).map(|it| (it, self.slot(it))).collect(),
+        }
+    }
+
+    /// Takes in part of a parent's table. Everything in it only rises, so order does not matter.
+    pub fn inherit(&mut self, SlotRows { slots, rows }: &SlotRows) {
+        for (number, theirs) in slots {
+            let slot = self.slot_mut(*number);
+            (slot.next, slot.forgotten) = (slot.next.max(theirs.next), slot.forgotten.max(theirs.forgotten));
+        }
+        for (key, theirs) in rows {
+            let row = self.rows.entry(*key).or_insert(*theirs);
+            if theirs.rank() > row.rank() {
+                *row = *theirs;
+            }
+        }
+    }
+
+    /// Dates the undated rows `now`, and forgets the producers that have been `silent_since` before then.
+    pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
+        let Self { first_slot, slots, rows, .. } = self;
+        rows.retain(|&(slot, producer), row| {
+            if row.idle_since == 0 {
+                row.idle_since = second_of(now);
+            }
+            let is_kept = row.idle_since >= second_of(silent_since);
+            if !is_kept && producer < Sequence::SELF_CHOSEN {
+                marks::reached("slot forgot an idle producer");
+                let slot = &mut slots[(slot - *first_slot) as usize];
+                slot.forgotten = slot.forgotten.max(producer);
+            }
+            is_kept
+        });
+        rows.shrink_to(2 * rows.len());
+    }
+
+    pub fn needs_sweep(&self, silent_since: Timestamp) -> bool {
+        self.rows.values().any(|row| row.idle_since < second_of(silent_since).max(1))
+    }
+
+    /// Starts or stops noting which rows change.
+    pub fn note_changes(&mut self, wanted: bool) {
+        self.changes = wanted.then(|| self.changes.take().unwrap_or_default());
+    }
+
+    /// The places of the rows that have changed, in order, with repeats.
+    pub fn changes(&self) -> &[u32] {
+        self.changes.as_deref().unwrap_or_default()
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Each row holds its hash too. The index has a byte beside each place, and keeps an eighth of them free.
+    pub fn memory_bytes(&self) -> usize {
+        let row_bytes = size_of::<(u64, RowKey, Row)>() + (size_of::<usize>() + 1) * 8 / 7;
+        self.rows.capacity() * row_bytes + size_of_val(&self.slots[..]) + size_of_val(self.changes())
+    }
+}
