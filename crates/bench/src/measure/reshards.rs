@@ -138,12 +138,16 @@ impl Reshard {
 
     fn pause(&self, activity: &FastMap<PartitionId, Activity>) -> Option<Micros> {
         let parents = self.parents.iter().filter_map(|id| activity.get(id));
-        let stopped = parents.map(|parent| parent.acknowledged.1).min().unwrap_or(0);
         let children = self.children.iter().filter_map(|(id, _)| activity.get(id));
         let awaited = children.filter(|child| child.intended.0 < self.published + SECOND);
         let pause = |child: &Activity| {
-            // A parent's acknowledgement that was held up on its way says nothing of when it stopped.
-            let stopped = if stopped < child.acknowledged.0 { stopped } else { 0 };
+            // An acknowledgement that was held up on its way says nothing of when a parent stopped. But that cannot
+            // have been before the last of its records was sent.
+            let stop_of = |parent: &Activity| match parent.acknowledged.1 {
+                at if at < child.acknowledged.0 => at,
+                _ => parent.intended.1,
+            };
+            let stopped = parents.clone().map(stop_of).min().unwrap_or(0);
             child.acknowledged.0.saturating_sub(stopped.max(child.intended.0))
         };
         awaited.map(pause).max()
@@ -170,5 +174,10 @@ mod tests {
         let seal = Seal { at: 5 * SECOND + 100, range };
         assert_eq!(reshards.announce(10 * SECOND), (vec![seal], 10 * SECOND - NEWS_DELAY));
         assert_eq!(reshards.pauses().percentiles().max, Some(7.0));
+
+        // One gateway is far behind, and the last ack of another comes after the child's first.
+        Activity::of(SECOND, 6 * SECOND).add_to(child, &mut reshards.activity);
+        Activity::of(5 * SECOND, 5 * SECOND + 50_000).add_to(parent, &mut reshards.activity);
+        assert_eq!(reshards.pauses().percentiles().max, Some(9.0));
     }
 }
