@@ -32,14 +32,14 @@ fn measure(nodes: usize) -> Checked {
     let mut vans = (0..).map(Van);
     write_for(ms(400), &producers, &mut vans, &mut world)?;
 
-    let (hops, packets_before) = (Rc::new(Cell::new(0)), world.packets_between_nodes());
+    let (hops, packets_before) = (Rc::new(Cell::new(0)), world.packets().between_nodes);
     let counter = hops.clone();
     world.set_trap(Catch::Copies, move |letter| {
         counter.update(|hops| hops + u64::from(matches!(letter.gist, Gist::PartitionRequest(_))));
         false
     });
     let writes = write_for(ms(320), &producers, &mut vans, &mut world)?;
-    let [packets, hops] = [world.packets_between_nodes() - packets_before, hops.get()]
+    let [packets, hops] = [world.packets().between_nodes - packets_before, hops.get()]
         .map(|it| it as f64 / writes.len() as f64);
     world.run_for(secs(1))?;
 

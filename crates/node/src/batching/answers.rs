@@ -1,11 +1,12 @@
 //! Answers that wait for this node's own clients.
 //!
 //! Acks come back from the leaders a few at a time, and a send is dear. So each client gets all that have come in one
-//! frame. One that lingers sends a few records in one packet, and may ask for their acks in one too.
+//! frame. One that lingers sends a few records in one packet, and may ask for their acks in one too. That must hold
+//! when they are late as well, or tens of thousands of such clients would cost the most just when the cluster is full.
 
 use indexmap::IndexMap;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::HEARTBEAT;
+use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{Ack, AckStatus, Acks, NodeFrame, Response, WriteAcks};
 use tidelog_protocol::{Instant, KeyedHasher};
 
@@ -26,9 +27,16 @@ struct Held {
     frames: Vec<NodeFrame>,
     acks: Acks,
     is_urgent: bool,
-    /// How many more acks the client wants these to wait for, and until when.
-    awaited: u8,
-    awaited_until: Instant,
+    gathering: Gathering,
+}
+
+/// The acks that a client is owed, and wants together.
+#[derive(Clone, Copy, Default)]
+struct Gathering {
+    owed: u8,
+    asked_at: Instant,
+    /// What has come by then goes without the rest, before the client would ping or probe.
+    until: Instant,
 }
 
 impl Default for Answers {
@@ -44,16 +52,18 @@ impl Answers {
         let may_wait = matches!(frame, NodeFrame::Pong | NodeFrame::Reply(_, Ok(Response::Group(_))));
         let held = self.hold(conn, !may_wait);
         held.frames.push(frame);
-        held.awaited = 0;
+        held.gathering.until = Instant(0);
     }
 
     pub fn add_acks(&mut self, WriteAcks { acks, is_overloaded, .. }: WriteAcks, deadline: Instant) {
         self.due_at = self.due_at.min(deadline);
         for (conn, ack) in acks {
             let held = self.hold(conn, ack.status.is_redirect());
-            // One that calls for action ends the wait for the others.
-            let is_saved = matches!(ack, Ack { status: AckStatus::Committed { .. }, .. });
-            held.awaited = if is_saved { held.awaited.saturating_sub(1) } else { 0 };
+            held.gathering.owed = held.gathering.owed.saturating_sub(1);
+            // One that calls for action does not wait for the others.
+            if !matches!(ack, Ack { status: AckStatus::Committed { .. }, .. }) {
+                held.gathering.until = Instant(0);
+            }
             held.acks.is_overloaded |= is_overloaded;
             held.acks.acks.push(ack);
         }
@@ -68,27 +78,33 @@ impl Answers {
         held
     }
 
-    /// Holds the next `count` acks for `conn`. While anything is held for it, this changes nothing. They go before the
-    /// client would ping or probe, whether or not all have come.
+    /// The client on `conn` is waiting for `count` acks, those that are held included.
     pub fn gather(&mut self, now: Instant, conn: ConnId, count: u8) {
         let held = self.held.entry(conn).or_default();
-        if held.awaited == 0 && held.acks.acks.is_empty() && held.frames.is_empty() {
-            (held.awaited, held.awaited_until) = (count, now + HEARTBEAT);
-            self.due_at = self.due_at.min(held.awaited_until);
-        }
+        let owed = usize::from(count).saturating_sub(held.acks.acks.len()) as u8;
+        let until = if held.is_empty() { now + HEARTBEAT } else { held.gathering.until };
+        held.gathering = Gathering { owed, asked_at: now, until };
+        self.due_at = self.due_at.min(until);
     }
 
     /// Sends what is due. Returns the clients that are not reading.
     pub fn send(&mut self, now: Instant, net: &mut dyn Network) -> Vec<ConnId> {
         let mut not_reading = Vec::new();
-        let mut send =
-            |(conn, held): (ConnId, Held)| not_reading.extend((!held.send(conn, net)).then_some(conn));
-        self.urgent.drain(..).filter_map(|conn| self.held.swap_remove_entry(&conn)).for_each(&mut send);
+        let mut send = |conn: ConnId, held: &mut Held| {
+            let gathering = Gathering { until: now + HEARTBEAT, ..held.gathering };
+            let has_room = std::mem::replace(held, Held { gathering, ..Held::default() }).send(conn, net);
+            not_reading.extend((!has_room).then_some(conn));
+            // Acks that have been lost are not waited for for ever.
+            gathering.owed > 0 && now - gathering.asked_at < REQUEST_TIMEOUT
+        };
+        for conn in self.urgent.drain(..) {
+            if self.held.get_mut(&conn).is_some_and(|held| !send(conn, held)) {
+                self.held.swap_remove(&conn);
+            }
+        }
         if now >= self.due_at {
-            self.held
-                .extract_if(.., |_, held| held.awaited == 0 || held.awaited_until <= now)
-                .for_each(&mut send);
-            self.due_at = self.held.values().map(|held| held.awaited_until).min().unwrap_or(Instant::NEVER);
+            self.held.retain(|conn, held| held.is_gathering(now) || send(*conn, held));
+            self.due_at = self.held.values().map(|held| held.gathering.until).min().unwrap_or(Instant::NEVER);
         } else if self.held.is_empty() {
             self.due_at = Instant::NEVER;
         }
@@ -101,6 +117,14 @@ impl Answers {
 }
 
 impl Held {
+    fn is_empty(&self) -> bool {
+        self.acks.acks.is_empty() && self.frames.is_empty()
+    }
+
+    fn is_gathering(&self, now: Instant) -> bool {
+        self.gathering.owed > 0 && now < self.gathering.until
+    }
+
     /// Says whether the client had room for it all.
     fn send(self, conn: ConnId, net: &mut dyn Network) -> bool {
         let Acks { mut acks, is_overloaded } = self.acks;

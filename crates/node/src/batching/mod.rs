@@ -243,7 +243,7 @@ impl Batcher {
         self.answers.add_acks(acks, self.schedule.deadline(Traffic::Answer));
     }
 
-    /// The client on `conn` wants its next `count` acks together.
+    /// The client on `conn` is waiting for `count` acks, and wants them together.
     pub fn gather_acks(&mut self, conn: ConnId, count: u8) {
         self.answers.gather(self.now, conn, count);
     }

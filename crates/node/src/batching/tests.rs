@@ -171,6 +171,26 @@ fn gathered_acks_wait_for_the_last_or_a_refusal_but_not_for_ever() {
 }
 
 #[test]
+fn acks_that_are_late_or_follow_a_redirect_are_still_gathered() {
+    for first in [saved(), AckStatus::Forgotten { routes: Routes::default() }] {
+        let (mut batcher, mut net) = (busy(1), Recorder::default());
+        let conn = net.accept();
+        batcher.gather_acks(conn, 4);
+        let mut frames = 0;
+        for (millis, status) in [(110, first), (270, saved()), (300, saved()), (330, saved())] {
+            set_time(&mut batcher, millis);
+            batcher.hold_acks(ack(conn, status));
+            for millis in millis..millis + 20 {
+                set_time(&mut batcher, millis);
+                batcher.send_answers(&mut net);
+            }
+            frames += net.take_frames(conn).len();
+        }
+        assert!(frames <= 3 && batcher.wake_at() == Instant::NEVER, "{frames} frames");
+    }
+}
+
+#[test]
 fn a_leader_waits_for_a_busy_peer_that_is_late_but_only_once_for_one_that_is_silent() {
     let mut batcher = busy(1);
     (0..4).for_each(|_| batcher.on_request(PEER));

@@ -46,7 +46,7 @@ pub enum ClientFrame {
     Unsubscribe(SubscriptionId),
     /// Asks for a [`NodeFrame::Pong`], to tell a quiet node from a lost one.
     Ping,
-    /// Asks for the next so many acks to be sent together, if they all come soon.
+    /// Says that so many acks are awaited, and asks for them together, or else in few frames.
     Gather(u8),
     /// What another node gave the client in a [`NodeFrame::Forward`].
     Forwarded(Bytes),

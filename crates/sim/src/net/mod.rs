@@ -57,12 +57,20 @@ enum PortState {
     Dark,
 }
 
+/// How many times a connection has been written to. TCP's own acknowledgements are not counted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Packets {
+    /// By a node, for another.
+    pub between_nodes: u64,
+    /// By a client or for one.
+    pub of_clients: u64,
+}
+
 pub(crate) struct Net {
     pub weather: Weather,
     /// Sums up everything that was sent, and when. Two runs of a seed must agree on it.
     pub fingerprint: u64,
-    /// How many times a node has written to a connection to another.
-    pub packets_between_nodes: u64,
+    pub packets: Packets,
     /// What is added to the journey of all that a host sends.
     pub handicaps: BTreeMap<Host, Duration>,
     /// Where each node is.
@@ -85,7 +93,7 @@ impl Net {
     pub fn new(weather: Weather, random: Random) -> Self {
         let (
             fingerprint,
-            packets_between_nodes,
+            packets,
             handicaps,
             zones,
             has_held_up,
@@ -100,7 +108,7 @@ impl Net {
         Self {
             weather,
             fingerprint,
-            packets_between_nodes,
+            packets,
             handicaps,
             zones,
             has_held_up,

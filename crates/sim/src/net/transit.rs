@@ -49,7 +49,9 @@ impl Net {
     /// Takes as much of the outbox as the window allows.
     pub(super) fn flush(&mut self, id: PipeId) {
         let between_nodes = self.is_between_nodes(id);
-        self.packets_between_nodes += u64::from(between_nodes && !self.pipes[id.0].outbox.is_empty());
+        let count =
+            if between_nodes { &mut self.packets.between_nodes } else { &mut self.packets.of_clients };
+        *count += u64::from(!self.pipes[id.0].outbox.is_empty());
         while let Some(frame) = self.pipes[id.0].take_frame(self.weather.window_bytes) {
             let header = &frame[..frame::HEADER_BYTES];
             self.fingerprint = XxHash3_64::oneshot_with_seed(self.fingerprint ^ self.now.0, header);

@@ -32,7 +32,7 @@ use crate::check::Checker;
 use crate::clients::{Client, Consumer, Gateway, KafkaMember, Operator, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
-use crate::net::{Arrival, Net, Sockets};
+use crate::net::{Arrival, Net, Packets, Sockets};
 use crate::objects::{ObjectStore, Service};
 use crate::{Checked, Host, require, trace};
 
@@ -103,9 +103,9 @@ impl World {
         self.net.fingerprint
     }
 
-    /// How many times a node has written to a connection to another.
-    pub fn packets_between_nodes(&self) -> u64 {
-        self.net.packets_between_nodes
+    /// How many have been sent so far.
+    pub fn packets(&self) -> Packets {
+        self.net.packets
     }
 
     /// Lets time pass.

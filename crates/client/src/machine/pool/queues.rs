@@ -46,8 +46,12 @@ impl<T> Queues<T> {
         Self { entries, free, ready, probing, breakers, first_due: Instant::NEVER, flowing_bytes: 0 }
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len() - self.free.len()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.free.len() == self.entries.len()
+        self.len() == 0
     }
 
     pub fn insert(&mut self, mut queue: Queue<T>) -> Slot {

@@ -78,9 +78,10 @@ impl<T> Pool<T> {
             }
         }
         for frame in &mut frames {
-            // With so long a linger it has one frame in flight at a time, and can wait for all of its acks.
-            if let Ok(count @ 2..) = frame.count.try_into()
+            // With so long a linger a queue has one batch in flight, and the pool can wait for all of their acks.
+            if let Ok(count @ 2..) = self.queues.len().try_into()
                 && self.linger >= RETRY
+                && frame.conn == entry
             {
                 net.send(frame.conn, &ClientFrame::Gather(count));
             }
