@@ -72,10 +72,9 @@ impl Aligned {
         self.began_at + self.interval * number / STEPS
     }
 
-    /// The same for what may come late. Relays multiply late bursts, so behind them one goes in each step at most.
+    /// The same for what may come late. Each late burst causes more further on, so one goes in each step at most.
     fn step_or_later(&self, number: u32) -> Instant {
-        let later = if self.hops > 1 { self.step_after_last_turn } else { Instant(0) };
-        self.step(number).max(later)
+        self.step(number).max(self.step_after_last_turn)
     }
 
     /// The next time that the step comes round.
@@ -108,8 +107,6 @@ impl Schedule for Aligned {
             Traffic::Request(Leg::BetweenCells) => self.step(0),
             Traffic::Request(Leg::WithinCell) => self.step_or_later(self.hops - 1),
             Traffic::Proposal => self.step_or_later(self.hops),
-            // One cell has so few links that the packets saved are not worth the wait.
-            Traffic::Ack(_) if self.hops == 1 => self.step(0),
             Traffic::Ack(Leg::BetweenCells) => self.next(0),
             Traffic::Ack(Leg::WithinCell) => self.next(self.hops - 1),
             Traffic::Answer => self.next(0).min(self.next(QUIET_STEP)),
@@ -124,7 +121,7 @@ impl Schedule for Aligned {
     }
 
     fn awaits_requests_until(&self) -> Instant {
-        if self.hops == 1 && self.senders.any_awaited() { self.step(QUIET_STEP) } else { Instant(0) }
+        if self.senders.any_awaited() { self.step(QUIET_STEP) } else { Instant(0) }
     }
 
     fn interval(&self) -> Duration {

@@ -57,7 +57,7 @@ pub(crate) enum Traffic {
     Request(Leg),
     /// A request for a replica here.
     Proposal,
-    /// An ack on its way to another node.
+    /// An ack on its way back through a relay, or to another cell.
     Ack(Leg),
     /// An answer for one of this node's own clients. Their sockets are read at the same moments.
     Answer,
@@ -117,13 +117,15 @@ pub(crate) struct Batcher {
     proposals: Batch<Vec<PartitionRequest>>,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
+    /// The peers of this cell that have been given acks for their own clients in this turn.
+    acked_peers: FastSet<NodeId>,
     answers: Answers,
     jobs: Batch<Vec<Job>>,
 }
 
 impl Batcher {
     pub fn new(schedule: Box<dyn Schedule>) -> Self {
-        let (now, demand, writes, proposals, links, answers, jobs) = Default::default();
+        let (now, demand, writes, proposals, links, acked_peers, answers, jobs) = Default::default();
         Self {
             schedule,
             now,
@@ -133,6 +135,7 @@ impl Batcher {
             writes_due_at: Instant::NEVER,
             proposals,
             links,
+            acked_peers,
             answers,
             jobs,
         }
@@ -231,8 +234,15 @@ impl Batcher {
             && self.links[leg as usize].hold(self.now, deadline).map(|it| it.insert(node)).is_some()
     }
 
+    /// An ack whose request came straight from `node`, in this cell, goes at the end of the turn. But if others are
+    /// waiting for that link, it goes with them.
+    pub fn hold_direct_ack(&mut self, node: NodeId) {
+        self.acked_peers.insert(node);
+    }
+
     pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
-        self.links.iter_mut().flat_map(|links| links.take_if_due(self.now))
+        self.acked_peers.retain(|node| !self.links[Leg::WithinCell as usize].items.contains(node));
+        self.links.iter_mut().flat_map(|links| links.take_if_due(self.now)).chain(self.acked_peers.drain())
     }
 
     pub fn hold_answer(&mut self, conn: ConnId, frame: NodeFrame) {

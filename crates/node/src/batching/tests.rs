@@ -86,21 +86,15 @@ fn writes_leave_at_a_multiple_of_the_wall_clock_unless_their_partition_cannot_wa
 }
 
 #[test]
-fn a_leader_waits_one_step_for_each_hop_and_what_comes_later_goes_at_once() {
+fn a_leader_waits_one_step_for_each_hop_and_late_requests_share_the_next_step() {
     for (hops, proposed_at) in [(1, 111), (2, 115)] {
         let mut batcher = busy(hops);
         assert!(batcher.hold_proposal(write(ME)).is_none());
         assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), proposed_at);
-        assert!(batcher.hold_proposal(write(ME)).is_some());
+        set_time(&mut batcher, proposed_at + 1);
+        assert!(batcher.hold_proposal(write(ME)).is_none());
+        assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), proposed_at + 4);
     }
-}
-
-#[test]
-fn behind_relays_late_requests_share_the_next_step() {
-    let mut batcher = busy(2);
-    [115, 116].into_iter().for_each(|millis| set_time(&mut batcher, millis));
-    assert!(batcher.hold_proposal(write(ME)).is_none());
-    assert_eq!(release_time(&mut batcher, |it| !it.take_proposals().is_empty()), 119);
 }
 
 #[test]
@@ -117,6 +111,16 @@ fn an_ack_rides_with_the_next_requests_on_its_link() {
     for (leg, sent_at) in [(Leg::BetweenCells, 127), (Leg::WithinCell, 111)] {
         let mut batcher = busy(2);
         assert!(batcher.hold_link(PEER, Traffic::Ack(leg)));
+        assert_eq!(release_time(&mut batcher, |it| it.take_links().count() == 1), sent_at);
+    }
+}
+
+#[test]
+fn a_direct_ack_goes_at_once_unless_others_wait_for_its_link() {
+    for (others_wait, sent_at) in [(false, 107), (true, 111)] {
+        let mut batcher = busy(2);
+        batcher.hold_direct_ack(PEER);
+        assert!(!others_wait || batcher.hold_link(PEER, Traffic::Ack(Leg::WithinCell)));
         assert_eq!(release_time(&mut batcher, |it| it.take_links().count() == 1), sent_at);
     }
 }

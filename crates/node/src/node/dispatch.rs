@@ -434,10 +434,12 @@ impl Node {
         }
         let relay = caller.relay.filter(|relay| *relay != cx.me && cx.peers.health().is_reachable(*relay));
         let (to, message) = (relay.unwrap_or(caller.node), PeerMessage::Answer(caller, answer));
-        if is_saved && cx.peers.health().is_reachable(to) {
-            self.send(to, Traffic::Ack(self.leg_to(to)), message);
-        } else {
+        if !is_saved || !cx.peers.health().is_reachable(to) {
             cx.post_or_detour(to, 0, message);
+        } else if caller.relay.is_some() || !cx.router.is_neighbour(to) {
+            self.send(to, Traffic::Ack(self.leg_to(to)), message);
+        } else if cx.peers.enqueue(to, message) {
+            self.batcher.hold_direct_ack(to);
         }
     }
 

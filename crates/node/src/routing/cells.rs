@@ -84,6 +84,16 @@ mod tests {
     }
 
     #[test]
+    fn one_formula_gives_the_cheapest_number_of_cells_at_every_size() {
+        for nodes in 3..=1000 {
+            let cost =
+                |cells: usize| (nodes as f64 + 12.0 * (cells - 1) as f64) / cells as f64 + cells as f64;
+            let cheapest = (1..=nodes).map(cost).fold(f64::MAX, f64::min);
+            assert!(cost(Cells::new(NodeId(0), 12).count_for(nodes)) <= cheapest + 0.5, "{nodes} nodes");
+        }
+    }
+
+    #[test]
     fn among_equal_cells_every_link_carries_requests_both_ways() {
         let hops = first_hops(24);
         for (node, peers) in (0..).map(NodeId).zip(&hops) {

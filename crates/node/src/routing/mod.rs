@@ -139,9 +139,6 @@ impl Router {
 
     /// The likely leader, and its relays. There may be no link to it, and then it is for them to find it dead.
     fn relays_for(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Option<(NodeId, &[NodeId])> {
-        if self.topology.hops() == 1 {
-            return None;
-        }
         let mut guesses = self.leaders.get(&log).into_iter().chain(replicas);
         let leader = *guesses.find(|node| health.status(**node) == Status::Up).or(replicas.first())?;
         Some((leader, self.topology.relays_to(leader)))
