@@ -21,6 +21,8 @@ mod pool;
 mod producer;
 mod reader;
 mod seek;
+mod slot_reader;
+mod slot_writer;
 mod tally;
 mod write;
 
@@ -31,13 +33,16 @@ pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
 pub use machine::{
-    Full, GroupEvent, GroupOptions, PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, Start,
-    Waiting,
+    AppendError, Fetch, FetchError, Fetched, Found, Full, GroupEvent, GroupOptions, Mark, PoolOptions,
+    PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start, TooLarge, Waiting,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;
 pub use producer::{Delivery, Producer};
 pub use reader::Reader;
+pub use slot_reader::SlotReader;
+pub use slot_writer::{Appending, SlotWriter};
 pub use tidelog_protocol as protocol;
+pub use tidelog_protocol::wire::Sequence;
 pub use tidelog_security::{Credentials, Proof};
 pub use write::{Outcome, Reason, Write};

@@ -8,6 +8,7 @@ mod endpoints;
 mod member;
 mod pool;
 mod read;
+mod slots;
 mod timing;
 
 pub use bootstrap::bootstrap_for;
@@ -16,3 +17,7 @@ pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Reader, ReaderOptions, Records, Start, Waiting};
 pub(crate) use read::{Search, Seeker};
+pub use slots::{
+    AppendError, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch, SlotReader, SlotWriter,
+    TooLarge,
+};

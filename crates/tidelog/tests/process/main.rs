@@ -17,5 +17,6 @@ mod object_store;
 mod records;
 mod scaling;
 mod security;
+mod slots;
 mod streams;
 mod support;

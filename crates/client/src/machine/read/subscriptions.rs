@@ -16,6 +16,10 @@ pub(super) struct Subscriptions {
 }
 
 impl Subscriptions {
+    pub fn above(last_id: u64) -> Self {
+        Self { last_id, ..Self::default() }
+    }
+
     /// Subscribes on a connection that has been [acquired](Endpoints::acquire) for it.
     pub fn open(
         &mut self,

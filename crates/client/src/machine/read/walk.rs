@@ -66,6 +66,11 @@ impl Walk {
         }
     }
 
+    /// For a walk that shares its connections with others, whose subscriptions' ids must differ.
+    pub fn with_subscriptions_above(self, id: u64) -> Self {
+        Self { subscriptions: Subscriptions::above(id), ..self }
+    }
+
     /// Until it delivers a record, retention moves it on rather than failing it.
     pub fn follow_floor(&mut self) {
         self.position.follows_floor = true;
@@ -167,6 +172,24 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Instant, Error> {
+        if endpoints.take_changed() {
+            self.on_connections_changed(endpoints);
+        }
+        self.turn_beside_others(now, endpoints, net)
+    }
+
+    pub fn on_connections_changed(&mut self, endpoints: &Endpoints) {
+        self.must_replan |= self.subscriptions.forget_lost(endpoints);
+        self.sweep_at = AT_ONCE;
+    }
+
+    /// As [`turn`](Self::turn), for an owner of several walks, which tells each when the connections change.
+    pub fn turn_beside_others(
+        &mut self,
+        now: Instant,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Result<Instant, Error> {
         while let Some((answer, places)) = self.lookups.take_answer(endpoints) {
             match answer {
                 Ok(Response::Lineage(page)) => {
@@ -179,10 +202,6 @@ impl Walk {
                 Ok(_) => return Err(Error::Protocol),
             }
             self.must_replan = true;
-        }
-        if endpoints.take_changed() {
-            self.must_replan |= self.subscriptions.forget_lost(endpoints);
-            self.sweep_at = AT_ONCE;
         }
         if self.must_replan {
             self.replan();

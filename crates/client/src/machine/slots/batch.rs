@@ -1,0 +1,83 @@
+//! Records on their way into one slot, and why they may not get there.
+
+use tidelog_protocol::frame::MAX_REQUEST_BYTES;
+use tidelog_protocol::{Record, Slots};
+
+/// With whatever else is in its frame, a batch must stay under a node's limit.
+const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
+
+/// Records for one slot of a topic. They are stored together or not at all, and take consecutive slot offsets.
+#[derive(Clone, Debug)]
+pub struct SlotBatch {
+    slots: Slots,
+    pub(super) slot: u32,
+    pub(super) count: u32,
+    misplaced: u32,
+    pub(super) encoded: Vec<u8>,
+}
+
+/// A record is over the limits, or would take its batch over them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a key is at most 1 KiB, a value with its headers 1 MiB, and a batch 3.5 MiB")]
+pub struct TooLarge;
+
+/// Why a batch is not known to be saved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// The slot lacks earlier numbers of its producer. It can be sent again after those.
+    #[error("the slot has yet to get this producer's earlier batches")]
+    Gap,
+    /// The slot has had later numbers of its producer, and does not remember these among the last five batches.
+    #[error("the slot has had later batches of this producer, and does not remember this one")]
+    Behind,
+    /// The slot has had a later epoch of its producer.
+    #[error("the slot has had a later epoch of this producer")]
+    StaleEpoch,
+    /// It may or may not be stored. With a sequence, it is safe to send again.
+    #[error("no answer came in time")]
+    TimedOut,
+    /// The topic has been deleted, though another may have its name by now.
+    #[error("the stream was deleted")]
+    StreamDeleted,
+    /// The client's credentials do not allow it.
+    #[error("{0}")]
+    Denied(String),
+    /// It makes no sense, and would make none later.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl SlotBatch {
+    /// An empty batch, unless the topic has no such slot.
+    pub fn new(slots: Slots, slot: u32) -> Option<Self> {
+        (slot < slots.count()).then(|| Self { slots, slot, count: 0, misplaced: 0, encoded: Vec::new() })
+    }
+
+    /// Adds a record's key, value, headers, time and null flags. It goes to this slot wherever its key belongs.
+    pub fn push(&mut self, record: Record<'_>) -> Result<(), TooLarge> {
+        let Record { key, value, null_key, null_value, created_at, headers, .. } = record;
+        let bytes = key.len() + value.len() + headers.encoded().len();
+        if !record.is_within_limits() || self.encoded.len() + bytes > MAX_BATCH_BYTES {
+            return Err(TooLarge);
+        }
+        let explicit_hash = null_key || self.slots.of_key(key) != self.slot;
+        let plain = Record::new(self.slots.place(self.slot, key), key, value);
+        // Or else a batch of one small record would grow several times.
+        self.encoded.reserve(bytes + 32);
+        Record { explicit_hash, null_key, null_value, created_at, headers, ..plain }
+            .encode_into(&mut self.encoded);
+        self.count += 1;
+        self.misplaced += u32::from(explicit_hash && !null_key);
+        Ok(())
+    }
+
+    /// How many of its keys belong in another slot, by the topic's partitioner. A producer that follows that
+    /// partitioner sends such a key elsewhere, and the two are then in no order.
+    pub fn misplaced(&self) -> u32 {
+        self.misplaced
+    }
+
+    pub(super) fn is_for(&self, slots: Option<Slots>) -> bool {
+        slots == Some(self.slots)
+    }
+}

@@ -1,0 +1,164 @@
+//! The records of one slot that have been read ahead of its consumer.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tidelog_protocol::{Instant, Offset, Page, PageWriter, SavedRecord};
+
+use super::{FetchError, SearchId};
+
+/// A fetch takes whole runs, so it can overshoot its limit by this much and a record.
+const RUN_BYTES: usize = 16 << 10;
+
+/// Where a cursor's next records will come from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    /// Nowhere yet: once its records are used up, its place must be searched for.
+    Unknown,
+    Searching(SearchId),
+    /// The reader's walk.
+    Walk,
+    /// The same, from this native offset on, when it is next fetched.
+    Parked(Offset),
+    Failed(FetchError),
+}
+
+#[derive(Debug)]
+pub(super) struct Cursor {
+    pub source: Source,
+    pub fetched_at: Instant,
+    /// It holds all of the slot's records with these slot offsets. The first is what was last asked for.
+    pub offsets: Range<u64>,
+    /// Each has consecutive slot offsets.
+    runs: VecDeque<(Range<u64>, Page)>,
+    /// The run that is being added to, and the native offset that follows it.
+    open: Option<(Range<u64>, PageWriter, Offset)>,
+    /// The records below this slot offset have been handed out, and are kept in case they are asked for again.
+    handed_to: u64,
+    /// The size of the others.
+    pub unread_bytes: usize,
+}
+
+/// Records of one slot, with consecutive slot offsets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fetched {
+    /// The slot had got at least this far. It is `None` until a leader has been heard from.
+    pub end: Option<u64>,
+    from: u64,
+    pages: Vec<Page>,
+}
+
+impl Fetched {
+    /// The records. After a forced seal the first may be above the slot offset that was asked for.
+    pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
+        let records = self.pages.iter().flat_map(|page| page.iter().map_while(Result::ok));
+        records.filter(|saved| saved.record.slot_offset >= Some(self.from))
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// About their size.
+    pub fn bytes(&self) -> usize {
+        self.pages.iter().map(|page| page.bytes.len()).sum()
+    }
+}
+
+impl Cursor {
+    pub fn new(now: Instant, offset: u64) -> Self {
+        let (runs, open, handed_to, unread_bytes) = Default::default();
+        Self {
+            source: Source::Unknown,
+            fetched_at: now,
+            offsets: offset..offset,
+            runs,
+            open,
+            handed_to,
+            unread_bytes,
+        }
+    }
+
+    /// Moves on to `offset`. Returns false if it does not reach that far, or has gone past it.
+    pub fn advance_to(&mut self, offset: u64) -> bool {
+        if !(self.offsets.start..=self.offsets.end).contains(&offset) {
+            return false;
+        }
+        if offset > self.offsets.start {
+            self.offsets.start = offset;
+            if offset > self.handed_to {
+                self.hand_out_to(offset);
+            }
+            while self.runs.pop_front_if(|(run, _)| run.end <= offset).is_some() {}
+        }
+        true
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.runs.is_empty() || self.open.is_some()
+    }
+
+    /// Takes the slot's next record. `scratch` is only for its memory.
+    pub fn push(&mut self, saved: &SavedRecord<'_>, scratch: &mut Vec<u8>) {
+        let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else { return };
+        if self
+            .open
+            .as_ref()
+            .is_some_and(|(run, page, _)| run.end != slot_offset || page.bytes() >= RUN_BYTES)
+        {
+            self.close_run();
+        }
+        scratch.clear();
+        saved.record.encode_into(scratch);
+        let (run, page, next) = self.open.get_or_insert_with(|| {
+            (slot_offset..slot_offset, PageWriter::new(saved.offset, scratch.len() + 16), 0)
+        });
+        let before = page.bytes();
+        page.push(saved.offset, saved.saved_at, scratch);
+        self.unread_bytes += page.bytes() - before;
+        (run.end, *next, self.offsets.end) = (slot_offset + 1, saved.offset + 1, slot_offset + 1);
+    }
+
+    /// Its first records, up to the run that reaches `max_bytes`, or a jump in their slot offsets.
+    pub fn fetch(&mut self, max_bytes: usize, end: Option<u64>) -> Fetched {
+        self.close_run();
+        let (mut pages, mut bytes, mut next) = (Vec::new(), 0, None);
+        for (run, page) in &self.runs {
+            if bytes >= max_bytes || next.is_some_and(|next| next != run.start) {
+                break;
+            }
+            (bytes, next) = (bytes + page.bytes.len(), Some(run.end));
+            pages.push(page.clone());
+        }
+        next.into_iter().for_each(|next| self.hand_out_to(next));
+        Fetched { end: end.map(|end| end.max(self.offsets.end)), from: self.offsets.start, pages }
+    }
+
+    /// Drops its records. The walk that was reading for it had got to `next`.
+    pub fn park(&mut self, next: Offset) {
+        self.close_run();
+        self.source = Source::Parked(self.runs.front().map_or(next, |(_, page)| page.from));
+        (self.runs, self.unread_bytes, self.handed_to) = Default::default();
+    }
+
+    /// Takes up reading again, from where it was parked.
+    pub fn unpark(&mut self) {
+        (self.source, self.offsets.end) = (Source::Walk, self.offsets.start);
+    }
+
+    fn hand_out_to(&mut self, offset: u64) {
+        self.close_run();
+        let newly = self
+            .runs
+            .iter()
+            .take_while(|(run, _)| run.end <= offset)
+            .filter(|(run, _)| run.end > self.handed_to);
+        self.unread_bytes -= newly.map(|(_, page)| page.bytes.len()).sum::<usize>();
+        self.handed_to = self.handed_to.max(offset);
+    }
+
+    fn close_run(&mut self) {
+        self.runs.extend(self.open.take().map(|(run, page, next)| (run, page.finish(next))));
+    }
+}

@@ -1,0 +1,147 @@
+//! Where a topic's slots end, from leaders that a majority has just confirmed. One call serves a whole partition.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response, Routes, SlotEnds};
+use tidelog_protocol::{FastMap, Instant, Offset, PartitionId, Slots, Stream};
+
+use super::routing::Routing;
+use crate::Error;
+use crate::machine::Endpoints;
+
+/// Counts calls. An answer is fresh enough for a ticket if its call came after that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(u64);
+
+/// Where one slot ended.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SlotEnd {
+    pub slot_offset: u64,
+    /// Where its partition ended at that moment.
+    pub offset: Offset,
+    pub heard_at: Instant,
+    call: Ticket,
+}
+
+#[derive(Debug)]
+pub(super) struct Ends {
+    slots: Slots,
+    routing: Routing,
+    /// When the routes may next be looked up, if they should be.
+    look_up_at: Instant,
+    calls: Ticket,
+    open: BTreeMap<PartitionId, (CallId, Ticket)>,
+    wanted: BTreeMap<u32, Ticket>,
+    known: FastMap<u32, SlotEnd>,
+    /// Something has happened since it last chose what to ask.
+    has_news: bool,
+}
+
+impl Ends {
+    pub fn new(stream: &Stream, slots: Slots) -> Self {
+        let (calls, open, wanted, known, has_news) = Default::default();
+        Self {
+            slots,
+            routing: Routing::new(stream),
+            look_up_at: Instant(0),
+            calls,
+            open,
+            wanted,
+            known,
+            has_news,
+        }
+    }
+
+    /// Asks for an end that is no older than this moment.
+    pub fn want(&mut self, slot: u32) -> Ticket {
+        self.wanted.insert(slot, self.calls);
+        self.has_news = true;
+        self.calls
+    }
+
+    pub fn is_wanted(&self, slot: u32) -> bool {
+        self.wanted.contains_key(&slot)
+    }
+
+    pub fn get(&self, slot: u32, ticket: Ticket) -> Option<SlotEnd> {
+        self.known.get(&slot).filter(|end| end.call > ticket).copied()
+    }
+
+    /// Takes answers and asks questions, and says when it next needs a turn. After an error, nothing is wanted.
+    pub fn advance(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Instant, Error> {
+        let was_looking_up = self.routing.is_looking_up();
+        let answers = self.routing.advance(endpoints).and_then(|()| self.take_answers(now, endpoints));
+        answers.inspect_err(|_| {
+            self.wanted.clear();
+            self.look_up_at = now;
+        })?;
+        if self.wanted.is_empty() {
+            return Ok(Instant::NEVER);
+        }
+        if self.look_up_at <= now {
+            self.look_up_at = Instant::NEVER;
+            self.routing.look_up(endpoints);
+        }
+        self.has_news |= was_looking_up;
+        if self.look_up_at == Instant::NEVER
+            && !self.routing.is_looking_up()
+            && std::mem::take(&mut self.has_news)
+        {
+            self.ask(endpoints);
+        }
+        Ok(self.look_up_at)
+    }
+
+    fn ask(&mut self, endpoints: &mut Endpoints) {
+        self.wanted.retain(|slot, ticket| self.known.get(slot).is_none_or(|end| end.call <= *ticket));
+        for partition in
+            self.wanted.keys().filter_map(|slot| self.routing.partition(self.slots.range(*slot).first()))
+        {
+            self.open.entry(partition).or_insert_with(|| {
+                self.calls.0 += 1;
+                (endpoints.call(Request::SlotEnds(partition)), self.calls)
+            });
+        }
+    }
+
+    fn take_answers(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<(), Error> {
+        let answer_to = |(id, (call, ticket)): (&PartitionId, &(_, _))| {
+            Some((*id, *ticket, endpoints.take_answer(*call)?))
+        };
+        for (partition, call, answer) in self.open.iter().filter_map(answer_to).collect::<Vec<_>>() {
+            self.open.remove(&partition);
+            self.has_news = true;
+            match answer {
+                Ok(Response::SlotEnds(ends)) => self.on_ends(now, call, ends),
+                Ok(Response::End(End::Sealed(succession))) => {
+                    let children = succession.children.iter().map(|it| (it.partition.range, it.partition.id));
+                    self.routing.learn(&Routes { epoch: 0, partitions: children.collect() });
+                }
+                // Retention has deleted it, or the node's map is behind.
+                Err(Refusal::NotFound(_) | Refusal::UnknownStream(_)) => {
+                    self.look_up_at = self.look_up_at.min(now + RETRY)
+                }
+                Err(refusal) => self.failure_of(refusal.into(), endpoints)?,
+                Ok(_) => self.failure_of(Error::Protocol, endpoints)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The answers that were taken with a bad one are lost, so their calls must not be waited for.
+    fn failure_of(&mut self, error: Error, endpoints: &mut Endpoints) -> Result<(), Error> {
+        std::mem::take(&mut self.open).into_values().for_each(|(call, _)| endpoints.cancel(call));
+        Err(error)
+    }
+
+    fn on_ends(&mut self, heard_at: Instant, call: Ticket, SlotEnds { offset, first_slot, next }: SlotEnds) {
+        for (slot, slot_offset) in (first_slot..self.slots.count()).zip(next) {
+            let end = SlotEnd { slot_offset, offset, heard_at, call };
+            let known = self.known.entry(slot).or_insert(end);
+            if call > known.call {
+                *known = end;
+            }
+        }
+    }
+}

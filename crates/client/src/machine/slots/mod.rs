@@ -1,0 +1,25 @@
+//! Writing and reading a topic slot by slot, as a gateway does for Kafka's clients.
+//!
+//! - [`writer`] appends whole [batches](batch) by Kafka's rules, through a [`queue`] for each slot.
+//! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot.
+//! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
+//! - [`routing`] knows which partition has each slot.
+
+#![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
+
+mod batch;
+mod cursor;
+mod ends;
+mod queue;
+mod reader;
+mod routing;
+mod search;
+mod searches;
+mod writer;
+
+pub use batch::{AppendError, SlotBatch, TooLarge};
+pub use cursor::Fetched;
+pub use reader::{Fetch, FetchError, SlotReader};
+pub use search::{Found, Mark};
+pub use searches::SearchId;
+pub use writer::SlotWriter;

@@ -1,0 +1,301 @@
+//! The batches of any producers that wait for one slot, in the order in which they came.
+//!
+//! They are sent in *rounds*, each to one partition. Any trouble stops the sending, and a probe goes instead. Its ack
+//! comes behind those of all that got through. Then the next round sends the rest again, and the slot's rows see to it
+//! that nothing is stored twice. A sealed partition ends a round too: its children have inherited those rows.
+//!
+//! A producer's batches are settled in order, and only by acks of the present round. So whichever partition a round
+//! goes to, it gets the whole of what is unsettled, with no holes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_protocol::timing::ACK_TIMEOUT;
+use tidelog_protocol::wire::{REMEMBERED_BATCHES, Sequence};
+use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
+
+use super::{AppendError, SlotBatch};
+use crate::machine::timing::Backoff;
+
+/// Batches that came without a sequence are joined up to this size, since only five may be in flight.
+const JOINED_BYTES: usize = 256 << 10;
+
+/// What a queue gives back: the answers to callers, and the memory that their batches held.
+#[derive(Debug)]
+pub(super) struct Outcomes<T> {
+    pub answers: VecDeque<(T, Result<u64, AppendError>)>,
+    pub held_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Pending<T> {
+    token: T,
+    /// The tokens of the batches that were joined to it, each with the number of records before its own.
+    joined: Vec<(T, u32)>,
+    pub sequence: Sequence,
+    count: u32,
+    pub records: Vec<u8>,
+    /// The serial of its producer's previous batch, if that was unsettled when this came.
+    previous: Option<u32>,
+    deadline: Instant,
+    sent_at: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct Queue<T> {
+    pub stream: StreamId,
+    /// One of the slot's.
+    pub hash: KeyHash,
+    /// Where the present round goes.
+    pub partition: PartitionId,
+    pub round: u8,
+    /// Settled batches leave holes, but never at the front.
+    pending: VecDeque<Option<Pending<T>>>,
+    /// The serial of the front one.
+    front: u32,
+    /// How many of them have been sent in this round.
+    sent: usize,
+    /// The serial of each producer's last batch, while that is unsettled.
+    last_of: FastMap<u64, u32>,
+    /// Batches that came without a sequence, and have yet to be given one.
+    unnumbered: VecDeque<Pending<T>>,
+    /// The next sequence for those, and how many that have one are unsettled.
+    own: (Sequence, usize),
+    /// While it is in trouble: since when, and when the next probe goes.
+    trouble: Option<(Instant, Instant)>,
+    backoff: Backoff,
+    /// It is on the writer's list of those with something to send.
+    pub is_listed: bool,
+}
+
+impl<T> Pending<T> {
+    fn bytes(&self) -> usize {
+        (1 + self.joined.len()) * size_of::<Self>() + self.records.len()
+    }
+}
+
+impl<T> Outcomes<T> {
+    fn give(&mut self, batch: Pending<T>, answer: Result<u64, AppendError>) {
+        self.held_bytes -= batch.bytes();
+        self.answers.push_back((batch.token, answer.clone()));
+        let answer_for = |(token, before): (T, u32)| (token, answer.clone().map(|it| it + u64::from(before)));
+        self.answers.extend(batch.joined.into_iter().map(answer_for));
+    }
+}
+
+impl<T> Queue<T> {
+    /// It numbers batches that have no sequence as `own_producer`.
+    pub fn new(stream: StreamId, hash: KeyHash, own_producer: u64) -> Self {
+        let (partition, round, pending, front, sent, last_of, unnumbered, trouble, backoff, is_listed) =
+            Default::default();
+        let own = (Sequence { producer: own_producer | Sequence::SELF_CHOSEN, epoch: 0, first: 0 }, 0);
+        Self {
+            stream,
+            hash,
+            partition,
+            round,
+            pending,
+            front,
+            sent,
+            last_of,
+            unnumbered,
+            own,
+            trouble,
+            backoff,
+            is_listed,
+        }
+    }
+
+    pub fn push(
+        &mut self,
+        token: T,
+        (batch, given): (SlotBatch, Option<Sequence>),
+        deadline: Instant,
+        outcomes: &mut Outcomes<T>,
+    ) {
+        let (sequence, count, records) = (given.unwrap_or(self.own.0), batch.count, batch.encoded);
+        let (joined, previous, sent_at) = Default::default();
+        let batch = Pending { token, joined, sequence, count, records, previous, deadline, sent_at };
+        outcomes.held_bytes += batch.bytes();
+        if given.is_some() { self.enqueue(batch) } else { self.unnumbered.push_back(batch) }
+    }
+
+    fn enqueue(&mut self, mut batch: Pending<T>) {
+        batch.previous = self.last_of.insert(batch.sequence.producer, self.serial_of(self.pending.len()));
+        self.pending.push_back(Some(batch));
+    }
+
+    /// Makes one batch of the first few that have no sequence, if the slot could remember another.
+    fn number(&mut self) {
+        let Some(mut batch) = self.unnumbered.pop_front_if(|_| self.own.1 < REMEMBERED_BATCHES) else {
+            return;
+        };
+        while let Some(next) =
+            self.unnumbered.pop_front_if(|it| batch.records.len() + it.records.len() <= JOINED_BYTES)
+        {
+            batch.joined.push((next.token, batch.count));
+            batch.records.extend(next.records);
+            (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
+        }
+        batch.sequence = self.own.0;
+        self.own = (batch.sequence.after(batch.count), self.own.1 + 1);
+        self.enqueue(batch);
+    }
+
+    pub fn has_batches_to_send(&self) -> bool {
+        let may_number = !self.unnumbered.is_empty() && self.own.1 < REMEMBERED_BATCHES;
+        self.trouble.is_none() && (self.sent < self.pending.len() || may_number)
+    }
+
+    /// Takes up the latest route, unless that could let a batch overtake another.
+    pub fn follow(&mut self, route: PartitionId) {
+        if self.partition != route && (self.sent == 0 || self.trouble.is_some()) {
+            self.partition = route;
+            self.begin_round();
+        }
+    }
+
+    /// The next batch to send, its serial, and whether an earlier one of its producer is unsettled.
+    pub fn next_to_send(&mut self, now: Instant) -> Option<(&Pending<T>, u32, bool)> {
+        self.trouble.is_none().then_some(())?;
+        while let Some(None) = self.pending.get(self.sent) {
+            self.sent += 1;
+        }
+        if self.sent == self.pending.len() {
+            self.number();
+        }
+        let serial = self.serial_of(self.sent);
+        self.pending.get_mut(self.sent)?.as_mut()?.sent_at = now;
+        self.sent += 1;
+        self.get(serial).map(|batch| (batch, serial, self.follows_another(batch)))
+    }
+
+    /// Gives a batch its answer. Returns false if that must wait until its producer's earlier ones have theirs.
+    pub fn settle(
+        &mut self,
+        serial: u32,
+        answer: Result<u64, AppendError>,
+        outcomes: &mut Outcomes<T>,
+    ) -> bool {
+        let Some(batch) = self.get(serial) else { return true };
+        if self.follows_another(batch) {
+            return false;
+        }
+        let place = serial.wrapping_sub(self.front) as usize;
+        let batch = self.pending[place].take().expect("it has just been looked at");
+        if self.last_of.get(&batch.sequence.producer) == Some(&serial) {
+            self.last_of.remove(&batch.sequence.producer);
+        }
+        self.own.1 -= usize::from(!batch.sequence.is_issued());
+        if answer.is_ok() {
+            self.backoff.reset();
+            self.trouble = self.trouble.map(|(since, probe_at)| (since.max(batch.sent_at), probe_at));
+        }
+        outcomes.give(batch, answer);
+        while self.pending.pop_front_if(|batch| batch.is_none()).is_some() {
+            (self.front, self.sent) = (self.front.wrapping_add(1), self.sent.saturating_sub(1));
+        }
+        if self.is_empty() {
+            self.trouble = None;
+        }
+        true
+    }
+
+    /// Whether a caller gave this batch its sequence, and so must hear what is wrong with that.
+    pub fn is_numbered_by_caller(&self, serial: u32) -> bool {
+        self.get(serial).is_some_and(|batch| batch.sequence.is_issued())
+    }
+
+    /// Stops sending, and probes at once.
+    pub fn doubt(&mut self, now: Instant) {
+        self.trouble
+            .get_or_insert((self.pending.front().and_then(Option::as_ref).map_or(now, |it| it.sent_at), now));
+    }
+
+    /// Stops sending, and probes after a pause. Only the refusal of a probe lengthens a pause that has begun.
+    pub fn pause(&mut self, now: Instant, is_of_probe: bool, random: &mut Random) {
+        if self.trouble.is_none() || is_of_probe {
+            self.trouble = Some((self.stalled_since().unwrap_or(now), now + self.backoff.next(random)));
+        }
+    }
+
+    /// The way to the leader has changed, so what is in flight may be lost.
+    pub fn probe_now(&mut self, now: Instant) {
+        if self.sent > 0 || self.trouble.is_some() {
+            self.trouble = Some((self.stalled_since().unwrap_or(now), now));
+        }
+    }
+
+    /// The probe has reached the leader, so the wait so far is no fault of the entry node's.
+    pub fn on_pending(&mut self, now: Instant) {
+        self.trouble = self.trouble.map(|(_, probe_at)| (now, probe_at));
+    }
+
+    /// The leader has answered a probe, so whatever is still unsettled has not reached it.
+    pub fn on_probe_answered(&mut self) {
+        if self.trouble.is_some() {
+            self.begin_round();
+        }
+    }
+
+    fn begin_round(&mut self) {
+        if self.sent > 0 {
+            marks::reached("a slot's batches were sent again");
+        }
+        (self.round, self.sent, self.trouble) = (self.round.wrapping_add(1), 0, None);
+    }
+
+    pub fn stalled_since(&self) -> Option<Instant> {
+        self.trouble.map(|(since, _)| since)
+    }
+
+    /// When a probe should go, if nothing is heard first.
+    pub fn probe_at(&self, slack: Duration) -> Instant {
+        match (self.trouble, self.pending.front()) {
+            (Some((_, probe_at)), _) => probe_at,
+            (None, Some(Some(front))) if self.sent > 0 => front.sent_at + ACK_TIMEOUT + slack,
+            _ => Instant::NEVER,
+        }
+    }
+
+    pub fn on_probe_sent(&mut self, now: Instant, slack: Duration, random: &mut Random) {
+        self.doubt(now);
+        let again_at = now + ACK_TIMEOUT + slack + self.backoff.next(random);
+        self.trouble = self.trouble.map(|(since, _)| (since, again_at));
+    }
+
+    /// Gives up the batches whose deadlines have passed, and says when the next one's will. A batch waits for its
+    /// producer's earlier ones, however late their deadlines are.
+    pub fn expire(&mut self, now: Instant, outcomes: &mut Outcomes<T>) -> Instant {
+        while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.deadline <= now) {
+            outcomes.give(batch, Err(AppendError::TimedOut));
+        }
+        let serials = (0..self.pending.len()).map(|place| self.serial_of(place));
+        let overdue: Vec<_> =
+            serials.filter(|it| self.get(*it).is_some_and(|it| it.deadline <= now)).collect();
+        overdue.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
+        let left = self.pending.iter().flatten().chain(self.unnumbered.front());
+        left.map(|batch| batch.deadline).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
+        let all = self.pending.into_iter().flatten().chain(self.unnumbered);
+        all.for_each(|batch| outcomes.give(batch, Err(why.clone())));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.pending.is_empty() && self.unnumbered.is_empty()
+    }
+
+    fn follows_another(&self, batch: &Pending<T>) -> bool {
+        batch.previous.is_some_and(|serial| self.get(serial).is_some())
+    }
+
+    fn get(&self, serial: u32) -> Option<&Pending<T>> {
+        self.pending.get(serial.wrapping_sub(self.front) as usize)?.as_ref()
+    }
+
+    fn serial_of(&self, place: usize) -> u32 {
+        self.front.wrapping_add(place as u32)
+    }
+}

@@ -1,0 +1,263 @@
+//! Serves one consumer's fetches of a topic's slots.
+//!
+//! Kafka's fetches each name their offsets, but nearly always carry on from the last. So each slot has a cursor, which is
+//! searched for once. One walk then reads ahead for them all, with one subscription for each run of neighbouring slots in
+//! a partition, and its records are dealt out to the cursors.
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::{FastMap, HashRange, Instant, Now, RangeMap, Slots, Stream, marks};
+
+use super::cursor::{Cursor, Source};
+use super::ends::{Ends, Ticket};
+use super::search::Place;
+use super::searches::Searches;
+use super::{Fetched, Found, Mark, SearchId};
+use crate::Error;
+use crate::machine::Endpoints;
+use crate::machine::read::Walk;
+
+/// A fetch that has nothing yet may have the cursors of other slots take in this many times their usual share.
+const OVERDRAFT: usize = 4;
+
+/// What is wanted of one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fetch {
+    /// The slot.
+    pub slot: u32,
+    /// The first slot offset.
+    pub offset: u64,
+    /// About the most to give.
+    pub max_bytes: usize,
+}
+
+/// Why a slot gives nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    /// Retention has deleted the offset, or a confirmed leader says that the slot has not got that far.
+    #[error("the offset is below what retention has kept, or beyond the slot's end")]
+    OutOfRange,
+    /// Anything else.
+    #[error(transparent)]
+    Failed(Error),
+}
+
+/// The state machine of a [`SlotReader`](crate::SlotReader). Give it a turn after any call.
+#[derive(Debug)]
+pub struct SlotReader {
+    endpoints: Endpoints,
+    slots: Slots,
+    ends: Ends,
+    searches: Searches,
+    walk: Walk,
+    cursors: FastMap<u32, Cursor>,
+    /// The walk holds about this much, and the cursors as much again.
+    buffer_bytes: usize,
+    /// A search has begun since the last turn.
+    wants_turn: bool,
+}
+
+impl SlotReader {
+    /// `None` unless the stream is a topic.
+    pub fn new(endpoints: Endpoints, stream: &Stream, buffer_bytes: usize) -> Option<Self> {
+        let (slots, buffer_bytes) = (stream.hash.slots()?, buffer_bytes / 2);
+        let (ends, searches) = (Ends::new(stream, slots), Searches::new(stream, slots));
+        let (walk, cursors) = (Walk::new(stream, true, buffer_bytes), FastMap::default());
+        Some(Self { endpoints, slots, ends, searches, walk, cursors, buffer_bytes, wants_turn: false })
+    }
+
+    /// Begins to look for a place.
+    pub fn search(&mut self, slot: u32, mark: Mark) -> SearchId {
+        self.wants_turn = true;
+        self.searches.begin(slot, mark, &mut self.ends)
+    }
+
+    /// What a search has found, once.
+    pub fn take_found(&mut self, id: SearchId) -> Option<Result<Found, Error>> {
+        Some(self.searches.take(id)?.map(|place| place.found))
+    }
+
+    /// Ends a search, whether or not it has found anything.
+    pub fn cancel(&mut self, id: SearchId) {
+        self.searches.cancel(id, &mut self.endpoints);
+    }
+
+    /// Moves the cursors to these offsets, and says whether [`fetch`](Self::fetch) would give records or an error.
+    /// No slot may be named twice.
+    pub fn is_ready(&mut self, now: Instant, fetches: &[Fetch]) -> bool {
+        fetches.iter().for_each(|fetch| self.aim(now, fetch));
+        let has_news = |this: &Self| {
+            let mut cursors = fetches.iter().filter_map(|fetch| this.cursors.get(&fetch.slot));
+            cursors.any(|cursor| cursor.has_records() || matches!(cursor.source, Source::Failed(_)))
+        };
+        if self.deal(self.buffer_bytes) {
+            return has_news(self);
+        }
+        // The consumer has paused these slots, or given them up.
+        self.park(|cursor| now - cursor.fetched_at >= RECENT);
+        if !has_news(self) && !self.deal(OVERDRAFT * self.buffer_bytes) && !has_news(self) {
+            self.park(Cursor::has_records);
+        }
+        has_news(self)
+    }
+
+    /// What each slot has now, until about `max_bytes` have been given. The same offsets give the same records again.
+    pub fn fetch(
+        &mut self,
+        now: Instant,
+        fetches: &[Fetch],
+        mut max_bytes: usize,
+    ) -> Vec<Result<Fetched, FetchError>> {
+        self.is_ready(now, fetches);
+        let fetch_one = |&Fetch { slot, offset, max_bytes: slot_max_bytes }: &Fetch| {
+            let Some(cursor) = self.cursors.get_mut(&slot).filter(|it| it.offsets.start == offset) else {
+                return Ok(Fetched::default());
+            };
+            match &cursor.source {
+                Source::Failed(error) if !cursor.has_records() => {
+                    let error = error.clone();
+                    self.cursors.remove(&slot);
+                    return Err(error);
+                }
+                // An end that is from before it was asked for could be below its offset.
+                Source::Searching(_) => return Ok(Fetched::default()),
+                _ => {}
+            }
+            let end = self.ends.get(slot, Ticket::default());
+            let fetched = cursor.fetch(max_bytes.min(slot_max_bytes.max(1)), end.map(|end| end.slot_offset));
+            max_bytes = max_bytes.saturating_sub(fetched.bytes());
+            // A consumer that is given nothing is at the end, and needs no leader to say so.
+            let is_stale = end.is_some_and(|end| now - end.heard_at >= REQUEST_TIMEOUT);
+            if is_stale && !fetched.is_empty() && !self.ends.is_wanted(slot) {
+                self.ends.want(slot);
+                self.wants_turn = true;
+            }
+            Ok(fetched)
+        };
+        fetches.iter().map(fetch_one).collect()
+    }
+
+    /// Whether a call has left work that should not wait for the next frame or timer.
+    pub fn wants_turn(&self) -> bool {
+        self.wants_turn || self.walk.wants_turn()
+    }
+
+    fn aim(&mut self, now: Instant, &Fetch { slot, offset, .. }: &Fetch) {
+        let cursor = self.cursors.entry(slot).or_insert_with(|| Cursor::new(now, offset));
+        cursor.fetched_at = now;
+        if !cursor.advance_to(offset) {
+            match std::mem::replace(cursor, Cursor::new(now, offset)).source {
+                Source::Searching(id) => self.searches.cancel(id, &mut self.endpoints),
+                Source::Walk => self.walk.abandon(self.slots.range(slot), &mut self.endpoints),
+                _ => {}
+            }
+        }
+        let from = match cursor.source {
+            Source::Unknown if !cursor.has_records() => {
+                cursor.source =
+                    Source::Searching(self.searches.begin(slot, Mark::Offset(offset), &mut self.ends));
+                self.wants_turn = true;
+                return;
+            }
+            Source::Searching(id) => match self.searches.take(id).map(|place| start_of(offset, place)) {
+                Some(Ok(from)) => from,
+                Some(Err(error)) => return cursor.source = Source::Failed(error),
+                None => return,
+            },
+            Source::Parked(from) => from,
+            _ => return,
+        };
+        cursor.unpark();
+        self.walk.adopt(self.slots.range(slot), &RangeMap::filled(from), &mut self.endpoints);
+    }
+
+    /// Deals the walk's records out until the cursors have `max_bytes` that are unread. Returns whether it ran out first.
+    fn deal(&mut self, max_bytes: usize) -> bool {
+        let (mut bytes, mut scratch) =
+            (self.cursors.values().map(|it| it.unread_bytes).sum::<usize>(), Vec::new());
+        while bytes < max_bytes {
+            let Some(records) = self.walk.poll() else { return true };
+            for saved in records.iter() {
+                if let Some(cursor) = self.cursors.get_mut(&self.slots.of_hash(saved.record.hash)) {
+                    bytes -= cursor.unread_bytes;
+                    cursor.push(&saved, &mut scratch);
+                    bytes += cursor.unread_bytes;
+                }
+            }
+        }
+        false
+    }
+
+    /// Stops reading for some cursors, so that their records do not hold up the others'.
+    fn park(&mut self, is_in_the_way: impl Fn(&Cursor) -> bool) {
+        for (slot, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| is_in_the_way(cursor)) {
+            if cursor.source == Source::Walk {
+                marks::reached("a slot's cursor was parked");
+                let range = self.slots.range(*slot);
+                cursor.park(self.walk.next().lowest(range));
+                self.walk.abandon(range, &mut self.endpoints);
+            } else if cursor.has_records() {
+                *cursor = Cursor::new(cursor.fetched_at, cursor.offsets.start);
+            }
+        }
+    }
+
+    /// What has gone wrong for some slots need not have for all. A search will tell which, and what it means for them.
+    fn on_walk_failed(&mut self, error: Error) {
+        let (range, source) = match error {
+            Error::Expired { range, .. } => (range, Source::Unknown),
+            Error::BadObject { .. } => (HashRange::ALL, Source::Unknown),
+            error => (HashRange::ALL, Source::Failed(FetchError::Failed(error))),
+        };
+        for slot in self.slots.within(range) {
+            if let Some(cursor) = self.cursors.get_mut(&slot).filter(|cursor| cursor.source == Source::Walk) {
+                cursor.source = source.clone();
+                self.walk.abandon(self.slots.range(slot), &mut self.endpoints);
+            }
+        }
+    }
+}
+
+/// The native offset to read from, for a fetch of `offset` that has been searched for.
+fn start_of(offset: u64, place: Result<Place, Error>) -> Result<u64, FetchError> {
+    let Place { found, from, is_at_floor } = place.map_err(FetchError::Failed)?;
+    // Anywhere but at the floor, a higher slot offset is the jump of a forced seal.
+    let is_out_of_range = found.offset < offset || found.offset > offset && is_at_floor;
+    if is_out_of_range { Err(FetchError::OutOfRange) } else { Ok(from) }
+}
+
+impl Endpoint for SlotReader {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
+    fn on_frame(&mut self, Now { instant: now, .. }: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        if let Some(frame) = self.endpoints.receive(now, conn, body, net)
+            && let Some(frame) = self.searches.on_frame(now, conn, frame, &mut self.endpoints, net)
+        {
+            self.walk.on_frame(now, conn, frame, &mut self.endpoints, net);
+        }
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.endpoints.on_closed(now, conn, net);
+    }
+
+    fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        self.wants_turn = false;
+        if self.endpoints.take_changed() {
+            self.walk.on_connections_changed(&self.endpoints);
+            self.searches.on_connections_changed(&self.endpoints);
+        }
+        let ends_due = self.ends.advance(now, &mut self.endpoints).unwrap_or_else(|error| {
+            self.searches.fail_unbounded(&error);
+            Instant::NEVER
+        });
+        let searches_due = self.searches.turn(now, &self.ends, &mut self.endpoints, net);
+        let walk_due = self.walk.turn_beside_others(now, &mut self.endpoints, net).unwrap_or_else(|error| {
+            self.on_walk_failed(error);
+            now
+        });
+        ends_due.min(searches_due).min(walk_due).min(self.endpoints.tend_reads(now, net))
+    }
+}

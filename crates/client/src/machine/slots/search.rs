@@ -1,0 +1,148 @@
+//! Finds where a slot offset or a time falls among a slot's native offsets, by reading a little here and there.
+//!
+//! Nothing on the nodes indexes slot offsets. But each record carries its own, and they rise with the native ones, and
+//! nearly in proportion. So interpolation usually lands close in a probe or two. Every third probe bisects, which bounds
+//! the worst case, such as the jump at a forced seal. A time has no known ends to interpolate between, and is bisected.
+
+use std::ops::Range;
+
+use tidelog_protocol::{Offset, SavedRecord, Timestamp};
+
+use super::ends::SlotEnd;
+
+/// A probe aims this many of the slot's records short, since it can only read forwards.
+const AIM_SHORT: u64 = 32;
+/// It reads on rather than guess again when it is this near.
+const NEAR: u64 = 4 * AIM_SHORT;
+
+/// A place in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    /// Its oldest record that retention has kept.
+    Earliest,
+    /// After every record that has been saved so far.
+    Latest,
+    /// Its first record that was saved at this time or later, as far as leaders' clocks agree.
+    Time(Timestamp),
+    /// Its first record with this slot offset or a higher one.
+    Offset(u64),
+}
+
+/// What is at a [`Mark`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Found {
+    /// The slot offset of the record there, or else the slot's end.
+    pub offset: u64,
+    /// When that record was saved, if there is one.
+    pub saved_at: Option<Timestamp>,
+}
+
+/// The outcome of a search.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    pub found: Found,
+    /// Reading the slot from this native offset gives that record first.
+    pub from: Offset,
+    /// Retention has deleted whatever came just before it.
+    pub is_at_floor: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Search {
+    pub slot: u32,
+    mark: Mark,
+    /// The slot's records below these are before the mark, and those above them are not.
+    offsets: Range<Offset>,
+    /// The slot offset that follows the last record known to be before the mark.
+    below: u64,
+    /// The first record above `offsets`.
+    above: Found,
+    is_at_floor: bool,
+    probes: u32,
+    /// Where the probe under way has seen every record from.
+    probed_from: Offset,
+    /// It has found a record that is before the mark.
+    has_narrowed: bool,
+}
+
+impl Search {
+    pub fn new(slot: u32, mark: Mark, end: SlotEnd) -> Self {
+        let start = match mark {
+            Mark::Offset(wanted) if wanted < end.slot_offset => wanted,
+            Mark::Earliest | Mark::Time(_) if end.slot_offset > 0 => 0,
+            _ => end.offset,
+        };
+        // A slot offset is never above its record's native one.
+        let (offsets, above) = (start..end.offset, Found { offset: end.slot_offset, saved_at: None });
+        Self {
+            slot,
+            mark,
+            offsets,
+            below: 0,
+            above,
+            is_at_floor: false,
+            probes: 0,
+            probed_from: start,
+            has_narrowed: false,
+        }
+    }
+
+    pub fn place(&self) -> Option<Place> {
+        let Self { above: found, is_at_floor, .. } = *self;
+        self.offsets.is_empty().then_some(Place { found, from: self.offsets.start, is_at_floor })
+    }
+
+    /// Where to read from next.
+    pub fn begin_probe(&mut self) -> Offset {
+        let Range { start, end } = self.offsets;
+        (self.probes, self.has_narrowed) = (self.probes + 1, false);
+        self.probed_from = match self.mark {
+            Mark::Earliest => start,
+            Mark::Offset(wanted) if !self.probes.is_multiple_of(3) => {
+                let ahead = wanted.saturating_sub(self.below).saturating_sub(AIM_SHORT);
+                let step = u128::from(end - start) * u128::from(ahead)
+                    / u128::from(self.above.offset.saturating_sub(self.below).max(ahead + 1));
+                start + step as u64
+            }
+            _ => start.midpoint(end),
+        };
+        self.probed_from
+    }
+
+    /// Takes the probe's next record. Returns whether the probe should go on.
+    pub fn on_record(&mut self, saved: &SavedRecord<'_>) -> bool {
+        let slot_offset = saved.record.slot_offset.unwrap_or(0);
+        let is_before = match self.mark {
+            Mark::Earliest | Mark::Latest => false,
+            Mark::Time(time) => saved.saved_at < time,
+            Mark::Offset(wanted) => slot_offset < wanted,
+        };
+        if saved.offset >= self.offsets.end {
+            self.offsets.end = self.probed_from;
+        } else if is_before {
+            (self.offsets.start, self.probed_from) = (saved.offset + 1, saved.offset + 1);
+            (self.below, self.is_at_floor, self.has_narrowed) = (slot_offset + 1, false, true);
+        } else {
+            (self.offsets.end, self.above) =
+                (self.probed_from, Found { offset: slot_offset, saved_at: Some(saved.saved_at) });
+            if self.offsets.is_empty() || self.mark == Mark::Offset(slot_offset) {
+                self.offsets = saved.offset..saved.offset;
+            }
+        }
+        self.probed_from < self.offsets.end
+    }
+
+    /// The probe has given all that it has read, which is everything below `next`. Returns whether it should go on.
+    pub fn on_progress(&mut self, next: Offset) -> bool {
+        if next >= self.offsets.end {
+            self.offsets.end = self.probed_from;
+            return false;
+        }
+        !self.has_narrowed || matches!(self.mark, Mark::Offset(wanted) if wanted - self.below <= NEAR)
+    }
+
+    /// Retention has deleted the slot's records below `floor`.
+    pub fn on_floor(&mut self, floor: Offset) {
+        (self.offsets.start, self.is_at_floor) = (self.offsets.start.max(floor), true);
+    }
+}

@@ -1,0 +1,198 @@
+//! A reader's [searches](super::search), a few at a time.
+//!
+//! Each has a walk of its own. In a shared one, neighbouring slots would be read together, from the lowest guess of any.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
+use tidelog_protocol::{FastMap, Instant, RangeMap, Slots, Stream};
+
+use super::Mark;
+use super::ends::{Ends, Ticket};
+use super::search::{Place, Search};
+use crate::Error;
+use crate::machine::Endpoints;
+use crate::machine::read::Walk;
+
+const MAX_RUNNING: usize = 64;
+/// Little more than the first record of a probe is wanted.
+const PROBE_BUFFER_BYTES: usize = 16 << 10;
+/// The walks share connections, so the top of a subscription's id says whose it is. Zero is the reader's own.
+const WALK_SHIFT: u32 = 48;
+
+/// Names a search until its outcome has been taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SearchId(u64);
+
+#[derive(Debug)]
+pub(super) struct Searches {
+    stream: Stream,
+    slots: Slots,
+    last_id: u64,
+    /// Those that wait to hear where their slots end.
+    unbounded: BTreeMap<SearchId, (u32, Mark, Ticket)>,
+    queued: VecDeque<(SearchId, Search)>,
+    probers: Vec<Prober>,
+    outcomes: FastMap<SearchId, Result<Place, Error>>,
+}
+
+#[derive(Debug)]
+struct Prober {
+    walk: Walk,
+    running: Option<(SearchId, Search)>,
+}
+
+impl Searches {
+    pub fn new(stream: &Stream, slots: Slots) -> Self {
+        let (last_id, unbounded, queued, probers, outcomes) = Default::default();
+        Self { stream: stream.clone(), slots, last_id, unbounded, queued, probers, outcomes }
+    }
+
+    pub fn begin(&mut self, slot: u32, mark: Mark, ends: &mut Ends) -> SearchId {
+        self.last_id += 1;
+        let id = SearchId(self.last_id);
+        if slot < self.slots.count() {
+            self.unbounded.insert(id, (slot, mark, ends.want(slot)));
+        } else {
+            let why = format!("topic `{}` has no slot {slot}", self.stream.name);
+            self.outcomes.insert(id, Err(tidelog_protocol::wire::Refusal::NotFound(why).into()));
+        }
+        id
+    }
+
+    pub fn take(&mut self, id: SearchId) -> Option<Result<Place, Error>> {
+        self.outcomes.remove(&id)
+    }
+
+    pub fn cancel(&mut self, id: SearchId, endpoints: &mut Endpoints) {
+        if self.unbounded.remove(&id).is_some() || self.outcomes.remove(&id).is_some() {
+            return;
+        }
+        self.queued.retain(|(other, _)| *other != id);
+        for Prober { walk, running } in &mut self.probers {
+            if let Some((_, search)) = running.take_if(|(other, _)| *other == id) {
+                walk.abandon(self.slots.range(search.slot), endpoints);
+            }
+        }
+    }
+
+    /// Fails those that wait for their ends.
+    pub fn fail_unbounded(&mut self, error: &Error) {
+        self.outcomes
+            .extend(std::mem::take(&mut self.unbounded).into_keys().map(|id| (id, Err(error.clone()))));
+    }
+
+    /// Takes in a frame if it is for one of its walks, and otherwise gives it back.
+    pub fn on_frame(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        frame: NodeFrame,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
+        let NodeFrame::Push(SubscriptionId(id), _) = frame else { return Some(frame) };
+        let place = ((id >> WALK_SHIFT) as usize).checked_sub(1);
+        let Some(prober) = place.and_then(|place| self.probers.get_mut(place)) else { return Some(frame) };
+        prober.walk.on_frame(now, conn, frame, endpoints, net);
+        None
+    }
+
+    pub fn on_connections_changed(&mut self, endpoints: &Endpoints) {
+        self.probers.iter_mut().for_each(|prober| prober.walk.on_connections_changed(endpoints));
+    }
+
+    /// Does what is due, and says when something next is.
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        ends: &Ends,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Instant {
+        self.unbounded.retain(|&id, &mut (slot, mark, ticket)| {
+            let Some(search) = ends.get(slot, ticket).map(|end| Search::new(slot, mark, end)) else {
+                return true;
+            };
+            match search.place() {
+                Some(place) => _ = self.outcomes.insert(id, Ok(place)),
+                None => self.queued.push_back((id, search)),
+            }
+            false
+        });
+        let running = self.probers.iter().filter(|prober| prober.running.is_some()).count();
+        while self.probers.len() < MAX_RUNNING.min(running + self.queued.len()) {
+            let walk = Walk::new(&self.stream, true, PROBE_BUFFER_BYTES);
+            let walk = walk.with_subscriptions_above((self.probers.len() as u64 + 1) << WALK_SHIFT);
+            self.probers.push(Prober { walk, running: None });
+        }
+        let mut due = Instant::NEVER;
+        for prober in &mut self.probers {
+            if prober.running.is_none() {
+                prober.running = self.queued.pop_front();
+                self.outcomes.extend(prober.next_probe(self.slots, endpoints));
+            }
+            due = due.min(match prober.turn(now, self.slots, endpoints, net) {
+                Ok(Some(due)) => due,
+                Ok(None) => {
+                    self.outcomes.extend(prober.next_probe(self.slots, endpoints));
+                    now
+                }
+                Err(error) => {
+                    self.outcomes.extend(prober.running.take().map(|(id, _)| (id, Err(error))));
+                    now
+                }
+            });
+        }
+        due
+    }
+}
+
+impl Prober {
+    /// Begins the next probe, or else gives the search's outcome.
+    fn next_probe(
+        &mut self,
+        slots: Slots,
+        endpoints: &mut Endpoints,
+    ) -> Option<(SearchId, Result<Place, Error>)> {
+        let (id, search) = self.running.as_mut()?;
+        if let Some(outcome) = search.place().map(|place| (*id, Ok(place))) {
+            self.running = None;
+            return Some(outcome);
+        }
+        self.walk.adopt(slots.range(search.slot), &RangeMap::filled(search.begin_probe()), endpoints);
+        None
+    }
+
+    /// Says when it next needs a turn, unless the probe is over.
+    fn turn(
+        &mut self,
+        now: Instant,
+        slots: Slots,
+        endpoints: &mut Endpoints,
+        net: &mut dyn Network,
+    ) -> Result<Option<Instant>, Error> {
+        let Self { walk, running } = self;
+        let due = walk.turn_beside_others(now, endpoints, net);
+        let Some((_, search)) = running else { return due.map(Some) };
+        let range = slots.range(search.slot);
+        let outcome = match due {
+            Ok(due) => {
+                let goes_on = std::iter::from_fn(|| walk.poll())
+                    .all(|it| it.iter().all(|it| search.on_record(&it)))
+                    && search.on_progress(walk.next().lowest(range));
+                Ok(goes_on.then_some(if walk.wants_turn() { now } else { due }))
+            }
+            Err(Error::Expired { missing, .. }) => {
+                search.on_floor(missing.end);
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        };
+        if !matches!(outcome, Ok(Some(_))) {
+            walk.abandon(range, endpoints);
+        }
+        outcome
+    }
+}

@@ -1,0 +1,392 @@
+//! Appends batches to the slots of any topics, for any number of Kafka's producers, over one connection.
+//!
+//! They travel as native batches do: many in a frame, and sorted by partition at the entry node.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::timing::{ACK_TIMEOUT, POLL};
+use tidelog_protocol::wire::{
+    Ack, AckStatus, Acks, Batch, Batches, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
+};
+use tidelog_protocol::{FastMap, Instant, Now, Stream, StreamId};
+
+use super::queue::{Outcomes, Queue};
+use super::routing::Routing;
+use super::{AppendError, SlotBatch};
+use crate::Error;
+use crate::machine::Endpoints;
+
+/// A frame is sent once it is this big.
+const FRAME_BYTES: usize = 256 << 10;
+/// Behind more than this, batches wait in their queues, where they can still be rerouted or given up.
+const MAX_BACKLOG_BYTES: usize = 1 << 20;
+
+/// The state machine of a [`SlotWriter`](crate::SlotWriter). `T` is the caller's token, which comes back with each
+/// answer.
+#[derive(Debug)]
+pub struct SlotWriter<T> {
+    endpoints: Endpoints,
+    topics: FastMap<StreamId, Topic>,
+    /// The topics that are being looked up.
+    unresolved: Vec<StreamId>,
+    queues: FastMap<QueueId, Queue<T>>,
+    last_queue: QueueId,
+    /// The queues that may have something to send.
+    listed: VecDeque<QueueId>,
+    outcomes: Outcomes<T>,
+    buffer_bytes: usize,
+    /// No queue has a probe to send before this, and no batch's deadline is before that.
+    probe_at: Instant,
+    expire_at: Instant,
+    /// Finding those takes a look at every queue, so it is not done before this.
+    may_sweep_at: Instant,
+}
+
+type QueueId = u32;
+
+#[derive(Debug)]
+struct Topic {
+    routing: Routing,
+    queues: FastMap<u32, QueueId>,
+}
+
+/// What an ack is for. Without a serial it is for a probe.
+#[derive(Clone, Copy)]
+struct Subject {
+    queue: QueueId,
+    round: u8,
+    serial: Option<u32>,
+}
+
+impl Subject {
+    /// What the round and the mark of a probe leave of a tag's first half.
+    const QUEUE_IDS: u32 = 1 << 23;
+
+    fn tag(self) -> Tag {
+        Tag(
+            self.queue << 9 | u32::from(self.round) << 1 | u32::from(self.serial.is_none()),
+            self.serial.unwrap_or(0),
+        )
+    }
+
+    fn of(Tag(first, serial): Tag) -> Self {
+        Self { queue: first >> 9, round: (first >> 1) as u8, serial: (first & 1 == 0).then_some(serial) }
+    }
+}
+
+/// Encoded batches that have yet to be sent, for the entry node and for any detours.
+#[derive(Default)]
+struct Frames(Vec<(ConnId, Vec<u8>)>);
+
+impl Frames {
+    fn add(&mut self, conn: ConnId, batch: &Batch<'_>, net: &mut dyn Network) {
+        let place = self.0.iter().position(|(other, _)| *other == conn).unwrap_or_else(|| {
+            self.0.push((conn, Vec::new()));
+            self.0.len() - 1
+        });
+        batch.encode_into(&mut self.0[place].1);
+        if self.0[place].1.len() >= FRAME_BYTES {
+            self.send(net);
+        }
+    }
+
+    fn send(&mut self, net: &mut dyn Network) {
+        self.0.drain(..).for_each(|(conn, it)| net.send(conn, &ClientFrame::Produce(Batches(it.into()))));
+    }
+}
+
+impl<T> SlotWriter<T> {
+    /// It [is full](Self::is_full) once batches without an answer hold `buffer_bytes`.
+    pub fn new(endpoints: Endpoints, buffer_bytes: usize) -> Self {
+        Self {
+            endpoints,
+            topics: FastMap::default(),
+            unresolved: Vec::new(),
+            queues: FastMap::default(),
+            last_queue: 0,
+            listed: VecDeque::new(),
+            outcomes: Outcomes { answers: VecDeque::new(), held_bytes: 0 },
+            buffer_bytes,
+            probe_at: Instant::NEVER,
+            expire_at: Instant::NEVER,
+            may_sweep_at: Instant(0),
+        }
+    }
+
+    /// Takes a batch, even if it is full. Exactly one answer will come back with its token. Without a sequence the
+    /// writer numbers the batch itself, so that its own retries store nothing twice.
+    pub fn submit(
+        &mut self,
+        token: T,
+        stream: &Stream,
+        (batch, sequence): (SlotBatch, Option<Sequence>),
+        deadline: Instant,
+    ) {
+        let is_sound =
+            batch.is_for(stream.hash.slots()) && batch.count > 0 && sequence.is_none_or(Sequence::is_issued);
+        let Some(slots) = stream.hash.slots().filter(|_| is_sound) else {
+            let why = "a batch needs records, a slot of its topic, and a producer id that the cluster issued";
+            return self.outcomes.answers.push_back((token, Err(AppendError::Invalid(why.into()))));
+        };
+        let topic = self.topics.entry(stream.id).or_insert_with(|| {
+            let mut routing = Routing::new(stream);
+            routing.look_up(&mut self.endpoints);
+            self.unresolved.push(stream.id);
+            Topic { routing, queues: FastMap::default() }
+        });
+        let id = *topic.queues.entry(batch.slot).or_insert_with(|| {
+            let mut ids = (1..).map(|step| (self.last_queue + step) % Subject::QUEUE_IDS);
+            self.last_queue = ids.find(|id| !self.queues.contains_key(id)).expect("the ids go round");
+            let queue =
+                Queue::new(stream.id, slots.range(batch.slot).first(), self.endpoints.random().random());
+            self.queues.insert(self.last_queue, queue);
+            self.last_queue
+        });
+        let queue = self.queues.get_mut(&id).expect("a topic's queues last as long as it does");
+        queue.push(token, (batch, sequence), deadline, &mut self.outcomes);
+        list(&mut self.listed, id, queue);
+        self.expire_at = self.expire_at.min(deadline);
+    }
+
+    /// The oldest answer that has not been taken: the slot offset of a batch's first record, or why there is none.
+    pub fn next_answer(&mut self) -> Option<(T, Result<u64, AppendError>)> {
+        self.outcomes.answers.pop_front()
+    }
+
+    /// Whether callers should wait before they submit more.
+    pub fn is_full(&self) -> bool {
+        self.outcomes.held_bytes >= self.buffer_bytes
+    }
+
+    fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
+        if acks.acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
+            self.endpoints.on_saved(now, conn, acks.is_overloaded);
+        }
+        for Ack { tag, status } in acks.acks {
+            self.on_ack(now, conn, Subject::of(tag), status, net);
+        }
+    }
+
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        subject: Subject,
+        status: AckStatus,
+        net: &mut dyn Network,
+    ) {
+        let Some(queue) = self.queues.get_mut(&subject.queue).filter(|it| it.round == subject.round) else {
+            return;
+        };
+        let (stream, partition, is_probe) = (queue.stream, queue.partition, subject.serial.is_none());
+        let mut settle = |queue: &mut Queue<T>, serial, answer| {
+            if !queue.settle(serial, answer, &mut self.outcomes) {
+                queue.doubt(now);
+            }
+        };
+        match (status, subject.serial) {
+            (AckStatus::Committed { first_offset, .. }, Some(serial)) => {
+                settle(queue, serial, Ok(first_offset))
+            }
+            (AckStatus::Committed { .. }, None) => {
+                self.endpoints.on_leader_found(now, conn, partition);
+                queue.on_probe_answered();
+            }
+            (AckStatus::Gap { .. }, Some(serial)) if queue.is_numbered_by_caller(serial) => {
+                settle(queue, serial, Err(AppendError::Gap))
+            }
+            (AckStatus::Gap { .. }, _) => queue.doubt(now),
+            (AckStatus::Behind, Some(serial)) => settle(queue, serial, Err(AppendError::Behind)),
+            (AckStatus::StaleEpoch, Some(serial)) => settle(queue, serial, Err(AppendError::StaleEpoch)),
+            (AckStatus::Pending, _) => queue.on_pending(now),
+            (AckStatus::Referral(address), _) => {
+                if self.endpoints.on_referral(now, conn, partition, &address, net) {
+                    queue.probe_now(now);
+                }
+            }
+            (
+                AckStatus::Bounced { routes, .. }
+                | AckStatus::Sealed { routes, .. }
+                | AckStatus::Forgotten { routes },
+                _,
+            ) => {
+                let routing = &mut self.topics.get_mut(&stream).expect("a queue has a topic").routing;
+                routing.learn(&routes);
+                queue.pause(now, is_probe, self.endpoints.random());
+                queue.follow(routing.partition(queue.hash).unwrap_or(partition));
+            }
+            (AckStatus::Unavailable, _) => {
+                queue.pause(now, is_probe, self.endpoints.random());
+                self.endpoints.complain(now, queue.stalled_since().unwrap_or(now), net);
+            }
+            (AckStatus::Busy | AckStatus::Behind | AckStatus::StaleEpoch, _) => {
+                queue.pause(now, is_probe, self.endpoints.random())
+            }
+            (AckStatus::StreamDeleted, _) => return self.abandon(stream, &AppendError::StreamDeleted),
+            (AckStatus::Invalid(why), _) => return self.abandon(stream, &AppendError::Invalid(why)),
+            (AckStatus::Denied(why), _) => return self.abandon(stream, &AppendError::Denied(why)),
+        }
+        list(&mut self.listed, subject.queue, queue);
+        if queue.stalled_since().is_some() {
+            self.probe_at = self.probe_at.min(queue.probe_at(Default::default()));
+        }
+    }
+
+    /// Fails all of a topic's batches. Its next one starts from the topic's name.
+    fn abandon(&mut self, stream: StreamId, why: &AppendError) {
+        let ids = self.topics.remove(&stream).into_iter().flat_map(|topic| topic.queues.into_values());
+        ids.filter_map(|id| self.queues.remove(&id)).for_each(|queue| queue.abandon(why, &mut self.outcomes));
+    }
+
+    fn take_routes(&mut self) {
+        for stream in std::mem::take(&mut self.unresolved) {
+            let Some(Topic { routing, queues }) = self.topics.get_mut(&stream) else { continue };
+            match routing.advance(&mut self.endpoints) {
+                Ok(()) if routing.is_looking_up() => self.unresolved.push(stream),
+                Ok(()) => {
+                    for id in queues.values() {
+                        self.queues.entry(*id).and_modify(|queue| list(&mut self.listed, *id, queue));
+                    }
+                }
+                Err(Error::StreamDeleted(_)) => self.abandon(stream, &AppendError::StreamDeleted),
+                Err(Error::Refused(Refusal::Denied(why))) => self.abandon(stream, &AppendError::Denied(why)),
+                Err(other) => self.abandon(stream, &AppendError::Invalid(other.to_string())),
+            }
+        }
+    }
+
+    fn expire(&mut self, now: Instant) {
+        self.expire_at = Instant::NEVER;
+        for (id, queue) in &mut self.queues {
+            self.expire_at = self.expire_at.min(queue.expire(now, &mut self.outcomes));
+            list(&mut self.listed, *id, queue);
+        }
+    }
+
+    /// Has every queue whose ack is overdue, or whose pause is over, send a probe.
+    fn probe(&mut self, now: Instant, entry: ConnId, frames: &mut Frames, net: &mut dyn Network) {
+        let slack = self.endpoints.slack(now, entry);
+        self.probe_at = Instant::NEVER;
+        for (&id, queue) in &mut self.queues {
+            if queue.probe_at(slack) <= now {
+                let routing = &self.topics[&queue.stream].routing;
+                queue.on_probe_sent(now, slack, self.endpoints.random());
+                queue.follow(routing.partition(queue.hash).unwrap_or(queue.partition));
+                list(&mut self.listed, id, queue);
+                if let Some(since) = queue.stalled_since() {
+                    self.endpoints.on_stall(now, queue.partition, since, net);
+                    frames.add(
+                        self.endpoints.detour(queue.partition).unwrap_or(entry),
+                        &probe(id, queue, routing),
+                        net,
+                    );
+                }
+            }
+            self.probe_at = self.probe_at.min(queue.probe_at(slack));
+        }
+    }
+
+    /// Sends what is waiting, for as long as the connection has room.
+    fn send(&mut self, now: Instant, entry: ConnId, frames: &mut Frames, net: &mut dyn Network) {
+        while net.backlog(entry) < MAX_BACKLOG_BYTES
+            && let Some(id) = self.listed.pop_front()
+        {
+            let Some(queue) = self.queues.get_mut(&id) else { continue };
+            queue.is_listed = false;
+            let routing = &self.topics[&queue.stream].routing;
+            let Some(route) = routing.partition(queue.hash) else { continue };
+            queue.follow(route);
+            let (empty, round, mut bytes) = (probe(id, queue, routing), queue.round, 0);
+            let conn = self.endpoints.detour(queue.partition).unwrap_or(entry);
+            while bytes < FRAME_BYTES
+                && let Some((pending, serial, follows)) = queue.next_to_send(now)
+            {
+                let (producer, first_seq) = (pending.sequence.producer_id(), pending.sequence.first.into());
+                let (tag, records) =
+                    (Subject { queue: id, round, serial: Some(serial) }.tag(), &pending.records);
+                frames.add(
+                    conn,
+                    &Batch { tag, producer, first_seq, unsettled: follows.into(), records, ..empty },
+                    net,
+                );
+                bytes += records.len();
+            }
+            list(&mut self.listed, id, queue);
+            self.probe_at = self.probe_at.min(now + ACK_TIMEOUT);
+        }
+    }
+}
+
+fn list<T>(listed: &mut VecDeque<QueueId>, id: QueueId, queue: &mut Queue<T>) {
+    if !queue.is_listed && queue.has_batches_to_send() {
+        queue.is_listed = true;
+        listed.push_back(id);
+    }
+}
+
+fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> {
+    Batch {
+        tag: Subject { queue: id, round: queue.round, serial: None }.tag(),
+        producer: tidelog_protocol::ProducerId(0),
+        stream: routing.stream,
+        partition: queue.partition,
+        epoch: routing.epoch,
+        first_seq: 0,
+        unsettled: 0,
+        fresh: false,
+        for_slot: true,
+        records: &[],
+    }
+}
+
+impl<T> Endpoint for SlotWriter<T> {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.endpoints.on_bytes(now, conn);
+    }
+
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        match self.endpoints.receive(now.instant, conn, body, net) {
+            Some(NodeFrame::Acks(acks)) => self.on_acks(now.instant, conn, acks, net),
+            // No other node would let it in either.
+            Some(NodeFrame::Denied(why)) => {
+                self.take_routes();
+                let (streams, why) = (Vec::from_iter(self.topics.keys().copied()), AppendError::Denied(why));
+                streams.into_iter().for_each(|stream| self.abandon(stream, &why));
+            }
+            _ => {}
+        }
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.endpoints.on_closed(now, conn, net);
+    }
+
+    fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        self.take_routes();
+        let may_sweep = now >= self.may_sweep_at;
+        if may_sweep && self.expire_at <= now {
+            self.may_sweep_at = now + POLL;
+            self.expire(now);
+        }
+        let (wake, mut sweep_at) =
+            (self.endpoints.tend(now, self.outcomes.held_bytes > 0, net), self.expire_at);
+        let Some(entry) = self.endpoints.entry_conn() else {
+            return wake.min(sweep_at.max(self.may_sweep_at));
+        };
+        if self.endpoints.take_changed() {
+            self.queues.values_mut().for_each(|queue| queue.probe_now(now));
+            self.probe_at = now;
+        }
+        let mut frames = Frames::default();
+        if may_sweep && self.probe_at <= now {
+            self.may_sweep_at = now + POLL;
+            self.probe(now, entry, &mut frames, net);
+        }
+        self.send(now, entry, &mut frames, net);
+        frames.send(net);
+        sweep_at = sweep_at.min(self.probe_at).max(self.may_sweep_at);
+        wake.min(sweep_at).min(if self.listed.is_empty() { Instant::NEVER } else { now + POLL })
+    }
+}

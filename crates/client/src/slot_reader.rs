@@ -1,0 +1,84 @@
+//! Reading a topic's slots by their dense offsets, as a gateway does for one of Kafka's consumers.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{Now, Stream};
+
+use crate::machine::{self, Fetch, FetchError, Fetched, Found, Mark, SearchId};
+use crate::{Client, Driver, Error};
+
+/// About the most that one reader holds, unless its consumer leaves some slots out of its fetches.
+const BUFFER_BYTES: usize = 16 << 20;
+
+/// Fetches from the slots of one topic. It reads ahead of each, so give every consumer one of its own.
+///
+/// Only the offsets that are asked for move it on. So cancelling a call loses nothing, and a fetch can be repeated.
+#[derive(Clone, Debug)]
+pub struct SlotReader {
+    driver: Driver<machine::SlotReader>,
+}
+
+/// Ends the searches of a call that is cancelled.
+struct OpenSearches<'a>(&'a Driver<machine::SlotReader>, Vec<SearchId>);
+
+impl Client {
+    /// A reader of a topic, with connections of its own.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn slot_reader(&self, topic: &Stream) -> Result<SlotReader, Error> {
+        let not_a_topic = || Refusal::Invalid(format!("stream `{}` was made without --slots", topic.name));
+        let reader =
+            machine::SlotReader::new(self.endpoints(), topic, BUFFER_BYTES).ok_or_else(not_a_topic)?;
+        Ok(SlotReader { driver: Driver::spawn(self, reader) })
+    }
+}
+
+impl SlotReader {
+    /// What each slot has, in the order asked, once any has records or an error, or else after `max_wait`.
+    ///
+    /// The limits are soft: a slot gives at least some records for as long as `max_bytes` has not been reached.
+    pub async fn fetch(
+        &self,
+        fetches: &[Fetch],
+        max_bytes: usize,
+        max_wait: Duration,
+    ) -> Vec<Result<Fetched, FetchError>> {
+        if !max_wait.is_zero() {
+            _ = tokio::time::timeout(max_wait, self.wait(fetches)).await;
+        }
+        self.until(|reader, now| Some(reader.fetch(now.instant, fetches, max_bytes))).await
+    }
+
+    /// Waits until any of these slots has records or an error.
+    pub async fn wait(&self, fetches: &[Fetch]) {
+        self.until(|reader, now| reader.is_ready(now.instant, fetches).then_some(())).await
+    }
+
+    /// What is at each of these places. It waits out any outage. A slot's end is one that its leader has just confirmed.
+    pub async fn offsets(&self, places: &[(u32, Mark)]) -> Vec<Result<Found, Error>> {
+        let begin = |reader: &mut machine::SlotReader| {
+            places.iter().map(|&(slot, it)| reader.search(slot, it)).collect()
+        };
+        let (mut searches, mut found) =
+            (OpenSearches(&self.driver, self.driver.with(|it, _| begin(it))), Vec::new());
+        for &id in &searches.1 {
+            found.push(self.until(|reader, _| reader.take_found(id)).await);
+        }
+        searches.1.clear();
+        found
+    }
+
+    async fn until<T>(&self, mut take: impl FnMut(&mut machine::SlotReader, Now) -> Option<T>) -> T {
+        let poll = |reader: &mut _, now| take(reader, now).map_or(Poll::Pending, Poll::Ready);
+        self.driver.poll(poll, |reader, _| reader.wants_turn()).await
+    }
+}
+
+impl Drop for OpenSearches<'_> {
+    fn drop(&mut self) {
+        self.0.with(|reader, _| self.1.iter().for_each(|id| reader.cancel(*id)));
+    }
+}

@@ -1,0 +1,140 @@
+//! Writing to a topic's slots by Kafka's rules, as a gateway does for Kafka's producers.
+
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::wire::{AdminChange, AdminResponse, Sequence};
+use tidelog_protocol::{Instant, Now, Stream};
+use tokio::sync::{Mutex, oneshot};
+
+use crate::machine::{self, AppendError, SlotBatch};
+use crate::{Admin, Client, Driver, Error};
+
+/// Appends batches to the slots of any topics, for any number of producers. Clones share one connection.
+///
+/// It waits out elections and reshards until a batch's timeout. One producer's batches for one slot are stored in the
+/// order in which they were given, and so are all those without a [`Sequence`].
+///
+/// ```no_run
+/// # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+/// use std::time::Duration;
+/// use tidelog_client::protocol::{KeyHash, Record};
+/// use tidelog_client::{Client, Sequence, SlotBatch};
+///
+/// let client = Client::new("127.0.0.1:7450")?;
+/// let (topic, writer) = (client.admin().stream("readings").await?, client.slot_writer());
+/// let mut batch = topic.hash.slots().and_then(|slots| SlotBatch::new(slots, 3)).ok_or("no such slot")?;
+/// batch.push(Record::new(KeyHash(0), b"van-7", b"moving"))?;
+/// let sequence = Sequence { producer: writer.producer_id().await?, epoch: 0, first: 0 };
+/// let slot_offset = writer.append(&topic, batch, Some(sequence), Duration::from_secs(30)).await?;
+/// # Ok(()) }
+/// ```
+#[derive(Clone, Debug)]
+pub struct SlotWriter {
+    driver: Driver<Answering>,
+    ids: Arc<ProducerIds>,
+}
+
+/// The slot offset of a batch's first record, once it is saved. The batch goes ahead whether or not this is polled.
+#[derive(Debug)]
+pub struct Appending(oneshot::Receiver<Result<u64, AppendError>>);
+
+/// The state machine, which hands out its answers after each turn.
+struct Answering(machine::SlotWriter<oneshot::Sender<Result<u64, AppendError>>>);
+
+/// Those who ask while one request is under way share the next.
+#[derive(Debug)]
+struct ProducerIds {
+    admin: Admin,
+    waiting: AtomicUsize,
+    issued: Mutex<Range<u64>>,
+}
+
+impl Client {
+    /// A writer with a connection of its own, and as much memory as [a pool](crate::PoolOptions::buffer_bytes).
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn slot_writer(&self) -> SlotWriter {
+        let writer = machine::SlotWriter::new(self.endpoints(), self.options().pool.buffer_bytes);
+        let ids = ProducerIds { admin: self.admin(), waiting: AtomicUsize::new(0), issued: Mutex::new(0..0) };
+        SlotWriter { driver: Driver::spawn(self, Answering(writer)), ids: Arc::new(ids) }
+    }
+}
+
+impl SlotWriter {
+    /// An id that no other producer has, or has had. It needs the metadata group.
+    pub async fn producer_id(&self) -> Result<u64, Error> {
+        let ProducerIds { admin, waiting, issued } = &*self.ids;
+        waiting.fetch_add(1, Ordering::Relaxed);
+        let mut issued = issued.lock().await;
+        // None is kept for later. An old id looks as if it may have been forgotten, and is not made to start at zero.
+        if issued.is_empty() {
+            let count = waiting.swap(0, Ordering::Relaxed).clamp(1, u16::MAX.into()) as u16;
+            let AdminResponse::ProducerIds(ids) = admin.change(AdminChange::IssueProducerIds(count)).await?
+            else {
+                return Err(Error::Protocol);
+            };
+            *issued = ids;
+        }
+        issued.next().ok_or(Error::Protocol)
+    }
+
+    /// Queues a batch at once, however full the writer is. A repeat of one of its producer's last five in the slot is
+    /// not stored again, and gets the offset of the original.
+    pub fn append(
+        &self,
+        topic: &Stream,
+        batch: SlotBatch,
+        sequence: Option<Sequence>,
+        timeout: Duration,
+    ) -> Appending {
+        let (sender, receiver) = oneshot::channel();
+        self.driver
+            .with(|Answering(it), now| it.submit(sender, topic, (batch, sequence), now.instant + timeout));
+        Appending(receiver)
+    }
+
+    /// Waits until the batches that have no answer yet leave room for more.
+    pub async fn room(&self) {
+        let has_room =
+            |Answering(it): &mut Answering, _| if it.is_full() { Poll::Pending } else { Poll::Ready(()) };
+        self.driver.poll(has_room, |_, _| false).await
+    }
+}
+
+impl Future for Appending {
+    type Output = Result<u64, AppendError>;
+
+    /// If the writer has been dropped, the batch is in doubt.
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(cx).map(|answer| answer.unwrap_or(Err(AppendError::TimedOut)))
+    }
+}
+
+impl Endpoint for Answering {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.0.on_bytes(now, conn);
+    }
+
+    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        self.0.on_frame(now, conn, body, net);
+    }
+
+    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.0.on_closed(now, conn, net);
+    }
+
+    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        let due = self.0.turn(now, net);
+        while let Some((sender, answer)) = self.0.next_answer() {
+            _ = sender.send(answer);
+        }
+        due
+    }
+}
