@@ -133,7 +133,7 @@ impl Admin {
         Ok(state)
     }
 
-    async fn ask_group(&self, request: GroupRequest) -> Result<GroupResponse, Error> {
+    pub(crate) async fn ask_group(&self, request: GroupRequest) -> Result<GroupResponse, Error> {
         let Response::Group(response) = self.call(Request::Group(request)).await? else {
             return Err(Error::Protocol);
         };

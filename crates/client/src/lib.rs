@@ -16,6 +16,7 @@ mod driver;
 mod error;
 mod groups;
 mod init;
+mod kafka_groups;
 mod member;
 mod pool;
 mod producer;

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_protocol::timing::ACK_TIMEOUT;
+use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{
     Call, Caller, Commits, GroupChange, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe,
     Refusal, Shards, Tenure,
@@ -19,7 +20,7 @@ use crate::liveness::{Liveness, SLACK};
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
 
-/// However many members there are, the log gets at most one entry in this time.
+/// However many members there are, the log gets at most one entry in this time, or as much work in smaller ones.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(20);
 /// When there are no members, only deleted streams are looked for.
 const BETWEEN_IDLE_CHECKS: Duration = Duration::from_secs(5);
@@ -44,6 +45,9 @@ pub struct Coordinator {
     /// The calls that go with the steps of the command that has been proposed and not applied.
     proposed: Option<Vec<Option<Call>>>,
     propose_from: Instant,
+    /// When the last entry's work has had its share of the time. A Kafka commit waits only until then, since many
+    /// applications commit after every poll, and read nothing meanwhile.
+    commit_from: Instant,
     /// What `propose_from` was before the last proposal.
     earlier_propose_from: Instant,
     liveness: Liveness,
@@ -59,6 +63,7 @@ impl Coordinator {
             waiting: Queue::default(),
             proposed: None,
             propose_from: now,
+            commit_from: now,
             earlier_propose_from: now,
             liveness: Liveness::new(now, shard),
             kafka_timers: Timers::default(),
@@ -78,6 +83,9 @@ impl Coordinator {
         if let GroupRequest::Kafka(group, rights, action) = &request {
             if let Err(error) = kafka::vet(group, rights, action) {
                 return orders.push(Order::Reply(call, Ok(GroupResponse::Kafka(Err(error)))));
+            }
+            if let Action::Commit(..) = **action {
+                self.propose_from = self.propose_from.min(self.commit_from);
             }
             if let Some(member) = action.member() {
                 self.check_at = self.check_at.min(now + ACK_TIMEOUT);
@@ -165,7 +173,9 @@ impl Coordinator {
             return self.check_at.min(self.propose_from);
         }
         self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
-        let (calls, steps) = self.waiting.take_entry(shard).into_iter().unzip();
+        let (entry, cost) = self.waiting.take_entry(shard);
+        self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
+        let (calls, steps) = entry.into_iter().unzip();
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at

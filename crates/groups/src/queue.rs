@@ -65,8 +65,8 @@ impl Queue {
         line.steps.push_back((call, step));
     }
 
-    /// The steps of the next entry, in which each line has an equal part.
-    pub fn take_entry(&mut self, shard: &CoordinatorShard) -> Vec<Waiting> {
+    /// The steps of the next entry, in which each line has an equal part, and what they cost.
+    pub fn take_entry(&mut self, shard: &CoordinatorShard) -> (Vec<Waiting>, usize) {
         let (mut entry, mut cost, lines) = (Vec::new(), 0, self.turns.len());
         for _ in 0..lines {
             let Some(id) = self.turns.pop_front_if(|_| cost < MAX_ENTRY_WEIGHT) else { break };
@@ -79,7 +79,7 @@ impl Queue {
                 self.turns.push_back(id);
             }
         }
-        entry
+        (entry, cost)
     }
 }
 
