@@ -5,7 +5,8 @@ use std::sync::{Arc, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use pyo3::prelude::*;
-use tidelog_client::protocol::KeyHash;
+use pyo3::pybacked::PyBackedBytes;
+use tidelog_client::protocol::{HeaderBuf, KeyHash};
 use tidelog_client::{Error, Outcome, Write};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -63,19 +64,22 @@ impl Producer {
         &self,
         key: &[u8],
         value: &[u8],
+        headers: Vec<(String, Option<PyBackedBytes>)>,
         key_seq: Option<u64>,
         hash: Option<u64>,
         deadline: Option<f64>,
     ) -> PyResult<Call> {
         let (this, key, value) = (self.clone(), key.to_vec(), value.to_vec());
         let deadline = deadline.map(errors::duration).transpose()?;
+        let mut encoded = HeaderBuf::default();
+        headers.iter().for_each(|(name, value)| encoded.push(name.as_bytes(), value.as_deref()));
         Ok(Call::new(async move {
             // One poll both looks and takes a place in line, so no `close` can come between the two.
             let State::Open(producer) = this.state().clone() else {
                 return Err(errors::Closed::new_err("the producer is closed"));
             };
             let write = Write { key_seq, hash: hash.map(KeyHash), deadline, ..Write::new(&*key, &*value) };
-            let coming = Mutex::new(producer.send(write).await);
+            let coming = Mutex::new(producer.send(write.headers(encoded.as_headers())).await);
             Ok(Delivery(Arc::new(Awaited { coming, outcome: OnceCell::new() })))
         }))
     }

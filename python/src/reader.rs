@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange};
 use tidelog_client::{Error, GroupEvent, GroupMember, Records};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
@@ -167,12 +168,29 @@ fn parse_checkpoint(token: &str) -> PyResult<Checkpoint> {
 }
 
 /// The fields of `tidelog.Record`, in order.
-type Row = (Vec<u8>, Vec<u8>, u64, u64, u64, Option<u64>, u64);
+type Row = (Vec<u8>, Vec<u8>, u64, u64, u64, Option<u64>, u64, Headers);
 type Hashes = (u64, u64);
+
+/// They cross as a tuple, since an empty one costs nothing.
+struct Headers(Vec<(String, Option<Vec<u8>>)>);
+
+impl<'py> IntoPyObject<'py> for Headers {
+    type Target = PyTuple;
+    type Output = Bound<'py, PyTuple>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        PyTuple::new(py, self.0)
+    }
+}
 
 fn rows(records: &Records) -> Vec<Row> {
     let rows = records.iter().map(|saved| {
         let (record, partition) = (saved.record, records.partition().0);
+        let headers = record
+            .headers
+            .iter()
+            .map(|it| (String::from_utf8_lossy(it.name).into(), it.value.map(Vec::from)));
         (
             record.key.into(),
             record.value.into(),
@@ -181,6 +199,7 @@ fn rows(records: &Records) -> Vec<Row> {
             saved.saved_at.0,
             record.key_seq,
             record.hash.0,
+            Headers(headers.collect()),
         )
     });
     rows.collect()

@@ -39,6 +39,17 @@ def test_a_record_comes_back_as_it_was_sent(client, stream):
     assert abs(record.saved_at_ms / 1000 - time.time()) < 600
 
 
+def test_headers_come_back_in_order(client, stream):
+    repeated = (("hop", b"\xff"), ("empty", b""), ("hop", None))
+    with client.producer(stream) as producer:
+        for headers in {"unit": "km"}, repeated, None:
+            producer.send("van-7", "", headers=headers)
+        with pytest.raises(tidelog.RecordRefused, match="headers"):
+            producer.send("van-7", bytes(1 << 20), headers={"unit": "km"}).result()
+    with client.reader(stream, until_end=True) as reader:
+        assert [it.headers for records in reader for it in records] == [(("unit", b"km"),), repeated, ()]
+
+
 def test_only_a_record_without_a_key_may_choose_its_hash(client, stream):
     with client.producer(stream) as producer:
         producer.send("", "placed", hash=7).result()

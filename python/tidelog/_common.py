@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 from datetime import datetime
 from typing import Any, TypeAlias
@@ -24,6 +24,7 @@ from .values import (
 )
 
 OnDelivery: TypeAlias = Callable[[Saved | RecordRefused | OutcomeUnknown], object]
+Headers: TypeAlias = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
 
 
 class ClientBase:
@@ -112,6 +113,13 @@ def as_bytes(data: bytes | str) -> bytes:
         return data if isinstance(data, bytes) else bytes(memoryview(data))
     except TypeError:
         raise TypeError(f"a key or value is bytes or str, not {type(data).__name__}") from None
+
+
+def as_headers(headers: Headers | None) -> list[tuple[str, bytes | None]]:
+    if headers is None:
+        return []
+    pairs = headers.items() if isinstance(headers, Mapping) else headers
+    return [(name, None if value is None else as_bytes(value)) for name, value in pairs]
 
 
 def as_place(start: str | datetime) -> str | int:

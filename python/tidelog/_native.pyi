@@ -42,7 +42,13 @@ class Admin:
 
 class Producer:
     def send(
-        self, key: bytes, value: bytes, key_seq: int | None, hash: int | None, deadline: float | None
+        self,
+        key: bytes,
+        value: bytes,
+        headers: list[tuple[str, bytes | None]],
+        key_seq: int | None,
+        hash: int | None,
+        deadline: float | None,
     ) -> Call[Delivery]: ...
     def flush(self) -> Call[object]: ...
     def begin_closing(self) -> None: ...

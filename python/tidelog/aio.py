@@ -15,6 +15,7 @@ from . import _native
 from ._callbacks import run_logged
 from ._common import (
     ClientBase,
+    Headers,
     MemberBase,
     OnDelivery,
     ProducerBase,
@@ -22,6 +23,7 @@ from ._common import (
     as_bytes,
     as_event,
     as_group,
+    as_headers,
     as_place,
     as_records,
     as_stream,
@@ -157,13 +159,14 @@ class Producer(ProducerBase):
         key: bytes | str,
         value: bytes | str,
         *,
+        headers: Headers | None = None,
         key_seq: int | None = None,
         hash: int | None = None,
         deadline: float | None = None,
         on_delivery: OnDelivery | None = None,
     ) -> Delivery:
         """Hand over a record, waiting only while the buffer is full. `on_delivery` runs on the loop."""
-        send = self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline)
+        send = self._native.send(as_bytes(key), as_bytes(value), as_headers(headers), key_seq, hash, deadline)
         await self._take_turn()
         delivery = Delivery(await finish(send))
         if on_delivery is not None:

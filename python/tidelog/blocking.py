@@ -11,6 +11,7 @@ from . import _native
 from ._callbacks import Callbacks
 from ._common import (
     ClientBase,
+    Headers,
     MemberBase,
     OnDelivery,
     ProducerBase,
@@ -18,6 +19,7 @@ from ._common import (
     as_bytes,
     as_event,
     as_group,
+    as_headers,
     as_place,
     as_records,
     as_stream,
@@ -156,6 +158,7 @@ class Producer(ProducerBase):
         key: bytes | str,
         value: bytes | str,
         *,
+        headers: Headers | None = None,
         key_seq: int | None = None,
         hash: int | None = None,
         deadline: float | None = None,
@@ -163,13 +166,15 @@ class Producer(ProducerBase):
     ) -> Delivery:
         """Hand over a record, waiting only while the buffer is full. Text is encoded as UTF-8.
 
+        `headers` is a dict, or a list of names and values.
         With `key_seq`, the key's own sequence number, the record is stored once whoever sends it again.
         `hash` places one whose key is empty. After `deadline` seconds the producer gives up on it.
         `on_delivery` is called with `Saved` or the exception, on another thread, in the order sent.
         """
         if on_delivery is not None:
             self._callbacks.wait_for_room()
-        delivery = Delivery(self._native.send(as_bytes(key), as_bytes(value), key_seq, hash, deadline).wait())
+        send = self._native.send(as_bytes(key), as_bytes(value), as_headers(headers), key_seq, hash, deadline)
+        delivery = Delivery(send.wait())
         if on_delivery is not None:
             self._callbacks.add(lambda: on_delivery(delivery._outcome()))
         return delivery

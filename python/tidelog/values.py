@@ -23,6 +23,8 @@ class Record(NamedTuple):
     """When the partition's leader took it, in milliseconds since the Unix epoch."""
     key_seq: int | None
     hash: int
+    headers: tuple[tuple[str, bytes | None], ...]
+    """Names and values, in the order sent. A name may repeat."""
 
 
 class HashRange(NamedTuple):

@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{KeyHash, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, PartitionId};
+use tidelog_protocol::{Headers, KeyHash, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, PartitionId};
 
 /// A record to be saved.
 ///
 /// ```
 /// use std::time::Duration;
 /// use tidelog_client::Write;
+/// use tidelog_client::protocol::HeaderBuf;
 ///
 /// let reading = Write::new("van-7", "odometer=48211").key_seq(1042).deadline(Duration::from_secs(30));
+///
+/// let mut headers = HeaderBuf::default();
+/// headers.push(b"firmware", Some(b"4.2"));
+/// let labelled = reading.headers(headers.as_headers());
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Write<'a> {
@@ -19,6 +24,8 @@ pub struct Write<'a> {
     pub key: &'a [u8],
     /// The payload.
     pub value: &'a [u8],
+    /// Named values that travel with the payload, and count towards its limit.
+    pub headers: Headers<'a>,
     /// The key's own sequence number. With it, the record is stored once whoever sends it again.
     pub key_seq: Option<u64>,
     /// Places a record that has an empty key. One with a key is refused, since that key would be in two partitions.
@@ -34,7 +41,21 @@ impl<'a> Write<'a> {
     /// A record with no more than a key and a value.
     pub fn new(key: &'a (impl AsRef<[u8]> + ?Sized), value: &'a (impl AsRef<[u8]> + ?Sized)) -> Self {
         let (key, value) = (key.as_ref(), value.as_ref());
-        Self { key, value, key_seq: None, hash: None, may_split_key: false, deadline: None }
+        Self {
+            key,
+            value,
+            headers: Headers::NONE,
+            key_seq: None,
+            hash: None,
+            may_split_key: false,
+            deadline: None,
+        }
+    }
+
+    /// Sets [`headers`](#structfield.headers).
+    #[must_use]
+    pub fn headers(self, headers: Headers<'a>) -> Self {
+        Self { headers, ..self }
     }
 
     /// Sets [`key_seq`](#structfield.key_seq).
@@ -58,7 +79,7 @@ impl<'a> Write<'a> {
     pub(crate) fn check(&self) -> Result<(), Reason> {
         if self.key.len() > MAX_KEY_BYTES {
             Err(Reason::KeyTooLong)
-        } else if self.value.len() > MAX_VALUE_BYTES {
+        } else if self.value.len() + self.headers.encoded().len() > MAX_VALUE_BYTES {
             Err(Reason::ValueTooLong)
         } else if self.key_seq.is_some() && self.hash.is_some() {
             Err(Reason::KeySeqWithHash)
@@ -123,8 +144,8 @@ pub enum Reason {
     /// The key is over the limit.
     #[error("the key is longer than {MAX_KEY_BYTES} bytes")]
     KeyTooLong,
-    /// The value is over the limit.
-    #[error("the value is longer than 1 MiB ({MAX_VALUE_BYTES} bytes)")]
+    /// The value, with its headers, is over the limit.
+    #[error("the value, with any headers, is longer than 1 MiB ({MAX_VALUE_BYTES} bytes)")]
     ValueTooLong,
     /// A key's sequence is kept where the key's own hash falls.
     #[error("a record with an explicit hash cannot have a key_seq")]

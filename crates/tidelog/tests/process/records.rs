@@ -37,6 +37,11 @@ fn any_bytes_up_to_the_limit_come_back_as_they_went() {
         json!({"key": "ключ", "value": "line\nbreak \u{1b}[31m 🚚"}),
         json!({"key": "big", "value": "\0".repeat(MAX_VALUE_BYTES)}),
         json!({"key": "\u{fffd}", "key_base64": "/w==", "value": "\0\u{fffd}", "value_base64": "AP4="}),
+        json!({"key": "labelled", "value": "", "headers": [
+            {"name": "hop", "value": "é"},
+            {"name": "hop", "value": null},
+            {"name": "", "value": "\u{fffd}", "value_base64": "/w=="},
+        ]}),
     ];
     let answers = produce(&cluster, records.clone());
     let lines = cluster.tidelog("consume s --json --until-end").lines();

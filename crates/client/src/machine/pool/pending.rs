@@ -97,12 +97,13 @@ impl<T> Buffer<T> {
     }
 
     pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>) -> Pending<T> {
-        let Write { key, value, key_seq, hash, deadline, .. } = write;
+        let Write { key, value, headers, key_seq, hash, deadline, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = self.spares.pop().unwrap_or_default();
-        encoded.reserve_exact(ENCODING_BYTES + key.len() + value.len());
-        Record { key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
-        let weight = OVERHEAD_BYTES + key.len() + value.len();
+        let bytes = key.len() + value.len() + headers.encoded().len();
+        encoded.reserve_exact(ENCODING_BYTES + bytes);
+        Record { headers, key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
+        let weight = OVERHEAD_BYTES + bytes;
         self.pending_bytes += weight;
         self.next_serial += 1;
         Pending {

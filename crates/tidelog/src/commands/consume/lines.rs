@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use serde_json::json;
 use tidelog_client::Records;
-use tidelog_protocol::{Checkpoint, Offset, PartitionId, SavedRecord, Timestamp};
+use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Timestamp};
 
 use crate::printer::Printer;
 
@@ -43,7 +43,9 @@ impl Lines {
         saved: SavedRecord<'_>,
         place_of: impl Fn(Offset) -> Checkpoint,
     ) {
-        let bytes = LINE_OVERHEAD_BYTES + saved.record.key.len() + saved.record.value.len();
+        let record = saved.record;
+        let bytes =
+            LINE_OVERHEAD_BYTES + record.key.len() + record.value.len() + record.headers.encoded().len();
         if self.json && self.uncovered_bytes + bytes > MOST_UNCOVERED_BYTES {
             self.progress(place_of(saved.offset));
         }
@@ -98,14 +100,20 @@ struct RecordLine<'a> {
     key_base64: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    headers: Vec<HeaderFields<'a>>,
+}
+
+#[derive(Serialize)]
+struct HeaderFields<'a> {
+    name: Cow<'a, str>,
+    value: Option<Cow<'a, str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_base64: Option<String>,
 }
 
 impl<'a> RecordLine<'a> {
     fn new(partition: PartitionId, SavedRecord { offset, saved_at, record }: SavedRecord<'a>) -> Self {
-        let spell = |bytes| match str::from_utf8(bytes) {
-            Ok(text) => (Cow::Borrowed(text), None),
-            Err(_) => (String::from_utf8_lossy(bytes), Some(STANDARD.encode(bytes))),
-        };
         let ((key, key_base64), (value, value_base64)) = (spell(record.key), spell(record.value));
         Self {
             key,
@@ -116,7 +124,22 @@ impl<'a> RecordLine<'a> {
             key_seq: record.key_seq,
             key_base64,
             value_base64,
+            headers: record.headers.iter().map(HeaderFields::from).collect(),
         }
+    }
+}
+
+impl<'a> From<Header<'a>> for HeaderFields<'a> {
+    fn from(Header { name, value }: Header<'a>) -> Self {
+        let (value, value_base64) = value.map(spell).unzip();
+        Self { name: String::from_utf8_lossy(name), value, value_base64: value_base64.flatten() }
+    }
+}
+
+fn spell(bytes: &[u8]) -> (Cow<'_, str>, Option<String>) {
+    match str::from_utf8(bytes) {
+        Ok(text) => (Cow::Borrowed(text), None),
+        Err(_) => (String::from_utf8_lossy(bytes), Some(STANDARD.encode(bytes))),
     }
 }
 

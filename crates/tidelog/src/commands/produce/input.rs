@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
-use tidelog_protocol::MAX_VALUE_BYTES;
+use tidelog_protocol::{HeaderBuf, MAX_VALUE_BYTES};
 use tokio::sync::mpsc::{self, Receiver};
 
 /// JSON can spend six bytes on each byte of a value. Anything longer is skipped without being kept.
@@ -15,10 +15,11 @@ const READ_BYTES: usize = 256 << 10;
 /// One line's record, or why it has none.
 pub type Line = Result<Record, String>;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Record {
     pub key: Vec<u8>,
     pub value: Vec<u8>,
+    pub headers: HeaderBuf,
     pub key_seq: Option<u64>,
 }
 
@@ -81,28 +82,44 @@ fn parse_json(line: &[u8]) -> Line {
         value: Option<String>,
         key_base64: Option<String>,
         value_base64: Option<String>,
+        #[serde(default)]
+        headers: Vec<HeaderFields>,
         key_seq: Option<u64>,
         // `consume` prints these three, and its output can be piped here to copy a stream.
         partition: Option<u64>,
         offset: Option<u64>,
         saved_at_ms: Option<u64>,
     }
-    let bytes = |name, text: Option<String>, base64: Option<String>| match (base64, text) {
-        (Some(base64), _) => STANDARD.decode(base64).map_err(|_| format!("`{name}_base64` is not base64")),
-        (None, Some(text)) => Ok(text.into_bytes()),
-        (None, None) => Err(format!("the line has no `{name}`")),
-    };
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct HeaderFields {
+        name: String,
+        value: Option<String>,
+        value_base64: Option<String>,
+    }
+    let required =
+        |name, text, base64| bytes(name, text, base64)?.ok_or_else(|| format!("the line has no `{name}`"));
     let fields: Fields =
         serde_json::from_slice(line).map_err(|error| format!("the line is not a record: {error}"))?;
     let origin = [fields.partition, fields.offset, fields.saved_at_ms];
     if origin.iter().any(Option::is_some) && origin.contains(&None) {
         return Err("a line cannot choose its `partition`, `offset` or `saved_at_ms`: leave them out".into());
     }
+    let mut headers = HeaderBuf::default();
+    for HeaderFields { name, value, value_base64 } in fields.headers {
+        headers.push(name.as_bytes(), bytes("value", value, value_base64)?.as_deref());
+    }
     Ok(Record {
-        key: bytes("key", fields.key, fields.key_base64)?,
-        value: bytes("value", fields.value, fields.value_base64)?,
+        key: required("key", fields.key, fields.key_base64)?,
+        value: required("value", fields.value, fields.value_base64)?,
+        headers,
         key_seq: fields.key_seq,
     })
+}
+
+fn bytes(name: &str, text: Option<String>, base64: Option<String>) -> Result<Option<Vec<u8>>, String> {
+    let Some(base64) = base64 else { return Ok(text.map(String::into_bytes)) };
+    STANDARD.decode(base64).map(Some).map_err(|_| format!("`{name}_base64` is not base64"))
 }
 
 /// The first word is the key, and the rest of the line is the value.
@@ -110,7 +127,7 @@ fn parse_text(line: &[u8]) -> Record {
     let line = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line);
     let mut parts = line.trim_ascii_start().splitn(2, u8::is_ascii_whitespace);
     let mut next_part = || parts.next().unwrap_or_default().to_vec();
-    Record { key: next_part(), value: next_part(), key_seq: None }
+    Record { key: next_part(), value: next_part(), ..Record::default() }
 }
 
 #[cfg(test)]
@@ -123,7 +140,7 @@ mod tests {
     }
 
     fn record(key: &[u8], value: &[u8]) -> Line {
-        Ok(Record { key: key.into(), value: value.into(), key_seq: None })
+        Ok(Record { key: key.into(), value: value.into(), ..Record::default() })
     }
 
     #[test]

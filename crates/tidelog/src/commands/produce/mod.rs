@@ -29,7 +29,7 @@ const QUEUED_BAD_LINES: usize = 4096;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value."#
+    after_help = r#"Each line is {"key": "van-7", "value": "text"}, and may add "key_seq": N and "headers": [{"name": "unit", "value": "km"}]. For bytes that are not text, give "key_base64" or "value_base64". Without --json, a line may also be just a key, a space and a value."#
 )]
 pub struct Args {
     /// The stream's name
@@ -105,7 +105,12 @@ impl Producer {
     }
 
     fn write<'a>(&self, record: &'a Record) -> Write<'a> {
-        Write { key_seq: record.key_seq, deadline: self.deadline, ..Write::new(&record.key, &record.value) }
+        let Record { key, value, headers, key_seq } = record;
+        Write {
+            key_seq: *key_seq,
+            deadline: self.deadline,
+            ..Write::new(key, value).headers(headers.as_headers())
+        }
     }
 
     async fn answer(&self, mut refusals: mpsc::Receiver<(u64, String)>, answers: &mut Answers) -> Result<()> {
