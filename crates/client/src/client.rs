@@ -32,6 +32,7 @@ impl Default for ClientOptions {
 pub struct Client {
     seeds: Arc<[Address]>,
     options: ClientOptions,
+    is_pinned: bool,
 }
 
 impl Client {
@@ -43,13 +44,19 @@ impl Client {
     /// As [`new`](Self::new), with options.
     pub fn with_options(cluster: &str, options: ClientOptions) -> Result<Self, Error> {
         let seeds: Option<_> = cluster.split(',').map(Address::parse).collect();
-        Ok(Self { seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?, options })
+        Ok(Self { seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?, options, is_pinned: false })
     }
 
     /// A client of the same cluster, with other options.
     #[must_use]
     pub fn with(&self, options: ClientOptions) -> Self {
-        Self { seeds: self.seeds.clone(), options }
+        Self { options, ..self.clone() }
+    }
+
+    /// The same client, but its entry node is always its first seed. That is for a service within that node.
+    #[must_use]
+    pub fn pinned(self) -> Self {
+        Self { is_pinned: true, ..self }
     }
 
     /// The addresses that it was given.
@@ -64,6 +71,9 @@ impl Client {
 
     /// A new entry node connection, for a state machine to be built on.
     pub fn endpoints(&self) -> Endpoints {
+        if self.is_pinned {
+            return Endpoints::pinned(self.seeds[0].clone(), fresh_random());
+        }
         Endpoints::new(self.seeds.clone(), fresh_random())
     }
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
-    BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId, KinesisChange,
-    LogId, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
+    Address, BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId,
+    KinesisChange, LogId, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
 };
 
 use crate::{Attempt, Map, Object, Remains};
@@ -101,6 +101,8 @@ pub struct Registration {
     pub member: Member,
     /// The nodes that may fail together with it.
     pub zone: String,
+    /// Where Kafka clients can dial it, if it listens for them.
+    pub kafka: Option<Address>,
     /// The run.
     pub boot: BootId,
     /// How much of the map it had seen, which proves that it was running at least that late.

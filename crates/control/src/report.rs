@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp};
+use tidelog_protocol::{
+    Address, BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp,
+};
 
 use crate::{Attempt, Object};
 
@@ -22,6 +24,8 @@ pub struct Report {
     pub member: Member,
     /// The nodes that may fail together with it.
     pub zone: String,
+    /// Where Kafka clients can dial it, if it listens for them.
+    pub kafka: Option<Address>,
     /// This run of its process.
     pub boot: BootId,
     /// Its wall clock. Retention goes by all the nodes' clocks, so one wrong clock deletes nothing.

@@ -17,7 +17,13 @@ fn member(id: u64) -> Member {
 }
 
 fn claim(id: u64, boot: u64, map_index: u64) -> Change {
-    Change::Register(Registration { member: member(id), zone: String::new(), boot: BootId(boot), map_index })
+    Change::Register(Registration {
+        member: member(id),
+        zone: String::new(),
+        kafka: None,
+        boot: BootId(boot),
+        map_index,
+    })
 }
 
 fn bootstrapped() -> Map {

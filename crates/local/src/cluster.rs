@@ -26,6 +26,7 @@ pub struct Cluster {
     dir: PathBuf,
     lifetime: Lifetime,
     ports: Ports,
+    kafka_ports: Ports,
     credentials: Option<PathBuf>,
     manifest: Manifest,
     processes: BTreeMap<usize, Process>,
@@ -74,6 +75,7 @@ impl Cluster {
             dir,
             lifetime,
             ports: Ports::default(),
+            kafka_ports: Ports::default(),
             credentials: None,
             manifest,
             processes,
@@ -98,12 +100,24 @@ impl Cluster {
                 dir: self.dir.join(format!("node-{n}")),
                 listen: self.ports.take()?,
                 http: self.ports.take()?,
+                kafka: None,
                 zone: None,
                 cpus: Vec::new(),
                 flags: Vec::new(),
             });
         }
         Ok(&mut self.manifest.nodes[first..])
+    }
+
+    /// Gives a Kafka listener, on a free port, to each node that has none.
+    pub fn listen_for_kafka(&mut self) -> Result<()> {
+        let taken: Vec<_> = self.nodes().iter().flat_map(NodeSpec::addresses).cloned().collect();
+        for node in &mut self.manifest.nodes {
+            while node.kafka.is_none() {
+                node.kafka = Some(self.kafka_ports.take()?).filter(|address| !taken.contains(address));
+            }
+        }
+        Ok(())
     }
 
     /// Deals the nodes that have no zone out over `count` zones, in turn.

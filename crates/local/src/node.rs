@@ -17,6 +17,8 @@ pub struct NodeSpec {
     pub listen: String,
     /// Where it serves HTTP.
     pub http: String,
+    /// Where it listens for Kafka clients, if anywhere.
+    pub kafka: Option<String>,
     /// Its zone. Without one it fails on its own.
     pub zone: Option<String>,
     /// The cores that it may use, or empty for all.
@@ -29,6 +31,11 @@ impl NodeSpec {
     /// The address by which the cluster knows it.
     pub fn address(&self) -> &str {
         &self.listen
+    }
+
+    /// Everywhere that it listens.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &String> {
+        [&self.listen, &self.http].into_iter().chain(&self.kafka)
     }
 
     /// Where a browser finds it.
@@ -54,6 +61,7 @@ impl NodeSpec {
         let (program, dir) = (program.to_string_lossy(), self.dir.to_string_lossy());
         let mut argv = vec![&*program, "node", "--dir", &dir];
         argv.extend(["--listen", &self.listen, "--http", &self.http, "--seeds", seeds]);
+        argv.extend(self.kafka.iter().flat_map(|kafka| ["--kafka", kafka]));
         argv.extend(self.zone.iter().flat_map(|zone| ["--zone", zone]));
         argv.into_iter().map(String::from).chain(self.flags.iter().cloned()).collect()
     }

@@ -35,7 +35,7 @@ impl Cluster {
     /// Otherwise whoever has a node's port could pass for that node, and be bootstrapped in its place.
     pub(crate) fn check_ports(&mut self) -> Result<()> {
         let stopped: Vec<_> = (0..self.nodes().len()).filter(|&n| self.pid(n).is_none()).collect();
-        let addresses = stopped.iter().map(|&n| &self.nodes()[n]).flat_map(|node| [&node.listen, &node.http]);
+        let addresses = stopped.iter().flat_map(|&n| self.nodes()[n].addresses());
         for address in addresses {
             let in_use = TcpStream::connect_timeout(&address.parse()?, PAUSE).is_ok();
             ensure!(

@@ -16,6 +16,8 @@ pub struct Config {
     pub seeds: Vec<Address>,
     /// The nodes that may fail together with it.
     pub zone: String,
+    /// Where Kafka clients can dial it, if it listens for them.
+    pub kafka: Option<Address>,
     /// After a start, never settle for a majority's word that nothing was forgotten. This survives a disk
     /// that was rolled back without a trace, at the price of staying down while any member is.
     pub strict_recovery: bool,
@@ -54,6 +56,7 @@ impl Config {
             advertise,
             seeds,
             zone: String::new(),
+            kafka: None,
             strict_recovery: false,
             suspect_disk: false,
             memory_bytes: 512 << 20,

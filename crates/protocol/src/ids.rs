@@ -118,6 +118,11 @@ impl Address {
         self.0.rsplit_once(':').map_or(&self.0, |(host, _)| host)
     }
 
+    /// The port, or 0 if it has none.
+    pub fn port(&self) -> u16 {
+        self.0.rsplit_once(':').and_then(|(_, port)| port.parse().ok()).unwrap_or(0)
+    }
+
     /// The address as it was written.
     pub fn as_str(&self) -> &str {
         &self.0

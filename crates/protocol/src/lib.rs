@@ -12,6 +12,7 @@ pub mod wire;
 
 mod access;
 mod block;
+mod broker;
 mod checkpoint;
 mod cipher;
 mod fast_map;
@@ -31,6 +32,7 @@ mod time;
 
 pub use access::{Credential, CredentialId, Grant, Hidden, Right};
 pub use block::{Block, BlockWriter};
+pub use broker::{Broker, Brokers};
 pub use checkpoint::{Checkpoint, DamagedCheckpoint};
 pub use cipher::Cipher;
 pub use fast_map::{FastMap, FastSet, KeyedHasher};

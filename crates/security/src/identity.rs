@@ -58,6 +58,11 @@ impl NodeIdentity {
         Ok(Arc::new(config))
     }
 
+    /// For the Kafka port, whose clients say who they are with SASL.
+    pub fn kafka_acceptor(&self) -> Result<Arc<ServerConfig>, Error> {
+        self.server(Arc::new(NoClientAuth))
+    }
+
     /// For dialling other nodes.
     pub fn dialler(&self) -> Result<Arc<ClientConfig>, Error> {
         let (chain, key) = self.decode()?;

@@ -7,6 +7,7 @@
 //! | `writer_thread` | a crowd of clients' socket writes, which the loop has prepared |
 //! | `objects` | requests to the object store, and the encoding and decoding of objects |
 //! | `http` | the HTTP port, and the services on it |
+//! | `kafka` | the Kafka port, and the service on it |
 //! | `side` | signals and name look-ups |
 //!
 //! The others reach the loop only through its mailbox. All of them sleep until there is work.
@@ -17,6 +18,7 @@ mod clock;
 mod gate;
 mod handle;
 mod http;
+mod kafka;
 mod lanes;
 mod mailbox;
 mod net;
@@ -34,6 +36,7 @@ use tidelog_security::NodeIdentity;
 use handle::NodeHandle;
 
 pub use http::Routes;
+pub use kafka::{KafkaConnection, KafkaNode, KafkaService};
 pub use salvage::salvage;
 pub use startup::run;
 pub use tidelog_node::Config as NodeConfig;
@@ -47,6 +50,8 @@ pub struct Options {
     pub listen: Address,
     /// Where HTTP is served, if anywhere.
     pub http: Option<Address>,
+    /// Where Kafka clients connect, if anywhere.
+    pub kafka: Option<Address>,
     /// Who may connect.
     pub security: Security,
     /// For benchmarks: a file that cuts the node off, or slows it, while it holds `mute`, `deaf` or some milliseconds.
@@ -55,7 +60,7 @@ pub struct Options {
     pub node: NodeConfig,
 }
 
-/// Who may connect, to either port.
+/// Who may connect, to any of the ports.
 #[derive(Debug)]
 pub enum Security {
     /// Any program on this machine. The node refuses to listen on any other address.

@@ -9,12 +9,15 @@ use tokio::signal::unix::{SignalKind, signal};
 const MOST_ROOM_MADE: usize = 1 << 15;
 
 /// A node that had lost one thread would look alive and get nothing done. One that is dead is replaced.
-/// HTTP's threads outlive a panic, and anyone at all may have caused it.
+/// The threads of the HTTP and Kafka ports outlive a panic, and anyone at all may have caused it.
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some(crate::http::THREAD_NAME) {
+        if !matches!(
+            std::thread::current().name(),
+            Some(crate::http::THREAD_NAME | crate::kafka::THREAD_NAME)
+        ) {
             std::process::abort();
         }
     }));

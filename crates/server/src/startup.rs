@@ -20,7 +20,7 @@ use crate::mailbox::Mailbox;
 use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
 use crate::node_loop::{Command, NodeLoop};
 use crate::object_store::ObjectStore;
-use crate::{NodeHandle, Options, Routes, Security, http, process, salvage};
+use crate::{KafkaService, NodeHandle, Options, Routes, Security, http, kafka, process, salvage};
 
 /// What connections must leave for the store's files.
 const FILE_DESCRIPTORS: usize = 600;
@@ -28,20 +28,24 @@ const FILE_DESCRIPTORS: usize = 600;
 const NODE_CONNECTIONS: usize = 512;
 
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
-/// over: a panic on any thread but HTTP's aborts it.
-pub fn run(options: Options, routes: Routes) -> Result<()> {
-    let Options { dir, listen, http, security, node: mut config, network_faults } = options;
+/// over: a panic on any thread but HTTP's and Kafka's aborts it.
+pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Result<()> {
+    let Options { dir, listen, http, kafka, security, node: mut config, network_faults } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
     process::make_room_for_descriptors(descriptors);
     let http_places = http::Places::within(descriptors, config.memory_bytes);
-    let limits = limits(descriptors, http_places, config.memory_bytes);
+    let connections =
+        kafka.as_ref().map_or(0, |_| kafka::connections_within(descriptors, config.memory_bytes));
+    let limits = limits(descriptors, http_places.descriptors() + connections, config.memory_bytes);
     let identity = security.identity();
     config.cipher = identity.map(|identity| Arc::new(identity.cluster_key().clone()) as _);
     let keys = identity.map(Keys::new).transpose()?;
     let listener = claim_port(&listen, "--listen", &security)?;
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;
+    let kafka_listener =
+        kafka.as_ref().map(|address| claim_port(address, "--kafka", &security)).transpose()?;
     let disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
     let disk = Arc::new(disk);
@@ -51,17 +55,26 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     let poll = mio::Poll::new()?;
     let (mailbox, commands) = Mailbox::new(poll.registry())?;
     let side = start_side_thread()?;
-    let signalled = mailbox.clone();
-    side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
+    let (signalled, (stopping, is_stopping)) = (mailbox.clone(), tokio::sync::watch::channel(false));
+    let stop = move || {
+        stopping.send_replace(true);
+        signalled.post(Command::Stop);
+    };
+    side.block_on(async { process::on_stop_signals(stop) })?;
     let serve_http = |socket| http::start(socket, http_places, identity, routes, NodeHandle(mailbox.clone()));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
+    if let Some(socket) = kafka_listener {
+        let port = kafka::Port { socket, connections, is_stopping };
+        std::mem::forget(kafka::start(port, identity, kafka_service, NodeHandle(mailbox.clone()))?);
+    }
 
     let (clock, advertise) = (Clock::new(), config.advertise.clone());
     let node = Node::start(config, disk, Random::from_os_rng(), clock.now())
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
     let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
-    tracing::info!(version, %listen, %advertise, http, tls = keys.is_some(), dir = %dir.display(), "started");
+    let (kafka, tls) = (kafka.as_ref().map(Address::as_str), keys.is_some());
+    tracing::info!(version, %listen, %advertise, http, kafka, tls, dir = %dir.display(), "started");
     let node_loop = NodeLoop {
         clock,
         sockets: Sockets::new(
@@ -83,12 +96,11 @@ pub fn run(options: Options, routes: Routes) -> Result<()> {
     node_loop.run()
 }
 
-fn limits(descriptors: usize, http_places: http::Places, memory_bytes: usize) -> Limits {
+fn limits(descriptors: usize, for_other_ports: usize, memory_bytes: usize) -> Limits {
     if descriptors < 5 * FILE_DESCRIPTORS {
         tracing::warn!(descriptors, "few files may be open at once: raise `ulimit -n` or LimitNOFILE");
     }
-    let connections =
-        descriptors.saturating_sub(FILE_DESCRIPTORS + http_places.descriptors()).max(descriptors / 4);
+    let connections = descriptors.saturating_sub(FILE_DESCRIPTORS + for_other_ports).max(descriptors / 4);
     Limits {
         connections,
         connections_for_clients: connections - NODE_CONNECTIONS.min(connections / 4),

@@ -32,6 +32,7 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
     let (folder, listen, http) = (tempfile::tempdir().unwrap(), free_address(), free_address());
     let node = NodeConfig { memory_bytes: MEMORY_BYTES, ..NodeConfig::new(listen.clone(), Vec::new()) };
     let options = Options {
+        kafka: None,
         network_faults: None,
         dir: folder.path().into(),
         listen,
@@ -41,7 +42,13 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
     };
     let buggy = Router::new().route("/panic", get(async || -> () { panic!("on purpose") }));
     let self_guarding = buggy.route("/wait", get(std::future::pending::<()>));
-    std::thread::spawn(|| tidelog_server::run(options, Routes { self_guarding, ..Routes::default() }));
+    std::thread::spawn(|| {
+        tidelog_server::run(
+            options,
+            Routes { self_guarding, ..Routes::default() },
+            std::sync::Arc::new(|_| Box::pin(async {})),
+        )
+    });
     let connect = || loop {
         match TcpStream::connect(http.as_str()) {
             Ok(connection) => break connection,

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, Member, NodeId, PartitionId, marks};
+use tidelog_protocol::{Address, BootId, Member, NodeId, PartitionId, marks};
 
 use crate::Registration;
 
@@ -22,6 +22,8 @@ pub struct NodeInfo {
     pub member: Member,
     /// The nodes that may fail together with it.
     pub zone: String,
+    /// Where Kafka clients can dial it, if it listens for them.
+    pub kafka: Option<Address>,
     /// Its latest known run. It is zero, which no run is, for a bootstrap node that has yet to report.
     pub boot: BootId,
     /// The index that registered that run.
@@ -65,6 +67,7 @@ impl Roster {
         self.nodes.entry(member.id).or_insert_with(|| NodeInfo {
             member: member.clone(),
             zone: String::new(),
+            kafka: None,
             boot: BootId(0),
             boot_since: 0,
             draining: false,
@@ -104,7 +107,8 @@ impl Roster {
             node.past_boots.truncate(PAST_BOOTS - 1);
             node.past_boots.push_front(node.boot);
         }
-        (node.member, node.zone) = (claim.member.clone(), claim.zone.clone());
+        (node.member, node.zone, node.kafka) =
+            (claim.member.clone(), claim.zone.clone(), claim.kafka.clone());
         (node.boot, node.boot_since, node.superseded) = (claim.boot, index, false);
     }
 

@@ -65,6 +65,7 @@ impl Node {
         Report {
             member: Member { id: cx.me, address: self.config.advertise.clone() },
             zone: self.config.zone.clone(),
+            kafka: self.config.kafka.clone(),
             boot: cx.store.boot(),
             clock: cx.now.wall,
             map_index: self.map().index(),

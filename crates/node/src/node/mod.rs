@@ -1,5 +1,6 @@
 //! The node, and the order of things in one turn.
 
+mod brokers;
 mod dispatch;
 mod inspect;
 

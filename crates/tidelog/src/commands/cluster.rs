@@ -86,6 +86,7 @@ fn up(args: Up) -> Result<Cluster> {
     for node in cluster.add_nodes(wanted.saturating_sub(existing))? {
         node.flags.clone_from(&args.node_flags);
     }
+    cluster.listen_for_kafka()?;
     cluster.spread_over_zones(args.zones.unwrap_or(0));
     let flags = args.store.flags();
     match cluster.up_with(&flags) {
@@ -105,15 +106,17 @@ fn print(cluster: &mut Cluster, json: bool) -> Result<()> {
     let nodes = cluster.nodes().iter().zip(pids);
     if json {
         let nodes = nodes.enumerate().map(|(n, (node, pid))| {
-            let (listen, http, argv) = (&node.listen, &node.http, cluster.argv(n));
-            json!({"listen": listen, "http": http, "dir": node.dir, "pid": pid, "argv": argv, "log": node.log_path()})
+            let (listen, http, kafka, dir) = (&node.listen, &node.http, &node.kafka, &node.dir);
+            let (argv, log) = (cluster.argv(n), node.log_path());
+            json!({"listen": listen, "http": http, "kafka": kafka, "dir": dir, "pid": pid, "argv": argv, "log": log})
         });
         return output::line(json!({"cluster": cluster.addresses(), "nodes": nodes.collect::<Value>()}));
     }
     let rows = nodes.map(|(node, pid)| {
-        format!("{}\t{}\t{}\t{}", node.listen, node.url(), output::list(pid), node.log_path().display())
+        let (kafka, pid) = (output::list(&node.kafka), output::list(pid));
+        format!("{}\t{}\t{kafka}\t{pid}\t{}", node.listen, node.url(), node.log_path().display())
     });
-    output::table("NODE\tHTTP\tPID\tLOG", rows)?;
+    output::table("NODE\tHTTP\tKAFKA\tPID\tLOG", rows)?;
     output::line(format_args!(
         "\nThe cluster is ready. To use it:\n  export TIDELOG_CLUSTER={}",
         cluster.seeds()

@@ -127,6 +127,7 @@ impl Cluster {
         Report {
             member: node.member.clone(),
             zone: node.zone.clone(),
+            kafka: None,
             boot: node.boot,
             clock: Timestamp(self.now.wall.0 + node.clock_ahead_ms),
             map_index: self.map.index(),

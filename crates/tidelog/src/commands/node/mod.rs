@@ -4,6 +4,7 @@ mod membership;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,7 +12,7 @@ use clap::builder::BoolishValueParser;
 use tidelog_client::Client;
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
-use tidelog_server::{NodeConfig, Options, Routes, Security};
+use tidelog_server::{KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
 
 use crate::usage::Usage;
 use crate::{logging, session, units};
@@ -31,6 +32,13 @@ pub struct Args {
     /// Where to serve the dashboard, the Kinesis API, metrics and health checks [default: nowhere]
     #[arg(long, env = "TIDELOG_HTTP", value_name = "HOST:PORT", value_parser = units::address)]
     http: Option<Address>,
+    /// Where to listen for Kafka clients [default: nowhere]
+    #[arg(long, env = "TIDELOG_KAFKA", value_name = "HOST:PORT", value_parser = units::address)]
+    kafka: Option<Address>,
+    /// Where Kafka clients can reach this node [default: --kafka, or its port on the host of --advertise]
+    #[arg(long, env = "TIDELOG_KAFKA_ADVERTISE", value_name = "HOST:PORT", value_parser = units::address)]
+    #[arg(requires = "kafka")]
+    kafka_advertise: Option<Address>,
     /// Nodes to join the cluster through. Every node may be given the same list
     #[arg(long, env = "TIDELOG_SEEDS", value_name = "A,B,C", value_parser = units::address)]
     #[arg(value_delimiter = ',')]
@@ -96,33 +104,44 @@ pub fn run(mut args: Args) -> Result<()> {
         dir: args.dir.expect("it is required unless there is an action"),
         listen: args.listen,
         http: args.http,
+        kafka: args.kafka,
         network_faults: args.network_faults,
     };
-    let routes = routes(&options)?;
-    tidelog_server::run(options, routes)
+    // The services on the other ports are clients of the cluster like any other, which find it through this node.
+    let (client, identity) = (Client::new(options.listen.as_str())?, options.security.identity());
+    let (routes, kafka) = (routes(&client, identity), kafka(&client, identity));
+    tidelog_server::run(options, routes, kafka)
 }
 
-/// The services on the HTTP port are clients of the cluster like any other, which find it through this node.
-fn routes(options: &Options) -> Result<Routes> {
-    let client = Client::new(options.listen.as_str())?;
-    let identity = options.security.identity();
-    let metrics = tidelog_dashboard::StreamMetrics::new(&client, identity);
-    Ok(Routes {
-        cluster_metrics: Some(std::sync::Arc::new(move |caller| Box::pin(metrics.clone().text(caller)))),
-        guarded: tidelog_dashboard::routes(&client, identity),
-        self_guarding: tidelog_kinesis::routes(&client, identity),
+fn kafka(client: &Client, identity: Option<&NodeIdentity>) -> KafkaService {
+    let service = Arc::new(tidelog_kafka::Service::new(client, identity));
+    Arc::new(move |KafkaConnection { input, output, peer, node }| {
+        let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
+        Box::pin(service.clone().serve(input, output, peer, brokers))
     })
+}
+
+fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Routes {
+    let metrics = tidelog_dashboard::StreamMetrics::new(client, identity);
+    Routes {
+        cluster_metrics: Some(Arc::new(move |caller| Box::pin(metrics.clone().text(caller)))),
+        guarded: tidelog_dashboard::routes(client, identity),
+        self_guarding: tidelog_kinesis::routes(client, identity),
+    }
 }
 
 impl Args {
     fn node_config(&self) -> Result<NodeConfig, Usage> {
         let advertise = self.advertise.as_ref().unwrap_or(&self.listen);
-        let is_everywhere = advertise.as_str().parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified());
-        if is_everywhere || advertise.as_str().ends_with(":0") {
+        if is_everywhere(advertise) || advertise.as_str().ends_with(":0") {
             return Err(Usage(format!("nobody can dial {advertise}: give --advertise HOST:PORT")));
         }
         let mut config = NodeConfig::new(advertise.clone(), self.seeds.clone());
         config.zone = self.zone.clone().unwrap_or(config.zone);
+        config.kafka = self.kafka_advertise.as_ref().or(self.kafka.as_ref()).map(|kafka| {
+            let host = if is_everywhere(kafka) { advertise.host() } else { kafka.host() };
+            format!("{host}:{}", kafka.port()).as_str().into()
+        });
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
         config.batch_interval = self.batch_interval;
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
@@ -138,4 +157,8 @@ impl Args {
             None => Security::LoopbackOnly,
         })
     }
+}
+
+fn is_everywhere(address: &Address) -> bool {
+    address.as_str().parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified())
 }

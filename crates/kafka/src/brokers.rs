@@ -1,0 +1,119 @@
+//! Which brokers a client is told to use.
+//!
+//! Any node serves any slot, so each client is given a few *homes*, and told that those lead a share each of every
+//! topic's slots. It needs only a few connections however large the cluster is, and a reshard changes nothing that
+//! it knows. Homes are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its own
+//! share moves.
+
+use std::net::IpAddr;
+
+use kafka_protocol::messages::BrokerId;
+use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::{Brokers, ClusterId, StreamId};
+use twox_hash::XxHash3_64;
+use uuid::Uuid;
+
+/// With one, clients that share an address and a `client.id` would all load one node.
+const HOMES: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Broker {
+    pub id: BrokerId,
+    pub host: StrBytes,
+    pub port: i32,
+    pub rack: Option<StrBytes>,
+}
+
+/// The cluster as one client sees it.
+#[derive(Debug)]
+pub(crate) struct Cluster {
+    pub id: ClusterId,
+    /// Those that can be used.
+    pub brokers: Vec<Broker>,
+    /// Places in `brokers`, which may repeat.
+    homes: Vec<usize>,
+}
+
+impl Cluster {
+    pub fn new(Brokers { cluster, mut all }: Brokers, peer: IpAddr, client_id: &str) -> Self {
+        let client = XxHash3_64::oneshot(format!("{peer} {client_id}").as_bytes());
+        all.sort_by_cached_key(|it| XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()));
+        // Clients cope better with brokers that fail them than with none.
+        if !all.iter().any(|it| it.is_usable) {
+            all.iter_mut().for_each(|it| it.is_usable = true);
+        }
+        let brokers: Vec<_> = all.iter().filter(|it| it.is_usable).map(Broker::from).collect();
+        let first = &all[..all.len().min(HOMES)];
+        let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
+        let homes = first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
+        Self { id: cluster, homes: homes.map(|place| place % brokers.len()).collect(), brokers }
+    }
+
+    /// The broker for whatever concerns no slot.
+    pub fn home(&self) -> &Broker {
+        &self.brokers[self.homes[0]]
+    }
+
+    /// Neighbouring slots share a home, so that each home writes to few partitions.
+    pub fn leader(&self, slot: u32, slots: u32) -> &Broker {
+        &self.brokers[self.homes[slot as usize * self.homes.len() / slots as usize]]
+    }
+
+    pub fn topic_id(&self, stream: StreamId) -> Uuid {
+        Uuid::from_u64_pair(self.id.0, stream.0)
+    }
+}
+
+impl From<&tidelog_protocol::Broker> for Broker {
+    fn from(tidelog_protocol::Broker { address, zone, .. }: &tidelog_protocol::Broker) -> Self {
+        Self {
+            // Clients make ids of their own for coordinators, from the top of the range down.
+            id: BrokerId((XxHash3_64::oneshot(address.as_str().as_bytes()) >> 34) as i32),
+            host: address.host().trim_matches(['[', ']']).to_string().into(),
+            port: address.port().into(),
+            rack: (!zone.is_empty()).then(|| zone.clone().into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// The ports that lead six slots.
+    fn leaders(nodes: i32, down: &[i32], client_id: &str) -> Vec<i32> {
+        let broker = |port| tidelog_protocol::Broker {
+            address: format!("host:{port}").as_str().into(),
+            zone: String::new(),
+            is_usable: !down.contains(&port),
+        };
+        let brokers = Brokers { cluster: ClusterId(1), all: (0..nodes).map(broker).collect() };
+        let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), client_id);
+        (0..6).map(|slot| cluster.leader(slot, 6).port).collect()
+    }
+
+    #[test]
+    fn only_the_slots_of_a_failed_home_move() {
+        for nodes in [2, 3, 20] {
+            let before = leaders(nodes, &[], "van");
+            assert_eq!(BTreeSet::from_iter(&before).len(), HOMES.min(nodes as usize));
+            for &failed in &before {
+                let after = leaders(nodes, &[failed], "van");
+                assert!(before.iter().zip(after).all(|(old, new)| (*old == failed) == (*old != new)));
+            }
+        }
+    }
+
+    #[test]
+    fn clients_are_spread_over_all_the_nodes() {
+        let used: BTreeSet<_> = (0..100).flat_map(|n| leaders(20, &[], &format!("van-{n}"))).collect();
+        assert_eq!(used.len(), 20);
+    }
+
+    #[test]
+    fn a_client_is_given_brokers_even_if_none_is_usable() {
+        assert_eq!(leaders(3, &[0, 1, 2], "van"), leaders(3, &[], "van"));
+    }
+}

@@ -1,0 +1,44 @@
+//! What a request's handler is given beside the request.
+
+use std::sync::{Arc, Mutex};
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::timing::RETRY;
+
+use crate::brokers::Cluster;
+use crate::connection::Connection;
+use crate::lock;
+use crate::room::{Room, Space};
+use crate::session::{Session, Topic};
+
+/// It lives until the answer has been sent.
+pub(crate) struct Context {
+    pub version: i16,
+    pub client_id: StrBytes,
+    pub connection: Arc<Connection>,
+    pub session: Arc<Session>,
+    pub spaces: Mutex<Vec<Space>>,
+}
+
+impl Context {
+    pub async fn topic(&self, name: &str) -> Result<Topic, ResponseError> {
+        self.session.topic(name).await.map_err(|error| error.kind)
+    }
+
+    /// The cluster as this client is to see it. It waits for the node to join one.
+    pub async fn cluster(&self) -> Cluster {
+        loop {
+            match (self.connection.find_brokers)().await {
+                Some(brokers) => return Cluster::new(brokers, self.connection.peer, &self.client_id),
+                None => tokio::time::sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Waits for room for an answer that may be much larger than its request. Call it once, before making that.
+    pub async fn reserve(&self, room: &Room, bytes: usize) {
+        let space = room.reserve(bytes).await;
+        lock(&self.spaces).push(space);
+    }
+}

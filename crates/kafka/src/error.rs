@@ -1,0 +1,44 @@
+//! Errors, under the codes by which Kafka's clients decide whether to try again.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::protocol::StrBytes;
+use tidelog_client::Error as ClientError;
+use tidelog_protocol::wire::Refusal;
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+/// Why something could not be done to a topic.
+#[derive(Clone, Debug)]
+pub(crate) struct Error {
+    pub kind: ResponseError,
+    /// Only some answers have a place for it.
+    pub message: Option<StrBytes>,
+}
+
+impl Error {
+    pub fn new(kind: ResponseError, message: impl ToString) -> Self {
+        Self { kind, message: Some(message.to_string().into()) }
+    }
+}
+
+impl From<ResponseError> for Error {
+    fn from(kind: ResponseError) -> Self {
+        Self { kind, message: None }
+    }
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        let kind = match &error {
+            ClientError::Refused(Refusal::UnknownStream(_) | Refusal::NotFound(_))
+            | ClientError::StreamDeleted(_) => ResponseError::UnknownTopicOrPartition,
+            ClientError::Refused(Refusal::StreamExists(_)) => ResponseError::TopicAlreadyExists,
+            ClientError::Refused(Refusal::Invalid(_)) => ResponseError::InvalidRequest,
+            ClientError::Refused(Refusal::Denied(_)) => ResponseError::TopicAuthorizationFailed,
+            ClientError::Refused(Refusal::Unavailable(_) | Refusal::NoCluster)
+            | ClientError::TimedOut { .. } => ResponseError::RequestTimedOut,
+            _ => ResponseError::UnknownServerError,
+        };
+        Self::new(kind, error)
+    }
+}

@@ -1,0 +1,96 @@
+//! Kafka's protocol, so that programs written for Kafka work by changing their bootstrap servers.
+//!
+//! A topic is a stream that has slots, and Kafka's partition *s* is slot *s*. Each request becomes calls of the
+//! public client, made with the caller's own rights, so any node can serve any slot and a reshard shows nowhere.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `connection`, `wire` | how requests arrive and answers leave |
+//! | `sasl` | who is asking |
+//! | `requests` | what each request means |
+//! | `settings` | what Kafka calls a stream's settings |
+//! | `brokers` | which nodes a client is sent to |
+//! | `session`, `room` | one caller's connections and memory |
+
+#![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
+
+mod brokers;
+mod connection;
+mod context;
+mod error;
+mod requests;
+mod room;
+mod sasl;
+mod session;
+mod settings;
+mod wire;
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use tidelog_client::{Client, ClientOptions, Deputy};
+use tidelog_protocol::Brokers;
+use tidelog_protocol::wire::GREETING_TIME;
+use tidelog_security::{ClusterKey, NodeIdentity};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::time::timeout;
+
+use connection::Connection;
+use session::Session;
+
+/// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// It holds most requests whole, and there may be ten thousand connections.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+
+/// Asks the node for its view of the cluster, which it lacks until it has joined one.
+pub type FindBrokers = Box<dyn Fn() -> BoxFuture<'static, Option<Brokers>> + Send + Sync>;
+
+/// What all of a node's Kafka connections share.
+pub struct Service {
+    deputy: Deputy<Session>,
+    /// With it, clients must authenticate.
+    key: Option<ClusterKey>,
+}
+
+impl Service {
+    /// Acts through `client`. Given a node's identity, it asks each client for a credential.
+    pub fn new(client: &Client, identity: Option<&NodeIdentity>) -> Self {
+        let options = ClientOptions { call_timeout: PATIENCE, ..ClientOptions::default() };
+        Self {
+            // Clients are spread over the nodes already, so another entry node would only add a hop.
+            deputy: Deputy::new(client.with(options).pinned(), identity.cloned()),
+            key: identity.map(|identity| identity.cluster_key().clone()),
+        }
+    }
+
+    /// Serves one connection until the client hangs up, or sends what no Kafka client would.
+    pub async fn serve(
+        self: Arc<Self>,
+        input: impl AsyncRead + Unpin,
+        mut output: impl AsyncWrite + Unpin,
+        peer: IpAddr,
+        find_brokers: FindBrokers,
+    ) {
+        let serving = async {
+            let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
+            let session = match &self.key {
+                Some(key) => {
+                    let authenticating = sasl::authenticate(&mut input, &mut output, key, &self.deputy);
+                    timeout(GREETING_TIME, Box::pin(authenticating)).await??
+                }
+                None => self.deputy.session(None),
+            };
+            Connection::new(peer, find_brokers).serve(session, input, output).await
+        };
+        if let Err(error) = serving.await {
+            tracing::debug!(%error, %peer, "a Kafka connection has failed");
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,92 @@
+//! Reading and changing topics' configs. Brokers have none.
+
+use kafka_protocol::ResponseError::InvalidRequest;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult,
+};
+use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
+use kafka_protocol::messages::{
+    DescribeConfigsRequest, DescribeConfigsResponse, IncrementalAlterConfigsRequest,
+    IncrementalAlterConfigsResponse,
+};
+
+use crate::context::Context;
+use crate::error::{Error, Result};
+use crate::settings::{DESCRIPTION_BYTES, Setting, Settings};
+
+const TOPIC: i8 = 2;
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+
+pub(super) async fn describe(cx: &Context, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
+    cx.reserve(&cx.session.answers, request.resources.len() * DESCRIPTION_BYTES).await;
+    let mut response = DescribeConfigsResponse::default();
+    for resource in request.resources {
+        let result = DescribeConfigsResult::default().with_resource_type(resource.resource_type);
+        let result = match describe_one(cx, &resource).await {
+            Ok(configs) => result.with_configs(configs).with_error_message(None),
+            Err(error) => result.with_error_code(error.kind.code()).with_error_message(error.message),
+        };
+        response.results.push(result.with_resource_name(resource.resource_name));
+    }
+    response
+}
+
+async fn describe_one(
+    cx: &Context,
+    resource: &DescribeConfigsResource,
+) -> Result<Vec<DescribeConfigsResourceResult>> {
+    if resource.resource_type != TOPIC {
+        return Ok(Vec::new());
+    }
+    let names = resource.configuration_keys.as_deref().unwrap_or_default();
+    let is_wanted = |setting: &Setting| names.is_empty() || names.iter().any(|name| name == setting.name);
+    let describe = |Setting { name, value, source }| {
+        DescribeConfigsResourceResult::default()
+            .with_name(name.into())
+            .with_value(Some(value.into()))
+            .with_config_source(source)
+    };
+    Ok(settings(cx, &resource.resource_name).await?.describe().filter(is_wanted).map(describe).collect())
+}
+
+pub(super) async fn alter(
+    cx: &Context,
+    request: IncrementalAlterConfigsRequest,
+) -> IncrementalAlterConfigsResponse {
+    let mut response = IncrementalAlterConfigsResponse::default();
+    for resource in request.resources {
+        let result = AlterConfigsResourceResponse::default().with_resource_type(resource.resource_type);
+        let result = match alter_one(cx, &resource, request.validate_only).await {
+            Ok(()) => result.with_error_message(None),
+            Err(error) => result.with_error_code(error.kind.code()).with_error_message(error.message),
+        };
+        response.responses.push(result.with_resource_name(resource.resource_name));
+    }
+    response
+}
+
+async fn alter_one(cx: &Context, resource: &AlterConfigsResource, is_trial: bool) -> Result<()> {
+    let AlterConfigsResource { resource_type, resource_name: name, configs, .. } = resource;
+    if *resource_type != TOPIC || configs.iter().any(|it| !matches!(it.config_operation, SET | DELETE)) {
+        return Err(Error::new(
+            InvalidRequest,
+            "only a topic's configs can be changed, and only set or deleted",
+        ));
+    }
+    let mut settings = settings(cx, name).await?;
+    settings.change(
+        configs.iter().map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
+    )?;
+    if !is_trial {
+        cx.session.admin.configure_stream(name, settings.stream).await?;
+    }
+    Ok(())
+}
+
+async fn settings(cx: &Context, name: &str) -> Result<Settings> {
+    let topic = cx.session.topic_afresh(name).await?;
+    Ok(Settings { stream: topic.stream.settings.clone(), slots: topic.slots })
+}

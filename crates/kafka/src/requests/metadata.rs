@@ -1,0 +1,118 @@
+//! Which brokers and topics there are.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, stream};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{
+    DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
+};
+use uuid::Uuid;
+
+use crate::brokers::{Broker, Cluster};
+use crate::context::Context;
+use crate::session::Topic;
+
+/// What a slot takes in the answer, before and after that is encoded.
+const SLOT_BYTES: usize = 200;
+const LOOKUPS_AT_ONCE: usize = 16;
+
+/// A topic, or the answer that says why there is none.
+type Found = Result<Topic, MetadataResponseTopic>;
+
+/// No topic is made by being asked for, since its number of slots could never be changed.
+pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
+    let cluster = cx.cluster().await;
+    let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
+        Some(named) => find(cx, &cluster, named).await,
+        None => all(cx).await.into_iter().map(Ok).collect(),
+    };
+    let slots: usize = found.iter().flatten().map(|topic| topic.slots.count() as usize).sum();
+    cx.reserve(&cx.session.answers, slots * SLOT_BYTES).await;
+    let topics =
+        found.into_iter().map(|it| it.map_or_else(|refusal| refusal, |topic| describe(&cluster, &topic)));
+    let broker = |Broker { id, host, port, rack }| {
+        MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port).with_rack(rack)
+    };
+    MetadataResponse::default()
+        .with_topics(topics.collect())
+        .with_cluster_id(Some(cluster.id.to_string().into()))
+        .with_controller_id(cluster.home().id)
+        .with_brokers(cluster.brokers.into_iter().map(broker).collect())
+}
+
+pub(super) async fn describe_cluster(cx: &Context, _: DescribeClusterRequest) -> DescribeClusterResponse {
+    let cluster = cx.cluster().await;
+    let broker = |Broker { id, host, port, rack }| {
+        DescribeClusterBroker::default().with_broker_id(id).with_host(host).with_port(port).with_rack(rack)
+    };
+    DescribeClusterResponse::default()
+        .with_cluster_id(cluster.id.to_string().into())
+        .with_controller_id(cluster.home().id)
+        .with_brokers(cluster.brokers.into_iter().map(broker).collect())
+}
+
+/// The answer has no place for an error, and a consumer of a pattern would take an empty list to be true. So this
+/// waits until the cluster answers, or the client gives up.
+pub(super) async fn all(cx: &Context) -> Vec<Topic> {
+    loop {
+        match cx.session.topics().await {
+            Ok(topics) => return topics,
+            Err(_) => tokio::time::sleep(tidelog_protocol::timing::BACKOFF).await,
+        }
+    }
+}
+
+/// Each topic is described once, however often it is asked for.
+async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>) -> Vec<Found> {
+    let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
+    for topic in wanted {
+        match topic.name.filter(|_| topic.topic_id.is_nil()) {
+            Some(name) => names.insert(name),
+            None => ids.insert(topic.topic_id),
+        };
+    }
+    let mut found: Vec<_> =
+        stream::iter(names).map(|name| by_name(cx, name)).buffered(LOOKUPS_AT_ONCE).collect().await;
+    if !ids.is_empty() {
+        found.extend(
+            all(cx).await.into_iter().filter(|it| ids.remove(&cluster.topic_id(it.stream.id))).map(Ok),
+        );
+        found.extend(
+            ids.into_iter().map(|id| Err(refusal(TopicName::default(), id, ResponseError::UnknownTopicId))),
+        );
+    }
+    found
+}
+
+async fn by_name(cx: &Context, name: TopicName) -> Found {
+    cx.topic(&name).await.map_err(|error| match error {
+        ResponseError::RequestTimedOut => refusal(name, Uuid::nil(), ResponseError::LeaderNotAvailable),
+        _ => refusal(name, Uuid::nil(), error),
+    })
+}
+
+fn refusal(name: TopicName, id: Uuid, error: ResponseError) -> MetadataResponseTopic {
+    MetadataResponseTopic::default().with_name(Some(name)).with_topic_id(id).with_error_code(error.code())
+}
+
+/// The leader epoch stays -1, so that no client checks for a truncation that cannot happen.
+fn describe(cluster: &Cluster, Topic { stream, slots }: &Topic) -> MetadataResponseTopic {
+    let slot = |slot| {
+        let leader = cluster.leader(slot, slots.count()).id;
+        MetadataResponsePartition::default()
+            .with_partition_index(slot as i32)
+            .with_leader_id(leader)
+            .with_replica_nodes(vec![leader])
+            .with_isr_nodes(vec![leader])
+    };
+    MetadataResponseTopic::default()
+        .with_name(Some(TopicName(stream.name.clone().into())))
+        .with_topic_id(cluster.topic_id(stream.id))
+        .with_partitions((0..slots.count()).map(slot).collect())
+}

@@ -1,0 +1,134 @@
+//! Making and deleting topics.
+
+use kafka_protocol::ResponseError::{self, InvalidPartitions, InvalidReplicationFactor};
+use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::create_topics_response::{CreatableTopicConfigs, CreatableTopicResult};
+use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
+    DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
+};
+use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, StreamSettings};
+use uuid::Uuid;
+
+use crate::context::Context;
+use crate::error::{Error, Result};
+use crate::session::{Topic, check_name};
+use crate::settings::{self, Settings};
+
+/// Kafka's default is one, but there a topic can be given more later.
+const DEFAULT_SLOTS: u32 = 64;
+/// A topic begins with this many partitions, and splits them as its load grows.
+const FIRST_PARTITIONS: u32 = 6;
+
+pub(super) async fn create(cx: &Context, request: CreateTopicsRequest) -> CreateTopicsResponse {
+    cx.reserve(&cx.session.answers, request.topics.len() * settings::DESCRIPTION_BYTES).await;
+    let mut response = CreateTopicsResponse::default();
+    for topic in request.topics {
+        let result = create_one(cx, &topic, request.validate_only).await.unwrap_or_else(|error| {
+            CreatableTopicResult::default()
+                .with_error_code(error.kind.code())
+                .with_error_message(error.message)
+        });
+        response.topics.push(result.with_name(topic.name));
+    }
+    response
+}
+
+async fn create_one(cx: &Context, topic: &CreatableTopic, is_trial: bool) -> Result<CreatableTopicResult> {
+    check_name(&topic.name)?;
+    if !topic.assignments.is_empty() {
+        return Err(Error::new(ResponseError::InvalidReplicaAssignment, "tidelog places replicas itself"));
+    }
+    let count = if topic.num_partitions == -1 { DEFAULT_SLOTS } else { topic.num_partitions as u32 };
+    let slots = Slots::new(count, Partitioner::Murmur2).ok_or_else(|| {
+        Error::new(InvalidPartitions, format!("a topic has 1 to {} partitions", Slots::MAX))
+    })?;
+    let autoscale = Autoscale {
+        min: FIRST_PARTITIONS.min(count),
+        max: count,
+        records_per_s: Some(Autoscale::DEFAULT_RECORDS_PER_S),
+        bytes_per_s: None,
+        merge_delay: Autoscale::DEFAULT_MERGE_DELAY,
+    };
+    let replicas = replicas(cx, topic.replication_factor).await?;
+    let stream = StreamSettings { replicas, autoscale: Some(autoscale), ..StreamSettings::default() };
+    let mut settings = Settings { stream, slots };
+    settings.change(topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref())))?;
+
+    let describe = |setting: settings::Setting| {
+        CreatableTopicConfigs::default()
+            .with_name(setting.name.into())
+            .with_config_source(setting.source)
+            .with_value(Some(setting.value.into()))
+    };
+    let result = CreatableTopicResult::default()
+        .with_error_message(None)
+        .with_num_partitions(count as i32)
+        .with_replication_factor(replicas.into())
+        .with_configs(Some(settings.describe().map(describe).collect()));
+    let admin = &cx.session.admin;
+    if is_trial {
+        return match admin.stream(&topic.name).await.map_err(Error::from) {
+            Ok(_) => Err(ResponseError::TopicAlreadyExists.into()),
+            Err(error) if error.kind == ResponseError::UnknownTopicOrPartition => Ok(result),
+            Err(error) => Err(error),
+        };
+    }
+    admin.create_stream(&topic.name, autoscale.min, HashFunction::Slots(slots), settings.stream).await?;
+    let made = cx.session.topic_afresh(&topic.name).await?;
+    Ok(result.with_topic_id(cx.cluster().await.topic_id(made.stream.id)))
+}
+
+async fn replicas(cx: &Context, asked: i16) -> Result<u8> {
+    // Nodes that are down count too, so an outage never makes for a topic with fewer copies.
+    let nodes = u8::try_from(cx.session.admin.status().await?.nodes.len()).unwrap_or(u8::MAX);
+    if asked == -1 {
+        return Ok(nodes.min(StreamSettings::default().replicas));
+    }
+    let replicas = u8::try_from(asked).ok().filter(|it| (1..=nodes).contains(it));
+    replicas.ok_or_else(|| Error::new(InvalidReplicationFactor, format!("it must be from 1 to {nodes}")))
+}
+
+pub(super) async fn delete(cx: &Context, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+    let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
+    let mut response = DeleteTopicsResponse::default();
+    for (name, id) in by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id))) {
+        let result = DeletableTopicResult::default().with_topic_id(id);
+        response.responses.push(match delete_one(cx, name.as_ref(), id).await {
+            Ok(topic) => result.with_name(Some(TopicName(topic.stream.name.clone().into()))),
+            Err(error) => {
+                result.with_name(name).with_error_code(error.kind.code()).with_error_message(error.message)
+            }
+        });
+    }
+    response
+}
+
+/// A stream that is not a topic is out of reach.
+async fn delete_one(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<Topic> {
+    let topic = if let Some(name) = name {
+        cx.session.topic_afresh(name).await?
+    } else {
+        let (cluster, all) = (cx.cluster().await, cx.session.topics().await?);
+        all.into_iter()
+            .find(|it| cluster.topic_id(it.stream.id) == id)
+            .ok_or(ResponseError::UnknownTopicId)?
+    };
+    cx.session.admin.delete_stream(&topic.stream.name).await?;
+    cx.session.forget(&topic.stream.name);
+    Ok(topic)
+}
+
+pub(super) async fn add_partitions(
+    _: &Context,
+    request: CreatePartitionsRequest,
+) -> CreatePartitionsResponse {
+    let why = "a topic's partitions are fixed, so that keys never move. tidelog splits those beneath them by itself";
+    let refusal = CreatePartitionsTopicResult::default()
+        .with_error_code(InvalidPartitions.code())
+        .with_error_message(Some(why.into()));
+    let results = request.topics.into_iter().map(|topic| refusal.clone().with_name(topic.name));
+    CreatePartitionsResponse::default().with_results(results.collect())
+}

@@ -1,0 +1,91 @@
+//! SASL/PLAIN, whose user name and password are a credential's id and secret.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{
+    ApiVersionsRequest, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest,
+    SaslHandshakeResponse,
+};
+use kafka_protocol::protocol::Request;
+use tidelog_client::{Deputy, Error};
+use tidelog_protocol::CredentialId;
+use tidelog_protocol::wire::Refusal;
+use tidelog_security::{ClusterKey, Proof, Secret};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::connection::send;
+use crate::context::Context;
+use crate::requests;
+use crate::session::Session;
+use crate::wire::{self, Label};
+
+const MECHANISM: &str = "PLAIN";
+/// Anyone at all may send this much.
+const MAX_REQUEST_BYTES: usize = 4 << 10;
+
+/// Answers a new connection's requests until the client has proved who it is.
+pub(crate) async fn authenticate(
+    input: &mut (impl AsyncRead + Unpin),
+    output: &mut (impl AsyncWrite + Unpin),
+    key: &ClusterKey,
+    deputy: &Deputy<Session>,
+) -> Result<Arc<Session>> {
+    let (mut label, mut frame) = read(input).await?;
+    while label.key == ApiVersionsRequest::KEY {
+        send(output, requests::versions(label)?).await?;
+        (label, frame) = read(input).await?;
+    }
+
+    ensure!(label.key == SaslHandshakeRequest::KEY, "the client does not use SASL");
+    let refusal = match label.decode::<SaslHandshakeRequest>(&frame)?.request.mechanism.as_str() {
+        MECHANISM if label.version == 0 => Some(ResponseError::UnsupportedVersion),
+        MECHANISM => None,
+        _ => Some(ResponseError::UnsupportedSaslMechanism),
+    };
+    let response = SaslHandshakeResponse::default().with_mechanisms(vec![MECHANISM.into()]);
+    send(output, label.encode(&response.with_error_code(refusal.map_or(0, |it| it.code())))?).await?;
+    refusal.map_or(Ok(()), Err)?;
+
+    (label, frame) = read(input).await?;
+    ensure!(label.key == SaslAuthenticateRequest::KEY, "the client has broken off its handshake");
+    if let Some(caller) = verify(&label.decode::<SaslAuthenticateRequest>(&frame)?.request.auth_bytes, key) {
+        let session = deputy.session(Some(caller));
+        // Only the node knows whether it has been revoked.
+        if !matches!(session.admin.identify().await, Err(Error::Refused(Refusal::Denied(_)))) {
+            send(output, label.encode(&SaslAuthenticateResponse::default())?).await?;
+            return Ok(session);
+        }
+    }
+    let why = "the user name and password are not the id and secret of a valid credential";
+    let response = SaslAuthenticateResponse::default()
+        .with_error_code(ResponseError::SaslAuthenticationFailed.code())
+        .with_error_message(Some(why.into()));
+    send(output, label.encode(&response)?).await?;
+    bail!(why)
+}
+
+async fn read(input: &mut (impl AsyncRead + Unpin)) -> Result<(Label, Bytes)> {
+    let length = wire::read_length(input, MAX_REQUEST_BYTES).await?;
+    let frame = wire::read_body(input, length).await?;
+    Ok((Label::of(&frame)?, frame))
+}
+
+/// RFC 4616's message is whom to act as, who is asking, and the password. Nobody may act as another.
+fn verify(message: &[u8], key: &ClusterKey) -> Option<CredentialId> {
+    let (acting_as, rest) = str::from_utf8(message).ok()?.split_once('\0')?;
+    let (user, password) = rest.split_once('\0')?;
+    let proof = Proof { id: user.parse().ok()?, secret: Secret::parse(password)? };
+    proof.verify(key).filter(|_| acting_as.is_empty() || acting_as == user)
+}
+
+/// The client is in already, or the cluster has no credentials.
+pub(crate) async fn late_handshake(_: &Context, _: SaslHandshakeRequest) -> SaslHandshakeResponse {
+    SaslHandshakeResponse::default().with_error_code(ResponseError::IllegalSaslState.code())
+}
+
+pub(crate) async fn late_authenticate(_: &Context, _: SaslAuthenticateRequest) -> SaslAuthenticateResponse {
+    SaslAuthenticateResponse::default().with_error_code(ResponseError::IllegalSaslState.code())
+}

@@ -1,0 +1,103 @@
+//! One caller's connections and memory, which all of that caller's Kafka connections share.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use kafka_protocol::ResponseError;
+use tidelog_client::{Admin, Client};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{Slots, Stream};
+
+use crate::error::{Error, Result};
+use crate::lock;
+use crate::room::Room;
+
+/// With more topics than this in use, some are looked up again.
+const MAX_TOPICS: usize = 4096;
+
+/// A request takes from the rooms in the order that they are listed, so no two can wait for each other.
+pub(crate) struct Session {
+    pub admin: Admin,
+    pub frames: Room,
+    pub decoded: Room,
+    pub answers: Room,
+    /// Each as it was last heard of, and when it was last asked for.
+    topics: Mutex<BTreeMap<String, (Topic, Instant)>>,
+}
+
+/// A stream that has slots.
+#[derive(Clone, Debug)]
+pub(crate) struct Topic {
+    pub stream: Arc<Stream>,
+    pub slots: Slots,
+}
+
+impl TryFrom<Stream> for Topic {
+    type Error = Error;
+
+    fn try_from(stream: Stream) -> Result<Self> {
+        let no_slots =
+            || Error::new(ResponseError::InvalidTopicException, "the stream was made without --slots");
+        Ok(Self { slots: stream.hash.slots().ok_or_else(no_slots)?, stream: stream.into() })
+    }
+}
+
+impl From<Client> for Session {
+    fn from(client: Client) -> Self {
+        let (frames, decoded, answers, topics) = Default::default();
+        Self { admin: client.admin(), frames, decoded, answers, topics }
+    }
+}
+
+impl Session {
+    /// The topic as it was about a second ago. One request then looks it up again, and the others do not wait for that.
+    pub async fn topic(&self, name: &str) -> Result<Topic> {
+        if let Some((topic, asked_at)) = lock(&self.topics).get_mut(name) {
+            if asked_at.elapsed() < REQUEST_TIMEOUT {
+                return Ok(topic.clone());
+            }
+            *asked_at = Instant::now();
+        }
+        check_name(name)?;
+        self.remember(name, Box::pin(self.admin.stream(name)).await)
+    }
+
+    /// The topic as it is now, from the metadata group.
+    pub async fn topic_afresh(&self, name: &str) -> Result<Topic> {
+        check_name(name)?;
+        self.remember(name, self.admin.stream_afresh(name).await)
+    }
+
+    fn remember(
+        &self,
+        name: &str,
+        found: std::result::Result<Stream, tidelog_client::Error>,
+    ) -> Result<Topic> {
+        let found = found.map_err(Error::from).and_then(Topic::try_from);
+        let mut topics = lock(&self.topics);
+        topics.remove(name);
+        if topics.len() >= MAX_TOPICS {
+            topics.pop_last();
+        }
+        topics.extend(found.iter().map(|topic| (name.into(), (topic.clone(), Instant::now()))));
+        found
+    }
+
+    pub fn forget(&self, name: &str) {
+        lock(&self.topics).remove(name);
+    }
+
+    /// Every topic, for a caller who has a right on every stream. Others are shown none.
+    pub async fn topics(&self) -> Result<Vec<Topic>> {
+        match self.admin.streams().await.map_err(Error::from) {
+            Ok(streams) => Ok(streams.into_iter().flat_map(Topic::try_from).collect()),
+            Err(error) if error.kind == ResponseError::TopicAuthorizationFailed => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    Stream::check_name(name).map_err(|rule| Error::new(ResponseError::InvalidTopicException, rule))
+}

@@ -1,0 +1,23 @@
+//! The nodes as Kafka clients are told of them.
+
+use crate::{Address, ClusterId};
+
+/// One node's view of the cluster's Kafka listeners.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Brokers {
+    /// The cluster's name.
+    pub cluster: ClusterId,
+    /// Every node that has a listener, whether or not it is up.
+    pub all: Vec<Broker>,
+}
+
+/// A node that listens for Kafka clients.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Broker {
+    /// Where they can dial it.
+    pub address: Address,
+    /// Its zone, which is empty if it was given none.
+    pub zone: String,
+    /// Whether they should be sent there.
+    pub is_usable: bool,
+}
