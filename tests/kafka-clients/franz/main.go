@@ -1,0 +1,73 @@
+// franz-go. programs.py says how it is used.
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+)
+
+var ctx = context.Background()
+
+func main() {
+	mode, topic, settings := os.Args[1], os.Args[2], map[string]string{}
+	for _, setting := range os.Args[3:] {
+		name, value, _ := strings.Cut(setting, "=")
+		settings[name] = value
+	}
+	options := []kgo.Opt{
+		kgo.SeedBrokers(strings.Split(settings["bootstrap.servers"], ",")...),
+		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)),
+	}
+	if user, ok := settings["sasl.username"]; ok {
+		credential := plain.Auth{User: user, Pass: settings["sasl.password"]}
+		options = append(options, kgo.DialTLSConfig(&tls.Config{}), kgo.SASL(credential.AsMechanism()))
+	}
+	if group, ok := settings["group.id"]; ok {
+		options = append(options, kgo.ConsumerGroup(group))
+	}
+	if mode == "write" {
+		write(dial(append(options, kgo.DefaultProduceTopic(topic))))
+	} else {
+		read(dial(append(options, kgo.ConsumeTopics(topic))))
+	}
+}
+
+func dial(options []kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(options...)
+	if err != nil {
+		log.Fatal(err)
+	}
+	return client
+}
+
+func write(client *kgo.Client) {
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		key, value, _ := strings.Cut(lines.Text(), " ")
+		client.Produce(ctx, kgo.KeyStringRecord(key, value), show)
+	}
+	client.Flush(ctx)
+}
+
+func read(client *kgo.Client) {
+	for {
+		fetches := client.PollFetches(ctx)
+		fetches.EachError(func(_ string, _ int32, err error) { show(nil, err) })
+		fetches.EachRecord(func(record *kgo.Record) { show(record, nil) })
+	}
+}
+
+func show(record *kgo.Record, err error) {
+	if err != nil {
+		fmt.Println("failed", err)
+	} else {
+		fmt.Println(record.Partition, record.Offset, string(record.Key), string(record.Value))
+	}
+}
