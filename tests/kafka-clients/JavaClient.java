@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import sun.misc.Signal;
 
 /** Kafka's own client. programs.py says how it is used. */
 public class JavaClient {
@@ -43,10 +45,13 @@ public class JavaClient {
         } else {
             consumer.assign(consumer.partitionsFor(topic).stream().map(it -> new TopicPartition(topic, it.partition())).toList());
         }
-        while (true) {
+        var isStopped = new AtomicBoolean();
+        Signal.handle(new Signal("TERM"), signal -> isStopped.set(true));
+        while (!isStopped.get()) {
             for (var it : consumer.poll(Duration.ofSeconds(1))) {
                 System.out.println(it.partition() + " " + it.offset() + " " + it.key() + " " + it.value());
             }
         }
+        consumer.close();
     }
 }

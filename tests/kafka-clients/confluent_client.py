@@ -1,5 +1,6 @@
 """confluent-kafka, which is librdkafka. programs.py says how it is used."""
 
+import signal
 import sys
 import threading
 
@@ -35,9 +36,12 @@ def read(topic, settings):
         consumer = Consumer(settings | {"group.id": "unused", "enable.auto.commit": False})
         slots = consumer.list_topics(topic).topics[topic].partitions
         consumer.assign([TopicPartition(topic, slot, -2) for slot in slots])
-    while True:
-        for it in consumer.consume(1000, 0.1):
+    stopped = []
+    signal.signal(signal.SIGTERM, lambda *_: stopped.append(True))
+    while not stopped:
+        if (it := consumer.poll(0.1)) is not None:
             show(it.error(), it)
+    consumer.close()
 
 
 if __name__ == "__main__":

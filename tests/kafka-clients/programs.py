@@ -1,8 +1,9 @@
 """The clients, each as a program that is run as `PROGRAM write|read TOPIC SETTING=VALUE...`.
 
-A writer sends a record for each line `KEY VALUE` of its input. For each record that is acknowledged, or that a
-reader is given, the program prints `SLOT OFFSET KEY VALUE`, and for each error a line that begins `failed`.
+A writer sends a record for each line `KEY VALUE` of its input. For each record that is acknowledged, or that
+a reader is given, the program prints `SLOT OFFSET KEY VALUE`, and for each error a line that begins `failed`.
 A reader starts at the beginning, in a group if it is given a `group.id`.
+Readers other than KafkaJS close cleanly on SIGTERM.
 """
 
 import os
@@ -64,6 +65,10 @@ class Program:
         """Ends its input, and waits for it to exit."""
         self.process.communicate(timeout=seconds)
         return self
+
+    def stop(self):
+        self.process.terminate()
+        return self.finish()
 
     def end(self):
         if self.process.returncode is None:

@@ -30,12 +30,14 @@ pub(crate) struct Cluster {
     pub id: ClusterId,
     /// Those that can be used.
     pub brokers: Vec<Broker>,
+    /// This node's place in `brokers`.
+    own: Option<usize>,
     /// Places in `brokers`, which may repeat.
     homes: Vec<usize>,
 }
 
 impl Cluster {
-    pub fn new(Brokers { cluster, mut all }: Brokers, peer: IpAddr, client_id: &str) -> Self {
+    pub fn new(Brokers { cluster, own, mut all }: Brokers, peer: IpAddr, client_id: &str) -> Self {
         let client = XxHash3_64::oneshot(format!("{peer} {client_id}").as_bytes());
         all.sort_by_cached_key(|it| XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()));
         // Clients cope better with brokers that fail them than with none.
@@ -46,12 +48,18 @@ impl Cluster {
         let first = &all[..all.len().min(HOMES)];
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
         let homes = first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
-        Self { id: cluster, homes: homes.map(|place| place % brokers.len()).collect(), brokers }
+        let own = all.iter().filter(|it| it.is_usable).position(|it| Some(&it.address) == own.as_ref());
+        Self { id: cluster, own, homes: homes.map(|place| place % brokers.len()).collect(), brokers }
     }
 
     /// The broker for whatever concerns no slot.
     pub fn home(&self) -> &Broker {
         &self.brokers[self.homes[0]]
+    }
+
+    /// Whether the client may take this node for its home. One that finds itself unusable cannot tell.
+    pub fn may_be_home(&self) -> bool {
+        self.own.is_none_or(|own| own == self.homes[0])
     }
 
     /// Neighbouring slots share a home, so that each home writes to few partitions.
@@ -89,7 +97,7 @@ mod tests {
             zone: String::new(),
             is_usable: !down.contains(&port),
         };
-        let brokers = Brokers { cluster: ClusterId(1), all: (0..nodes).map(broker).collect() };
+        let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..nodes).map(broker).collect() };
         let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), client_id);
         (0..6).map(|slot| cluster.leader(slot, 6).port).collect()
     }

@@ -1,7 +1,8 @@
 //! One connection's requests, and their answers, which must go in the same order.
 //!
 //! As in Kafka, a request is carried out when those before it have been answered. Produce is the exception: it is
-//! begun as it is read. librdkafka sends a request for each slot, and could not wait a commit for each.
+//! begun as it is read. librdkafka sends a request for each slot, and could not wait a commit for each. So is
+//! OffsetCommit.
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -20,7 +21,7 @@ use crate::context::Context;
 use crate::room::Space;
 use crate::session::Session;
 use crate::wire::{self, Decoded, Label, MAX_REQUEST_BYTES};
-use crate::{FindBrokers, requests};
+use crate::{FindBrokers, groups, requests};
 
 const MAX_REQUESTS_AT_ONCE: usize = 1024;
 /// What a request takes beside its frame and its fields.
@@ -33,6 +34,7 @@ const WRITE_BYTES: usize = 8 << 10;
 pub(crate) struct Connection {
     pub peer: IpAddr,
     pub find_brokers: FindBrokers,
+    pub groups: Mutex<groups::State>,
 }
 
 /// A request that has been read.
@@ -56,7 +58,7 @@ pub(crate) type Pending = BoxFuture<'static, Result<Answer>>;
 
 impl Connection {
     pub fn new(peer: IpAddr, find_brokers: FindBrokers) -> Arc<Self> {
-        Arc::new(Self { peer, find_brokers })
+        Arc::new(Self { peer, find_brokers, groups: Mutex::default() })
     }
 
     /// When the client hangs up, whatever is pending is dropped.

@@ -9,6 +9,7 @@
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
 //! | `settings` | what Kafka calls a stream's settings |
+//! | `groups` | the same, for consumer groups |
 //! | `brokers` | which nodes a client is sent to |
 //! | `session`, `room` | one caller's connections and memory |
 
@@ -18,6 +19,7 @@ mod brokers;
 mod connection;
 mod context;
 mod error;
+mod groups;
 mod requests;
 mod room;
 mod sasl;

@@ -22,6 +22,8 @@ pub(crate) struct Session {
     pub frames: Room,
     pub decoded: Room,
     pub answers: Room,
+    /// Nobody waits for this one, and fetches cannot keep a rebalance out of it.
+    pub group_answers: Room,
     /// Each as it was last heard of, and when it was last asked for.
     topics: Mutex<BTreeMap<String, (Topic, Instant)>>,
 }
@@ -45,8 +47,8 @@ impl TryFrom<Stream> for Topic {
 
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
-        let (frames, decoded, answers, topics) = Default::default();
-        Self { admin: client.admin(), frames, decoded, answers, topics }
+        let (frames, decoded, answers, group_answers, topics) = Default::default();
+        Self { admin: client.admin(), frames, decoded, answers, group_answers, topics }
     }
 }
 

@@ -7,6 +7,8 @@ use crate::{Address, ClusterId};
 pub struct Brokers {
     /// The cluster's name.
     pub cluster: ClusterId,
+    /// The listener of the node whose view this is.
+    pub own: Option<Address>,
     /// Every node that has a listener, whether or not it is up.
     pub all: Vec<Broker>,
 }

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -57,8 +59,13 @@ func write(client *kgo.Client) {
 }
 
 func read(client *kgo.Client) {
+	defer client.Close()
+	running, _ := signal.NotifyContext(ctx, syscall.SIGTERM)
 	for {
-		fetches := client.PollFetches(ctx)
+		fetches := client.PollFetches(running)
+		if fetches.Err0() == context.Canceled {
+			return
+		}
 		fetches.EachError(func(_ string, _ int32, err error) { show(nil, err) })
 		fetches.EachRecord(func(record *kgo.Record) { show(record, nil) })
 	}

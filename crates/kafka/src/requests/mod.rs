@@ -14,11 +14,12 @@ use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
 use crate::connection::{Answer, Arrival, Pending};
-use crate::sasl;
 use crate::wire::Label;
+use crate::{groups, sasl};
 
 const API_VERSIONS: i16 = ApiKey::ApiVersions as i16;
 const LATEST_API_VERSIONS: i16 = 5;
+const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
 
 /// Makes `IN_TURN` and `in_turn`. A handler is an `async fn(&Context, XRequest) -> XResponse`.
 macro_rules! handlers {
@@ -49,6 +50,16 @@ handlers! {
     CreatePartitionsRequest 0..=3 => topics::add_partitions,
     DescribeConfigsRequest 1..=4 => configs::describe,
     IncrementalAlterConfigsRequest 0..=1 => configs::alter,
+    FindCoordinatorRequest 0..=6 => groups::find_coordinator,
+    JoinGroupRequest 0..=9 => groups::members::join,
+    SyncGroupRequest 0..=5 => groups::members::sync,
+    HeartbeatRequest 0..=4 => groups::members::heartbeat,
+    LeaveGroupRequest 0..=5 => groups::members::leave,
+    OffsetFetchRequest 1..=9 => groups::offsets::fetch,
+    OffsetDeleteRequest 0..=0 => groups::offsets::delete,
+    ListGroupsRequest 0..=5 => groups::admin::list,
+    DescribeGroupsRequest 0..=6 => groups::admin::describe,
+    DeleteGroupsRequest 0..=2 => groups::admin::delete,
     SaslHandshakeRequest 0..=1 => sasl::late_handshake,
     SaslAuthenticateRequest 0..=2 => sasl::late_authenticate,
 }
@@ -58,13 +69,14 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
     let label = arrival.label;
     match label.key {
         API_VERSIONS => Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) })),
+        OFFSET_COMMIT if (2..=9).contains(&label.version) => Box::pin(groups::commits::begin(arrival)).await,
         _ => Box::pin(in_turn(arrival)).await,
     }
 }
 
 /// The answer to ApiVersions. A client that is too new is answered in version 0, and asks again.
 pub(crate) fn versions(label: Label) -> Result<Vec<u8>> {
-    let served = [(API_VERSIONS, 0, LATEST_API_VERSIONS)].iter().chain(IN_TURN);
+    let served = [(API_VERSIONS, 0, LATEST_API_VERSIONS), (OFFSET_COMMIT, 2, 9)].iter().chain(IN_TURN);
     let describe = |&(key, min, max)| {
         ApiVersion::default().with_api_key(key).with_min_version(min).with_max_version(max)
     };

@@ -29,6 +29,7 @@ impl Node {
             })
         };
         let all: Vec<_> = nodes().filter_map(broker).collect();
-        (!all.is_empty()).then_some(Brokers { cluster, all })
+        let own = map.node(self.cx.me).and_then(|node| node.kafka.clone());
+        (!all.is_empty()).then_some(Brokers { cluster, own, all })
     }
 }

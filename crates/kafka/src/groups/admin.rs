@@ -1,0 +1,100 @@
+//! Listing, describing and deleting groups.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
+use kafka_protocol::messages::list_groups_response::ListedGroup;
+use kafka_protocol::messages::{
+    DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse, GroupId,
+    ListGroupsRequest, ListGroupsResponse,
+};
+use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::codec;
+use tidelog_protocol::wire::Nonce;
+use tidelog_protocol::wire::kafka_group::{Action, Answer, MemberDescription, Phase};
+
+use super::{ask, code, hold, trouble};
+use crate::context::Context;
+
+const GROUP_TYPE: &str = "classic";
+
+/// A client asks every broker for the groups that it coordinates, and joins the lists. So only its home has any.
+pub(crate) async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
+    let passes = |filter: &[StrBytes], value| {
+        filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value))
+    };
+    let response = ListGroupsResponse::default();
+    if !passes(&request.types_filter, GROUP_TYPE) || !cx.cluster().await.may_be_home() {
+        return response;
+    }
+    let found = Box::pin(cx.session.admin.kafka_groups()).await.map_err(trouble);
+    let groups = match found.and_then(|groups| hold(cx, codec::encoded_bytes(&groups)).map(|()| groups)) {
+        Ok(groups) => groups.into_iter().filter(|(_, it)| passes(&request.states_filter, state(it.phase))),
+        // A caller who may consume nothing may see no group.
+        Err(ResponseError::GroupAuthorizationFailed) => return response,
+        Err(error) => return response.with_error_code(error.code()),
+    };
+    let listed = groups.map(|(name, summary)| {
+        ListedGroup::default()
+            .with_group_id(GroupId(name.into()))
+            .with_protocol_type(summary.protocol_type.into())
+            .with_group_state(state(summary.phase).into())
+            .with_group_type(GROUP_TYPE.into())
+    });
+    response.with_groups(listed.collect())
+}
+
+pub(crate) async fn describe(cx: &Context, request: DescribeGroupsRequest) -> DescribeGroupsResponse {
+    let mut response = DescribeGroupsResponse::default();
+    for name in request.groups {
+        let group = match ask(cx, &name, Action::Describe).await {
+            Ok(Answer::Description(summary, members)) => {
+                let is_stable = summary.phase == Phase::Stable;
+                DescribedGroup::default()
+                    .with_group_state(state(summary.phase).into())
+                    .with_protocol_type(summary.protocol_type.into())
+                    .with_protocol_data(if is_stable { summary.protocol.into() } else { StrBytes::new() })
+                    .with_members(members.into_iter().map(|it| describe_member(it, is_stable)).collect())
+            }
+            Err(ResponseError::GroupIdNotFound) if cx.version < 6 => {
+                DescribedGroup::default().with_group_state("Dead".into())
+            }
+            other => DescribedGroup::default().with_error_code(code(&other)),
+        };
+        response.groups.push(group.with_group_id(name));
+    }
+    response
+}
+
+/// During a rebalance, the last assignments say nothing of who is reading what.
+fn describe_member(member: MemberDescription, is_stable: bool) -> DescribedGroupMember {
+    let (subscription, assignment) =
+        if is_stable { (member.subscription, member.assignment) } else { Default::default() };
+    DescribedGroupMember::default()
+        .with_member_id(member.name.id.into())
+        .with_group_instance_id(member.name.instance.map(StrBytes::from))
+        .with_client_id(member.client_id.into())
+        .with_client_host(member.host.into())
+        .with_member_metadata(subscription)
+        .with_member_assignment(assignment)
+}
+
+pub(crate) async fn delete(cx: &Context, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+    let mut response = DeleteGroupsResponse::default();
+    for name in request.groups_names {
+        let deleted = ask(cx, &name, Action::Delete(Nonce(rand::random()))).await;
+        response
+            .results
+            .push(DeletableGroupResult::default().with_group_id(name).with_error_code(code(&deleted)));
+    }
+    response
+}
+
+fn state(phase: Phase) -> &'static str {
+    match phase {
+        Phase::Empty => "Empty",
+        Phase::PreparingRebalance => "PreparingRebalance",
+        Phase::CompletingRebalance => "CompletingRebalance",
+        Phase::Stable => "Stable",
+    }
+}

@@ -1,0 +1,142 @@
+//! Committing offsets.
+//!
+//! A commit waits for a majority's disks, and an application may send one after every poll without waiting. So each is
+//! begun as it is read, and its [`Stamp`] keeps it in order with the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
+use tidelog_protocol::wire::kafka_group::{
+    Action, Committed, MAX_METADATA_BYTES, Offsets, Stamp, Ticket, TopicOffsets,
+};
+use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
+
+use super::{Result, TRY_AGAIN, ask, code, speaker, take_ticket};
+use crate::connection::{Answer, Arrival, Pending};
+use crate::context::Context;
+use crate::lock;
+use crate::session::Topic;
+
+/// A consumer has one group. A tool that goes through many takes a new ticket if it comes back to one.
+const MAX_GROUPS: usize = 16;
+
+/// What orders one connection's commits.
+#[derive(Default)]
+pub(super) struct Stamps {
+    /// By group. The first commit that needs one takes it.
+    tickets: BTreeMap<String, Arc<OnceCell<Ticket>>>,
+    last_seq: u64,
+}
+
+impl Stamps {
+    /// Commits that have been read keep the ticket that they have, so that none is made newer than it is.
+    pub fn renew(&mut self, group: &str, ticket: Option<Ticket>) {
+        if self.tickets.len() >= MAX_GROUPS {
+            self.tickets.retain(|_, ticket| Arc::strong_count(ticket) > 1);
+        }
+        self.tickets.insert(group.into(), OnceCell::new_with(ticket).into());
+    }
+
+    fn next(&mut self, group: &str) -> (Arc<OnceCell<Ticket>>, u64) {
+        if !self.tickets.contains_key(group) {
+            self.renew(group, None);
+        }
+        self.last_seq += 1;
+        (self.tickets[group].clone(), self.last_seq)
+    }
+
+    fn discard(&mut self, group: &str, ticket: &Arc<OnceCell<Ticket>>) {
+        if ticket.initialized() && self.tickets.get(group).is_some_and(|it| Arc::ptr_eq(it, ticket)) {
+            self.renew(group, None);
+        }
+    }
+}
+
+pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
+    let label = arrival.label;
+    let (cx, request) = arrival.decode::<OffsetCommitRequest>().await?;
+    let (ticket, seq) = lock(&cx.connection.groups).stamps.next(&request.group_id);
+    // Dropping this ends its task. A client that has hung up may have committed more elsewhere, and must get no ticket.
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let frame = label.encode(&commit(&cx, &request, &ticket, seq).await)?;
+        Ok(Answer { frame, context: Some(cx) })
+    });
+    Ok(Box::pin(async move { task.join_next().await.expect("it has one task")? }))
+}
+
+async fn commit(
+    cx: &Context,
+    request: &OffsetCommitRequest,
+    ticket: &Arc<OnceCell<Ticket>>,
+    seq: u64,
+) -> OffsetCommitResponse {
+    let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
+    for wanted in &request.topics {
+        let (topic, mut partitions) = (cx.topic(&wanted.name).await, Vec::new());
+        for partition in &wanted.partitions {
+            let added =
+                topic.as_ref().map_err(|error| *error).and_then(|it| add(it, partition, &mut offsets));
+            let answer =
+                OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
+            partitions.push(answer.with_error_code(code(&added)));
+        }
+        topics.push(
+            OffsetCommitResponseTopic::default().with_name(wanted.name.clone()).with_partitions(partitions),
+        );
+    }
+    if !offsets.is_empty() {
+        let stored = store(cx, request, offsets, ticket, seq).await;
+        let added = topics.iter_mut().flat_map(|topic| &mut topic.partitions).filter(|it| it.error_code == 0);
+        added.for_each(|partition| partition.error_code = code(&stored));
+    }
+    OffsetCommitResponse::default().with_topics(topics)
+}
+
+fn add(
+    Topic { stream, slots }: &Topic,
+    partition: &OffsetCommitRequestPartition,
+    offsets: &mut Offsets,
+) -> Result<()> {
+    let slot = u32::try_from(partition.partition_index).ok().filter(|slot| *slot < slots.count());
+    let (slot, metadata) = (
+        slot.ok_or(ResponseError::UnknownTopicOrPartition)?,
+        partition.committed_metadata.as_deref().unwrap_or_default(),
+    );
+    if metadata.len() > MAX_METADATA_BYTES {
+        return Err(ResponseError::OffsetMetadataTooLarge);
+    }
+    let topic =
+        offsets.entry(stream.name.clone()).or_insert(TopicOffsets { stream: stream.id, slots: [].into() });
+    topic.slots.insert(slot, Committed { offset: partition.committed_offset, metadata: metadata.into() });
+    Ok(())
+}
+
+async fn store(
+    cx: &Context,
+    request: &OffsetCommitRequest,
+    offsets: Offsets,
+    ticket: &Arc<OnceCell<Ticket>>,
+    seq: u64,
+) -> Result<()> {
+    let (group, generation) = (&request.group_id, request.generation_id_or_member_epoch);
+    let member = (generation >= 0)
+        .then(|| speaker(&request.member_id, request.group_instance_id.as_deref(), generation));
+    let stamp = Stamp { ticket: *ticket.get_or_try_init(|| take_ticket(cx, group)).await?, seq };
+    match ask(cx, group, Action::Commit(member, stamp, offsets)).await {
+        // Another connection has committed since. If the client sends this again, then it is the newer after all.
+        Err(TRY_AGAIN) => {
+            lock(&cx.connection.groups).stamps.discard(group, ticket);
+            Err(TRY_AGAIN)
+        }
+        Err(ResponseError::GroupMaxSizeReached) => Err(ResponseError::InvalidCommitOffsetSize),
+        answer => answer.map(drop),
+    }
+}

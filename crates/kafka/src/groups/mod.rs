@@ -1,0 +1,135 @@
+//! Consumer groups, under Kafka's classic protocol.
+//!
+//! A client's home is named as the coordinator of all its groups, and relays to the real one. So that one can fail or
+//! move without the client hearing of it. The requests of KIP-848 and of share groups are not served.
+
+pub(crate) mod admin;
+pub(crate) mod commits;
+pub(crate) mod members;
+pub(crate) mod offsets;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
+use kafka_protocol::protocol::StrBytes;
+use tidelog_client::Error as ClientError;
+use tidelog_protocol::codec;
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, MemberName, Speaker, Ticket};
+
+use crate::context::Context;
+use crate::lock;
+
+const GROUP_KEY: i8 = 0;
+const TRANSACTION_KEY: i8 = 1;
+/// An answer of this size is covered by the room that its request has.
+const SMALL_ANSWER_BYTES: usize = 512;
+/// A coordinator's answer takes so many times its encoded size, once it is decoded and encoded for Kafka.
+const ANSWER_GROWTH: usize = 4;
+/// Every client sends the request again, on the same connection.
+const TRY_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
+
+type Result<T> = std::result::Result<T, ResponseError>;
+
+/// What groups keep for one connection.
+#[derive(Default)]
+pub(crate) struct State {
+    /// The member id that the client has been told to join with, until it has.
+    new_member: Option<StrBytes>,
+    stamps: commits::Stamps,
+}
+
+pub(crate) async fn find_coordinator(
+    cx: &Context,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
+    let refusal = |error: ResponseError, why: &'static str| {
+        let nobody = Coordinator::default().with_node_id((-1).into()).with_port(-1);
+        nobody.with_error_code(error.code()).with_error_message(Some(why.into()))
+    };
+    let found = match request.key_type {
+        GROUP_KEY => {
+            let home = cx.cluster().await.home().clone();
+            Coordinator::default().with_node_id(home.id).with_host(home.host).with_port(home.port)
+        }
+        // It is the one error that a transactional producer does not retry.
+        TRANSACTION_KEY => {
+            refusal(ResponseError::TransactionalIdAuthorizationFailed, "tidelog has no transactions")
+        }
+        _ => refusal(ResponseError::InvalidRequest, "tidelog has no share groups"),
+    };
+    let response = FindCoordinatorResponse::default();
+    if cx.version >= 4 {
+        let keys = request.coordinator_keys.into_iter();
+        return response.with_coordinators(keys.map(|key| found.clone().with_key(key)).collect());
+    }
+    response
+        .with_node_id(found.node_id)
+        .with_host(found.host)
+        .with_port(found.port)
+        .with_error_code(found.error_code)
+        .with_error_message(found.error_message)
+}
+
+/// Asks the group's coordinator. A large answer for which there is no room is dropped, to be asked for again.
+async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
+    let answer = Box::pin(cx.session.admin.ask_kafka_group(group, action)).await.map_err(trouble)?;
+    let answer = answer.map_err(kafka_error)?;
+    hold(cx, codec::encoded_bytes(&answer))?;
+    Ok(answer)
+}
+
+fn hold(cx: &Context, encoded_bytes: usize) -> Result<()> {
+    if encoded_bytes > SMALL_ANSWER_BYTES {
+        let space = cx.session.group_answers.try_reserve(encoded_bytes * ANSWER_GROWTH).ok_or(TRY_AGAIN)?;
+        lock(&cx.spaces).push(space);
+    }
+    Ok(())
+}
+
+async fn take_ticket(cx: &Context, group: &str) -> Result<Ticket> {
+    match ask(cx, group, Action::TakeTicket).await? {
+        Answer::Ticket(ticket) => Ok(ticket),
+        _ => Err(ResponseError::UnknownServerError),
+    }
+}
+
+fn name(id: &str, instance: Option<&str>) -> MemberName {
+    MemberName { id: id.into(), instance: instance.map(String::from) }
+}
+
+fn speaker(id: &str, instance: Option<&str>, generation: i32) -> Speaker {
+    Speaker { name: name(id, instance), generation }
+}
+
+fn code<T>(result: &Result<T>) -> i16 {
+    result.as_ref().err().map_or(0, ResponseError::code)
+}
+
+fn kafka_error(error: Error) -> ResponseError {
+    match error {
+        Error::Superseded => TRY_AGAIN,
+        Error::UnknownMember => ResponseError::UnknownMemberId,
+        Error::FencedInstance => ResponseError::FencedInstanceId,
+        Error::IllegalGeneration => ResponseError::IllegalGeneration,
+        Error::RebalanceInProgress => ResponseError::RebalanceInProgress,
+        Error::InconsistentProtocol => ResponseError::InconsistentGroupProtocol,
+        Error::InvalidGroupId => ResponseError::InvalidGroupId,
+        Error::InvalidSessionTimeout => ResponseError::InvalidSessionTimeout,
+        Error::TooLarge => ResponseError::GroupMaxSizeReached,
+        Error::GroupNotFound => ResponseError::GroupIdNotFound,
+        Error::NonEmptyGroup => ResponseError::NonEmptyGroup,
+        Error::Unauthorized => ResponseError::GroupAuthorizationFailed,
+    }
+}
+
+fn trouble(error: ClientError) -> ResponseError {
+    match error {
+        ClientError::Refused(Refusal::Denied(_)) => ResponseError::GroupAuthorizationFailed,
+        // This node has yet to hear that a topic was deleted, and perhaps made again.
+        ClientError::Refused(Refusal::UnknownStream(_)) => TRY_AGAIN,
+        ClientError::Refused(Refusal::Invalid(_)) => ResponseError::InvalidRequest,
+        // This node may be cut off, so the client should ask which to use.
+        _ => ResponseError::CoordinatorNotAvailable,
+    }
+}

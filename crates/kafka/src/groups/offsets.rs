@@ -1,0 +1,164 @@
+//! Fetching and deleting committed offsets.
+
+use std::collections::BTreeSet;
+
+use bytes::Buf;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::offset_delete_response::{
+    OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
+};
+use kafka_protocol::messages::offset_fetch_response::{
+    OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
+    OffsetFetchResponseTopic, OffsetFetchResponseTopics,
+};
+use kafka_protocol::messages::{
+    ConsumerProtocolSubscription, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
+    OffsetFetchResponse, TopicName,
+};
+use kafka_protocol::protocol::{Decodable, StrBytes};
+use tidelog_client::Error as ClientError;
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, MemberDescription, Offsets, Slots};
+use tidelog_protocol::wire::{Nonce, Refusal};
+
+use super::{Result, ask, code, trouble};
+use crate::context::Context;
+
+/// Topics and their partitions, as a client names them. `None` asks for all that have offsets.
+type Wanted = Option<Vec<(TopicName, Vec<i32>)>>;
+
+pub(crate) async fn fetch(cx: &Context, request: OffsetFetchRequest) -> OffsetFetchResponse {
+    let mut response = OffsetFetchResponse::default();
+    if cx.version < 8 {
+        let wanted =
+            request.topics.map(|all| all.into_iter().map(|it| (it.name, it.partition_indexes)).collect());
+        let group = fetch_group(cx, &request.group_id, wanted).await;
+        return response
+            .with_error_code(group.error_code)
+            .with_topics(group.topics.into_iter().map(older).collect());
+    }
+    for group in request.groups {
+        let wanted =
+            group.topics.map(|all| all.into_iter().map(|it| (it.name, it.partition_indexes)).collect());
+        response.groups.push(fetch_group(cx, &group.group_id, wanted).await.with_group_id(group.group_id));
+    }
+    response
+}
+
+/// An error is given for each partition as well, since the oldest clients look nowhere else.
+async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchResponseGroup {
+    let found = current_offsets(cx, group, wanted.as_deref().map(slots)).await;
+    let (error_code, offsets) = (code(&found), found.unwrap_or_default());
+    let wanted = wanted.unwrap_or_else(|| {
+        let all = offsets
+            .iter()
+            .map(|(name, topic)| (name.clone(), topic.slots.keys().map(|it| *it as i32).collect()));
+        all.map(|(name, partitions)| (TopicName(name.into()), partitions)).collect()
+    });
+    let mut answered = BTreeSet::new();
+    let topics = wanted.iter().map(|(name, partitions)| {
+        let partitions = partitions.iter().filter(|index| answered.insert((name, **index))).map(|&index| {
+            let stored =
+                offsets.get(name.as_str()).and_then(|topic| topic.slots.get(&index.try_into().ok()?));
+            let Committed { offset, metadata } =
+                stored.cloned().unwrap_or(Committed { offset: -1, metadata: String::new() });
+            OffsetFetchResponsePartitions::default()
+                .with_partition_index(index)
+                .with_committed_offset(offset)
+                .with_metadata(Some(metadata.into()))
+                .with_error_code(error_code)
+        });
+        OffsetFetchResponseTopics::default().with_name(name.clone()).with_partitions(partitions.collect())
+    });
+    OffsetFetchResponseGroup::default().with_error_code(error_code).with_topics(topics.collect())
+}
+
+/// The coordinator forgets a deleted topic's offsets only after a moment. Meanwhile a consumer of its namesake would
+/// skip records, so the metadata group is asked which stream has each name.
+async fn current_offsets(cx: &Context, group: &str, slots: Option<Slots>) -> Result<Offsets> {
+    let Answer::Offsets(stored) = ask(cx, group, Action::Fetch(slots)).await? else {
+        return Err(ResponseError::UnknownServerError);
+    };
+    let mut current = Offsets::new();
+    for (name, topic) in stored {
+        match Box::pin(cx.session.admin.stream_afresh(&name)).await {
+            Ok(stream) if stream.id == topic.stream => _ = current.insert(name, topic),
+            Ok(_) | Err(ClientError::Refused(Refusal::UnknownStream(_))) => {}
+            Err(error) => return Err(trouble(error)),
+        }
+    }
+    Ok(current)
+}
+
+fn slots(wanted: &[(TopicName, Vec<i32>)]) -> Slots {
+    let mut slots = Slots::new();
+    for (name, partitions) in wanted {
+        slots
+            .entry(name.to_string())
+            .or_default()
+            .extend(partitions.iter().flat_map(|it| u32::try_from(*it)));
+    }
+    slots
+}
+
+/// The same answer, in the types of versions before 8.
+fn older(topic: OffsetFetchResponseTopics) -> OffsetFetchResponseTopic {
+    let partition = |it: OffsetFetchResponsePartitions| {
+        OffsetFetchResponsePartition::default()
+            .with_partition_index(it.partition_index)
+            .with_committed_offset(it.committed_offset)
+            .with_metadata(it.metadata)
+            .with_error_code(it.error_code)
+    };
+    let partitions = topic.partitions.into_iter().map(partition).collect();
+    OffsetFetchResponseTopic::default().with_name(topic.name).with_partitions(partitions)
+}
+
+/// A topic that some member subscribes to keeps its offsets.
+pub(crate) async fn delete(cx: &Context, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
+    let response = OffsetDeleteResponse::default();
+    let subscribed = match subscribed_topics(cx, &request.group_id).await {
+        Ok(topics) => topics,
+        Err(error) => return response.with_error_code(error.code()),
+    };
+    let (mut doomed, mut topics) = (Vec::new(), Vec::new());
+    for topic in request.topics {
+        let indexes: Vec<_> = topic.partitions.iter().map(|it| it.partition_index).collect();
+        let allowed = match cx.topic(&topic.name).await {
+            Ok(_) if subscribed.contains(&topic.name.0) => Err(ResponseError::GroupSubscribedToTopic),
+            found => found.map(|_| doomed.push((topic.name.clone(), indexes.clone()))),
+        };
+        let partition = |index| {
+            OffsetDeleteResponsePartition::default()
+                .with_partition_index(index)
+                .with_error_code(code(&allowed))
+        };
+        let partitions = indexes.into_iter().map(partition).collect();
+        topics.push(OffsetDeleteResponseTopic::default().with_name(topic.name).with_partitions(partitions));
+    }
+    match ask(cx, &request.group_id, Action::DeleteOffsets(Nonce(rand::random()), slots(&doomed))).await {
+        Ok(_) => response.with_topics(topics),
+        Err(error) => response.with_error_code(error.code()),
+    }
+}
+
+/// It fails if the group has members whose subscriptions cannot be read.
+async fn subscribed_topics(cx: &Context, group: &str) -> Result<BTreeSet<StrBytes>> {
+    let Answer::Description(summary, members) = ask(cx, group, Action::Describe).await? else {
+        return Err(ResponseError::UnknownServerError);
+    };
+    let mut topics = BTreeSet::new();
+    for MemberDescription { mut subscription, .. } in members {
+        // Every version begins as the first does.
+        let decoded = subscription
+            .try_get_i16()
+            .ok()
+            .and_then(|_| ConsumerProtocolSubscription::decode(&mut subscription, 0).ok());
+        topics.extend(
+            decoded
+                .filter(|_| summary.protocol_type == "consumer")
+                .ok_or(ResponseError::NonEmptyGroup)?
+                .topics,
+        );
+    }
+    Ok(topics)
+}

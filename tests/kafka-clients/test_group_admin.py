@@ -1,0 +1,160 @@
+"""Groups' offsets, rights and administration. No record is read here."""
+
+import time
+
+import pytest
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
+from confluent_kafka.admin import AdminClient
+from programs import wait_for
+
+
+@pytest.fixture
+def consumer():
+    made = []
+
+    def make(site, group, credential=None, **settings):
+        settings = {name.replace("_", "."): value for name, value in settings.items()}
+        first = {"group.id": group, "enable.auto.commit": False, "heartbeat.interval.ms": 200}
+        made.append(Consumer(site.settings(credential=credential) | first | settings))
+        return made[-1]
+
+    yield make
+    for it in made:
+        it.close()
+
+
+def commit(consumer, topic, offset, slot=0, metadata=""):
+    consumer.commit(offsets=[TopicPartition(topic, slot, offset, metadata)], asynchronous=False)
+
+
+def committed(consumer, topic, slot=0):
+    return consumer.committed([TopicPartition(topic, slot)], timeout=60)[0]
+
+
+def share(members, slots):
+    """Polls until they have so many slots between them, and each has some."""
+
+    def is_settled():
+        for member in members:
+            member.poll(0)
+        shares = [len(member.assignment()) for member in members]
+        return all(shares) and sum(shares) == slots
+
+    wait_for(is_settled, lambda: [member.assignment() for member in members])
+
+
+def refused(code):
+    return pytest.raises(KafkaException, match=code)
+
+
+def only(futures):
+    [future] = futures.values()
+    return future.result()
+
+
+def groups(admin):
+    listing = admin.list_consumer_groups().result()
+    assert not listing.errors
+    return [group.group_id for group in listing.valid]
+
+
+def test_the_latest_commit_stands_even_if_it_is_lower(site, consumer):
+    topic, one, other = site.create("rewound", 4), consumer(site, "rewinding"), consumer(site, "rewinding")
+    assert committed(one, topic).offset < 0
+    for offset, committer in zip([9, 7, 5, 3], [one, other, one, other], strict=True):
+        commit(committer, topic, offset, metadata=f"at {offset}")
+        assert (committed(one, topic).offset, committed(one, topic).metadata) == (offset, f"at {offset}")
+    for offset in range(2000, 0, -1):
+        one.commit(offsets=[TopicPartition(topic, 1, offset)], asynchronous=True)
+    commit(one, topic, 0, slot=2)
+    assert committed(other, topic, 1).offset == 1
+    with refused("UNKNOWN_TOPIC_OR_PART"):
+        commit(one, topic, 1, slot=4)
+    with refused("OFFSET_METADATA_TOO_LARGE"):
+        commit(one, topic, 1, metadata="x" * 5000)
+
+
+def test_a_topic_that_is_made_again_has_no_offsets(site, consumer):
+    topic, reader = site.create("reborn", 4), consumer(site, "survivor")
+    commit(reader, topic, 9)
+    site.nodes.tidelog("stream", "delete", topic)
+    site.create(topic, 4)
+    assert committed(reader, topic).offset < 0
+
+
+def test_a_group_is_listed_described_reset_and_deleted(site, consumer):
+    topic, admin, member = site.create("managed", 4), AdminClient(site.settings()), consumer(site, "managed")
+    member.subscribe([topic])
+    share([member], 4)
+    commit(member, topic, 9)
+    assert groups(admin).count("managed") == 1
+    described = only(admin.describe_consumer_groups(["managed"]))
+    assert (described.state.name, described.partition_assignor) == ("STABLE", "range")
+    assert [len(it.assignment.topic_partitions) for it in described.members] == [4]
+    reset = [ConsumerGroupTopicPartitions("managed", [TopicPartition(topic, 1, 3)])]
+    assert (
+        only(admin.alter_consumer_group_offsets(reset)).topic_partitions[0].error.name()
+        == "UNKNOWN_MEMBER_ID"
+    )
+    with refused("NON_EMPTY_GROUP"):
+        only(admin.delete_consumer_groups(["managed"]))
+
+    member.close()
+    only(admin.alter_consumer_group_offsets(reset))
+    site.tool(
+        "consumer.group.ConsumerGroupCommand",
+        "--delete-offsets",
+        "--group",
+        "managed",
+        "--topic",
+        f"{topic}:0",
+    )
+    offsets = only(admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("managed")]))
+    assert [(it.partition, it.offset) for it in offsets.topic_partitions] == [(1, 3)]
+    only(admin.delete_consumer_groups(["managed"]))
+    assert "managed" not in groups(admin)
+
+
+def test_a_static_member_restarts_without_a_rebalance(site, consumer):
+    topic, revoked = site.create("static", 4), []
+    stayer, first_run = (consumer(site, "static", group_instance_id=name) for name in "ab")
+    first_run.subscribe([topic])
+    share([first_run], 4)
+    stayer.subscribe([topic], on_revoke=lambda _, slots: revoked.append(slots))
+    share([stayer, first_run], 4)
+    slots = first_run.assignment()
+    revoked.clear()
+    first_run.close()
+    second_run = consumer(site, "static", group_instance_id="b")
+    second_run.subscribe([topic])
+    share([stayer, second_run], 4)
+    time.sleep(1)
+    stayer.poll(0)
+    assert (second_run.assignment(), revoked) == (slots, [])
+
+
+def test_a_group_is_closed_to_a_credential_that_cannot_read_its_topic(secured_site, consumer):
+    site = secured_site
+    ours, theirs = site.create("ours", 2), site.create("theirs", 2)
+    reader, stranger = (site.nodes.issue(f"{it}-group", "--consume", it) for it in [ours, theirs])
+    writer = site.nodes.issue("no-group", "--produce", ours)
+    member = consumer(site, "private", reader)
+    member.subscribe([ours])
+    share([member], 2)
+    commit(member, ours, 9)
+    member.close()
+    for credential, topic in [(stranger, theirs), (writer, ours)]:
+        with refused("GROUP_AUTHORIZATION_FAILED"):
+            commit(consumer(site, "private", credential), topic, 1)
+        assert groups(AdminClient(site.settings(credential=credential))) == []
+    admin = AdminClient(site.settings(credential=reader))
+    assert groups(admin) == ["private"]
+    with refused("GROUP_AUTHORIZATION_FAILED"):
+        only(admin.delete_consumer_groups(["private"]))
+    assert committed(consumer(site, "private", reader), ours).offset == 9
+
+
+def test_the_new_group_protocol_is_refused_at_once(site):
+    settings = {"group.id": "next", "group.protocol": "consumer"}
+    reader = site.client("java", "read", site.create("next", 1), settings).finish()
+    assert "Set group.protocol=classic" in reader.log.read_text()
