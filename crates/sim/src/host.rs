@@ -17,6 +17,8 @@ pub enum Host {
     Worker(usize),
     /// Runs a member of a Kafka group.
     KafkaMember(usize),
+    /// Runs a producer or a consumer of the topic, and the gateway that serves it.
+    TopicClient(usize),
     /// Makes administrative calls.
     Operator,
 }
@@ -45,6 +47,7 @@ impl fmt::Display for Host {
             Self::Consumer(index) => write!(f, "consumer{index}"),
             Self::Worker(index) => write!(f, "worker{index}"),
             Self::KafkaMember(index) => write!(f, "kafka{index}"),
+            Self::TopicClient(index) => write!(f, "topic{index}"),
             Self::Operator => f.write_str("operator"),
         }
     }
@@ -76,11 +79,12 @@ impl<T: Default> PerHost<T> {
     fn slot(host: Host) -> usize {
         match host {
             Host::Operator => 0,
-            Host::Node(index) => 5 * index + 1,
-            Host::Gateway(index) => 5 * index + 2,
-            Host::Consumer(index) => 5 * index + 3,
-            Host::Worker(index) => 5 * index + 4,
-            Host::KafkaMember(index) => 5 * index + 5,
+            Host::Node(index) => 6 * index + 1,
+            Host::Gateway(index) => 6 * index + 2,
+            Host::Consumer(index) => 6 * index + 3,
+            Host::Worker(index) => 6 * index + 4,
+            Host::KafkaMember(index) => 6 * index + 5,
+            Host::TopicClient(index) => 6 * index + 6,
         }
     }
 }

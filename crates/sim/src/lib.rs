@@ -18,7 +18,7 @@ mod run;
 pub mod trace;
 mod world;
 
-pub use clients::{Application, KAFKA_GROUP, Progress};
+pub use clients::{Application, KAFKA_GROUP, Progress, Sending};
 pub use dice::{ms, secs};
 pub use glimpse::Glimpse;
 pub use host::Host;

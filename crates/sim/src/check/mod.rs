@@ -11,6 +11,7 @@
 //! | P5 Checkpoints | [`checkpoints`], [`groups`], [`kafka_groups`], [`output`] | deliveries, checkpoints, and what applications wrote |
 //! | P6 Faults | [`agreement`], and all of the above | every node's replicas |
 //! | P7 Resent readings | [`resent`], [`ages`] | the same as P1 |
+//! | all of them, in a topic | [`topic`] | answers, fetches and searches |
 
 mod ages;
 mod agreement;
@@ -24,6 +25,7 @@ mod output;
 mod resent;
 mod saved;
 mod sealed;
+mod topic;
 
 use tidelog_control::Map;
 use tidelog_protocol::wire::Restored;
@@ -32,6 +34,7 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId, StreamId};
 pub(crate) use self::checkpoints::Sink;
 pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
+pub(crate) use self::topic::{BatchId, value_of};
 use crate::objects::ObjectStore;
 use crate::{Checked, Glimpse, History, WriteId};
 
@@ -47,6 +50,7 @@ pub(crate) struct Checker {
     /// In a restored cluster: the first write that is its own, and what the restore said.
     pub inherited: Option<(WriteId, Restored)>,
     pub kafka: kafka_groups::KafkaCommits,
+    pub topic: topic::Topic,
     seals: sealed::Seals,
     groups: FastMap<StreamId, groups::GroupRecord>,
 }

@@ -4,6 +4,7 @@ mod consumer;
 mod gateway;
 mod kafka_member;
 mod operator;
+mod topic;
 mod worker;
 
 use tidelog_protocol::net::{Endpoint, Network};
@@ -15,6 +16,8 @@ pub(crate) use self::gateway::Gateway;
 pub use self::kafka_member::KAFKA_GROUP;
 pub(crate) use self::kafka_member::KafkaMember;
 pub(crate) use self::operator::Operator;
+pub use self::topic::Sending;
+pub(crate) use self::topic::{NativeProducer, SlotConsumer, SlotProducer, TopicClient};
 pub use self::worker::Application;
 pub(crate) use self::worker::Worker;
 use crate::Checked;

@@ -18,6 +18,7 @@ mod disaster;
 mod kafka_group;
 mod majorities;
 mod nemesis;
+mod topic;
 mod workload;
 
 use rand::{Rng, SeedableRng};
@@ -26,6 +27,7 @@ use tidelog_protocol::Random;
 use self::bad_disks::BadDisks;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
+use self::topic::Topic;
 use self::workload::Workload;
 use crate::dice::{Dice, secs};
 use crate::{Checked, Setup, World};
@@ -64,16 +66,25 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     let mut world = World::new(setup.clone(), random.random());
     world.bootstrap(nodes, bootstrap_nodes)?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
+    let mut topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
     let mut nemesis = Nemesis::new(&mut world, bad_disks, random.fork());
     let mut kafka_group = KafkaGroup::draw(world.now(), Random::seed_from_u64(seed ^ 1 << 62));
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
     let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
     while world.now() < storm_ends_at {
-        world.step(workload.next_at().min(nemesis.next_at()).min(kafka_group.next_at).min(storm_ends_at))?;
+        world.step(
+            workload
+                .next_at()
+                .min(nemesis.next_at())
+                .min(kafka_group.next_at)
+                .min(topic.next_at)
+                .min(storm_ends_at),
+        )?;
         nemesis.act(&mut world)?;
         workload.act(&mut world)?;
         kafka_group.act(&mut world);
+        topic.act(&mut world);
     }
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
     if setup.store.is_some() && store_dice.chance(0.3) {

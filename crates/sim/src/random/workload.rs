@@ -159,7 +159,7 @@ impl Workload {
         self.random.one_of(self.streams)
     }
 
-    fn settings(&mut self) -> StreamSettings {
+    pub fn settings(&mut self) -> StreamSettings {
         let random = &mut self.random;
         let autoscale = random.chance(0.3).then(|| Autoscale {
             min: random.random_range(1..=2),

@@ -178,6 +178,7 @@ impl World {
             .chain((0..self.consumers.len()).map(Host::Consumer))
             .chain((0..self.workers.len()).map(Host::Worker))
             .chain((0..self.kafka_members.len()).map(Host::KafkaMember))
+            .chain((0..self.topic_clients.len()).map(Host::TopicClient))
             .chain([Host::Operator])
     }
 

@@ -9,7 +9,7 @@ use tidelog_client::machine::bootstrap_for;
 use tidelog_control::Map;
 use tidelog_node::{Config, Node};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
-use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, StreamSettings};
+use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, Stream, StreamSettings};
 
 use super::World;
 use super::object_store::URL;
@@ -170,6 +170,7 @@ impl World {
     /// repaired, and a new reader finds everything that was saved.
     pub fn settle(&mut self) -> Checked {
         self.heal()?;
+        self.settle_topic()?;
         let deadline = self.now + RECOVERY_TIME;
         self.wait_out(deadline, |world| {
             Ok(world.unanswered().next().map(|id| format!("{id} is not answered")))
@@ -220,9 +221,14 @@ impl World {
         Ok(status.problems.into_iter().chain(status.warnings).next())
     }
 
+    /// Every stream but the topic, which has checks of its own.
+    pub(super) fn van_streams(&self) -> impl Iterator<Item = &Stream> {
+        self.map().streams().filter(|stream| stream.hash.slots().is_none())
+    }
+
     /// Reads every stream from end to end.
     fn audit(&mut self, deadline: Instant) -> Checked {
-        for (id, name) in self.map().streams().map(|it| (it.id, it.name.clone())).collect::<Vec<_>>() {
+        for (id, name) in self.van_streams().map(|it| (it.id, it.name.clone())).collect::<Vec<_>>() {
             // Retention may overtake a reader.
             while self.read_to_end(&name, deadline)? != Progress::Finished {}
             self.checker.lineage.note_fully_read(id);

@@ -13,6 +13,7 @@ mod object_store;
 mod restoring;
 mod server;
 mod setup;
+mod topic;
 mod traps;
 mod workers;
 
@@ -29,7 +30,7 @@ use self::server::Server;
 pub use self::setup::{DiskSpeed, Setup};
 use crate::agenda::Agenda;
 use crate::check::Checker;
-use crate::clients::{Client, Consumer, Gateway, KafkaMember, Operator, Worker};
+use crate::clients::{Client, Consumer, Gateway, KafkaMember, Operator, TopicClient, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
 use crate::net::{Arrival, Net, Packets, Sockets};
@@ -57,6 +58,7 @@ pub struct World {
     consumers: Vec<Consumer>,
     workers: Vec<Worker>,
     kafka_members: Vec<KafkaMember>,
+    topic_clients: Vec<Box<dyn TopicClient>>,
     operator: Option<Operator>,
     pub(crate) checker: Checker,
     /// The node whose turn it just was, if a replica there was born, elected or changed its phase.
@@ -87,6 +89,7 @@ impl World {
             consumers,
             workers,
             kafka_members: Vec::new(),
+            topic_clients: Vec::new(),
             operator,
             checker,
             milestone_on,
@@ -205,6 +208,7 @@ impl World {
             Host::Consumer(index) => &mut self.consumers[index],
             Host::Worker(index) => &mut self.workers[index],
             Host::KafkaMember(index) => &mut self.kafka_members[index],
+            Host::TopicClient(index) => &mut *self.topic_clients[index],
             Host::Operator => self.operator.as_mut().expect("it was woken"),
         };
         let mut sockets = self.net.sockets(host);

@@ -93,6 +93,7 @@ impl World {
             let producer = checker.history.new_producer();
             checker.history.start(Instant(0), producer, write.reading, None);
         }
+        checker.topic = self.predecessor.as_ref().map(|old| old.checker.topic.restored()).unwrap_or_default();
         checker.inherited = Some((checker.history.next_id(), restored));
         Ok(())
     }
@@ -101,7 +102,7 @@ impl World {
     /// were `due`, and go on at offsets that the old cluster never used.
     pub fn review_restore(&mut self, due: impl Fn(PartitionId) -> bool) -> Checked {
         self.heal()?;
-        for stream in self.map().streams().cloned().collect::<Vec<_>>() {
+        for stream in self.van_streams().cloned().collect::<Vec<_>>() {
             let producer = self.add_gateway(&[&stream.name], PoolOptions::default(), None)[0];
             let writes: Vec<_> = (0..8).filter_map(|van| self.write(producer, Van(van), None)).collect();
             let are_answered = self.run_until(RECOVERY_TIME, |world| world.unanswered().next().is_none())?;
@@ -116,6 +117,7 @@ impl World {
             let reused = writes.iter().find(|id| self.place(**id).is_some_and(|it| Some(it.offset) <= used));
             require!(Checkpoints, reused.is_none(), "{reused:?} has an offset that the old cluster used");
         }
+        self.review_restored_topic()?;
         // Its uploads would go on making orphans.
         let old = self.old();
         old.nodes().for_each(|node| old.kill(node));

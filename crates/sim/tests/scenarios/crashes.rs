@@ -5,7 +5,7 @@
 use crate::script::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Victim {
+pub enum Victim {
     CoordinatorsLeader,
     CoordinatorsFollower,
     ParticipantsLeader,
@@ -17,7 +17,7 @@ enum Victim {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Crash {
+pub enum Crash {
     /// Peers know at once, and the disk keeps what it was given.
     Kill,
     /// Peers hear nothing, and the disk keeps only what it had synced.
@@ -27,14 +27,20 @@ enum Crash {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Kind {
+pub enum Kind {
     Split,
     Merge,
 }
 
+impl Kind {
+    pub fn steps(self) -> impl Iterator<Item = Step> {
+        let has = move |step: &Step| self == Self::Merge || !matches!(step, Step::Freezing | Step::Frozen);
+        Step::ALL.into_iter().filter(has)
+    }
+}
+
 fn crash_at_every_step(kind: Kind, victim: Victim) {
-    let has = |step: &Step| kind == Kind::Merge || !matches!(step, Step::Freezing | Step::Frozen);
-    for step in Step::ALL.into_iter().filter(has) {
+    for step in kind.steps() {
         for crash in [Crash::Kill, Crash::PowerLoss, Crash::Pause] {
             Scenario::of(5, 2)
                 .with_nodes(|node| node.tuning.piece_bytes = 512)
@@ -45,40 +51,65 @@ fn crash_at_every_step(kind: Kind, victim: Victim) {
 }
 
 fn crash_at(s: &mut Stage, kind: Kind, step: Step, victim: Victim, crash: Crash) {
-    let ([coordinator, follower, _], participant) = (s.members(P1), s.leader(P2));
-    let controller = s.leader(METADATA);
+    let parties = Parties::of(s);
     s.start_traffic();
-
-    let reshard = if kind == Kind::Split { s.split(P1) } else { s.merge(P1, P2) };
-    s.reach(&reshard, step);
-    let preferred = s.nodes_of(&reshard.0.children[0].replicas)[0];
-    let victims = match victim {
-        Victim::CoordinatorsLeader => vec![coordinator],
-        Victim::CoordinatorsFollower => vec![follower],
-        Victim::ParticipantsLeader => vec![participant],
-        Victim::ChildsLeader => vec![s.leader_of(reshard.child().into()).unwrap_or(preferred)],
-        Victim::Controller => vec![controller],
-        Victim::ProducersEntryNode => vec![s.entry_node_of_traffic()],
-        Victim::Everyone => s.nodes().collect(),
-    };
-    for node in &victims {
-        match crash {
-            Crash::Kill => s.kill(*node),
-            Crash::PowerLoss => s.cut_power(*node),
-            Crash::Pause => s.pause(Host::Node(*node)),
-        }
-    }
-    if victim == Victim::Everyone {
-        s.wait(secs(1));
-        s.calm();
-        victims.into_iter().for_each(|node| s.start(node));
-    }
+    let reshard = parties.crash_during(s, (kind, step), (victim, Stage::entry_node_of_traffic), crash);
 
     let crashed_at = s.now();
     let has_opened = s.ends(&reshard);
     s.save_everywhere();
     s.expect(Promise::Majority, s.now() - crashed_at < secs(5), "writes take over 5 s to resume");
     s.expect(Promise::Sealed, has_opened || step < Step::Sealed, "a committed seal was rolled back");
+}
+
+/// Who plays which part, before the reshard.
+pub struct Parties {
+    coordinator: usize,
+    follower: usize,
+    participant: usize,
+    controller: usize,
+}
+
+impl Parties {
+    pub fn of(s: &mut Stage) -> Self {
+        let ([coordinator, follower, _], participant) = (s.members(P1), s.leader(P2));
+        Self { coordinator, follower, participant, controller: s.leader(METADATA) }
+    }
+
+    pub fn crash_during(
+        self,
+        s: &mut Stage,
+        (kind, step): (Kind, Step),
+        (victim, entry_node): (Victim, impl Fn(&Stage) -> usize),
+        crash: Crash,
+    ) -> Reshard {
+        let Self { coordinator, follower, participant, controller } = self;
+        let reshard = if kind == Kind::Split { s.split(P1) } else { s.merge(P1, P2) };
+        s.reach(&reshard, step);
+        let preferred = s.nodes_of(&reshard.0.children[0].replicas)[0];
+        let victims = match victim {
+            Victim::CoordinatorsLeader => vec![coordinator],
+            Victim::CoordinatorsFollower => vec![follower],
+            Victim::ParticipantsLeader => vec![participant],
+            Victim::ChildsLeader => vec![s.leader_of(reshard.child().into()).unwrap_or(preferred)],
+            Victim::Controller => vec![controller],
+            Victim::ProducersEntryNode => vec![entry_node(s)],
+            Victim::Everyone => s.nodes().collect(),
+        };
+        for node in &victims {
+            match crash {
+                Crash::Kill => s.kill(*node),
+                Crash::PowerLoss => s.cut_power(*node),
+                Crash::Pause => s.pause(Host::Node(*node)),
+            }
+        }
+        if victim == Victim::Everyone {
+            s.wait(secs(1));
+            s.calm();
+            victims.into_iter().for_each(|node| s.start(node));
+        }
+        reshard
+    }
 }
 
 macro_rules! tests {

@@ -35,6 +35,7 @@ mod sealing;
 mod sides;
 mod slowness;
 mod starving;
+mod topics;
 mod votes_and_zones;
 mod writes;
 mod zones;

@@ -24,7 +24,7 @@ pub use tidelog_sim::{Answer, Host, Promise, Reading, Restoration, Van, World, m
 
 pub use self::fleet::Fleet;
 pub use self::mail::*;
-pub use self::reshards::Step;
+pub use self::reshards::{Reshard, Step};
 pub use self::scenario::Scenario;
 pub use self::stage::Stage;
 

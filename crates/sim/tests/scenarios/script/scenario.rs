@@ -28,6 +28,7 @@ pub struct Scenario {
     pub(super) nodes: usize,
     pub(super) bootstrap_nodes: usize,
     pub(super) partitions: u32,
+    pub(super) slots: Option<u32>,
     pub(super) setup: Setup,
     pub(super) settings: StreamSettings,
     pub(super) loses_records: bool,
@@ -44,6 +45,7 @@ impl Scenario {
             nodes,
             bootstrap_nodes: BOOTSTRAP_NODES,
             partitions,
+            slots: None,
             setup,
             settings,
             loses_records,
@@ -86,6 +88,11 @@ impl Scenario {
     pub fn with_store(mut self) -> Self {
         self.setup.store = Some(Service::GOOD);
         self
+    }
+
+    /// Makes the stream a topic.
+    pub fn with_slots(self, slots: u32) -> Self {
+        Self { slots: Some(slots), ..self }
     }
 
     /// Changes the stream's settings.

@@ -126,6 +126,12 @@ impl Stage {
         check(self.world.review_restore(due));
     }
 
+    /// Demands what the end of a script would of the topic's clients, for one that is not read back.
+    #[track_caller]
+    pub fn settle_slots(&mut self) {
+        check(self.world.settle_topic());
+    }
+
     /// The node that leads a group, as soon as one does.
     #[track_caller]
     pub fn leader(&mut self, group: impl Into<LogId>) -> usize {
@@ -169,7 +175,10 @@ impl Stage {
 
 fn set_up(world: &mut World, scenario: &Scenario) -> Checked {
     world.bootstrap(scenario.nodes, scenario.bootstrap_nodes)?;
-    world.create_stream(STREAM, scenario.partitions, scenario.settings.clone())?;
+    match scenario.slots {
+        Some(slots) => world.create_topic(STREAM, (slots, scenario.partitions), scenario.settings.clone())?,
+        None => world.create_stream(STREAM, scenario.partitions, scenario.settings.clone())?,
+    }
     // Every group elects a leader, and every node saves what it knows of its peers.
     world.run_for(secs(1))
 }

@@ -1,0 +1,245 @@
+//! A topic's promises to Kafka's clients.
+//!
+//! - A slot has one chain of partitions.
+//! - A slot offset names one record for ever, and an acknowledged offset is the one that is read.
+//! - A batch is stored whole, once, and after its sender's earlier ones. Only a slot that may have forgotten the
+//!   sender is excused.
+//! - Offsets jump only at a forced seal or a restore, and only retention moves a slot's start.
+
+use std::collections::BTreeMap;
+
+use tidelog_client::{Found, Mark};
+use tidelog_protocol::{FastMap, Instant, Offset, SavedRecord, Slots, Stream, Timestamp};
+
+use super::{Checker, Fate};
+use crate::{Checked, Host, broken, require};
+
+/// A batch's place in the order in which all were made.
+pub(crate) type BatchId = u32;
+
+/// All that is known of the one topic.
+#[derive(Clone, Default)]
+pub(crate) struct Topic {
+    pub stream: Option<Stream>,
+    batches: Vec<Batch>,
+    /// By slot and slot offset.
+    records: BTreeMap<(u32, u64), Stored>,
+    /// What searches have found, to be checked once the records around them are known.
+    searches: Vec<(u32, Mark, Found)>,
+    /// In a restored cluster, the batches before this one are the old cluster's.
+    first_own: Option<BatchId>,
+}
+
+#[derive(Clone)]
+struct Batch {
+    sender: Host,
+    slot: u32,
+    count: u32,
+    made_at: Instant,
+    /// Where it was first known to be.
+    base: Option<u64>,
+    acked_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Stored {
+    batch: BatchId,
+    index: u32,
+    /// Its native offset and its time, once it has been read.
+    read: Option<(Offset, Timestamp)>,
+}
+
+/// What a record holds.
+pub(crate) fn value_of(batch: BatchId, index: u32, padding_bytes: usize) -> Vec<u8> {
+    [&batch.to_le_bytes()[..], &index.to_le_bytes(), &vec![0; padding_bytes]].concat()
+}
+
+impl Topic {
+    pub fn slots(&self) -> Slots {
+        self.stream.as_ref().and_then(|stream| stream.hash.slots()).expect("the topic has been made")
+    }
+
+    pub fn new_batch(&mut self, made_at: Instant, sender: Host, slot: u32, count: u32) -> BatchId {
+        self.batches.push(Batch { sender, slot, count, made_at, base: None, acked_at: None });
+        self.batches.len() as BatchId - 1
+    }
+
+    /// One past the last record of `slot` that is known.
+    pub fn known_end(&self, slot: u32) -> u64 {
+        self.records.range((slot, 0)..(slot + 1, 0)).next_back().map_or(0, |((_, offset), _)| offset + 1)
+    }
+
+    /// One past its last record whose sender had been told so by then.
+    pub fn acked_end(&self, slot: u32, by: Instant) -> u64 {
+        let acked =
+            self.batches.iter().filter(|it| it.slot == slot && it.acked_at.is_some_and(|at| at <= by));
+        acked.filter_map(|it| Some(it.base? + u64::from(it.count))).max().unwrap_or(0)
+    }
+
+    /// Whether a batch that was made for `slot` since then has been acknowledged.
+    pub fn has_saved(&self, slot: u32, since: Instant) -> bool {
+        let mut recent = self.batches.iter().rev().take_while(|batch| batch.made_at >= since);
+        recent.any(|batch| batch.slot == slot && batch.acked_at.is_some())
+    }
+
+    /// A batch that its sender was told is saved, and that nobody has found.
+    pub fn unplaced(&self) -> Option<usize> {
+        self.batches.iter().position(|batch| batch.acked_at.is_some() && batch.base.is_none())
+    }
+
+    /// What a cluster that is restored from this one starts with. It owes none of these batches.
+    pub fn restored(&self) -> Self {
+        let mut topic =
+            Self { first_own: Some(self.batches.len() as BatchId), searches: Vec::new(), ..self.clone() };
+        topic.batches.iter_mut().for_each(|batch| batch.acked_at = None);
+        topic
+    }
+}
+
+impl Checker {
+    /// A sender has been told that its batch is saved, and perhaps where.
+    pub fn on_batch_saved(&mut self, id: BatchId, base: Option<u64>) -> Checked {
+        let batch = &mut self.topic.batches[id as usize];
+        batch.acked_at.get_or_insert(self.clocks.now);
+        let mut indices = base.into_iter().flat_map({
+            let count = batch.count;
+            move |base| (0..count).zip(base..)
+        });
+        indices.try_for_each(|(index, offset)| self.place(Stored { batch: id, index, read: None }, offset))
+    }
+
+    /// A consumer that wanted `wanted` of `slot` has been given a record. Returns its slot offset.
+    pub fn on_slot_record(&mut self, slot: u32, wanted: u64, saved: &SavedRecord<'_>) -> Checked<u64> {
+        let number = |at: usize| Some(u32::from_le_bytes(*saved.record.value.get(at..)?.first_chunk()?));
+        let sent = |batch: &u32| self.topic.batches.get(*batch as usize).is_some_and(|it| it.slot == slot);
+        let (Some(batch), Some(index), Some(offset)) =
+            (number(0).filter(sent), number(4), saved.record.slot_offset)
+        else {
+            broken!(Saved, "slot {slot} has {saved:?}, which nobody sent to it");
+        };
+        let is_next = offset == wanted || offset > wanted && self.is_jump(slot, wanted, offset);
+        require!(Checkpoints, is_next, "a fetch of {wanted} in slot {slot} is given {offset}");
+        self.place(Stored { batch, index, read: Some((saved.offset, saved.saved_at)) }, offset)?;
+        Ok(offset)
+    }
+
+    fn place(&mut self, record: Stored, offset: u64) -> Checked {
+        let Stored { batch: id, index, read } = record;
+        let (may_repeat, batch) = (self.may_have_forgotten_sender(id), &mut self.topic.batches[id as usize]);
+        let (slot, base) = (batch.slot, offset.wrapping_sub(index.into()));
+        let first = *batch.base.get_or_insert(base);
+        require!(
+            Saved,
+            first == base || may_repeat,
+            "batch {id} is at both {first} and {base} of slot {slot}"
+        );
+        let known = self.topic.records.entry((slot, offset)).or_insert(record);
+        let is_same =
+            (known.batch, known.index) == (id, index) && known.read.zip(read).is_none_or(|(a, b)| a == b);
+        require!(
+            Saved,
+            is_same,
+            "offset {offset} of slot {slot} is in both batch {} and batch {id}",
+            known.batch
+        );
+        known.read = known.read.or(read);
+        Ok(())
+    }
+
+    /// Whether a batch's slot may have lost its sender's row, at any time since that sender began.
+    pub fn may_have_forgotten_sender(&self, id: BatchId) -> bool {
+        let Batch { sender, slot, .. } = self.topic.batches[id as usize];
+        let earlier = self.topic.batches[..id as usize]
+            .iter()
+            .rev()
+            .filter(|it| (it.sender, it.slot) == (sender, slot));
+        // Its row was last renewed by a batch that was no more than a window ahead.
+        let since = earlier.take(6).last().unwrap_or(&self.topic.batches[id as usize]).made_at;
+        self.clocks.may_have_forgotten(since, self.clocks.now) || self.was_cut_short(slot)
+    }
+
+    fn chain_of(&self, slot: u32) -> impl Iterator<Item = &super::lineage::Known> {
+        let (stream, range) = (self.topic.stream.as_ref().map(|it| it.id), self.topic.slots().range(slot));
+        self.lineage
+            .iter()
+            .filter(move |it| Some(it.partition.stream) == stream && it.partition.range.overlaps(range))
+    }
+
+    fn was_cut_short(&self, slot: u32) -> bool {
+        self.topic.first_own.is_some()
+            || self.chain_of(slot).any(|it| self.lineage.was_forced(it.partition.id))
+    }
+
+    /// Whether a slot that has no record at `from` may go on at `to`: that is where a partition was born open.
+    fn is_jump(&self, slot: u32, from: u64, to: u64) -> bool {
+        let starts_there =
+            |it: &super::lineage::Known| it.partition.start == to && !it.partition.parents.is_empty();
+        from < to && self.was_cut_short(slot) && self.chain_of(slot).any(starts_there)
+    }
+
+    /// Whether retention may have deleted the record at this slot offset.
+    fn may_have_expired(&self, slot: u32, offset: u64) -> bool {
+        let native =
+            self.topic.records.get(&(slot, offset)).and_then(|it| it.read).map_or(offset, |(at, _)| at);
+        let mut expired = self.chain_of(slot).filter(|it| it.fate == Fate::Expired);
+        let is_inherited = self.topic.first_own.is_some();
+        is_inherited || expired.any(|it| it.partition.ending.is_none_or(|ending| ending.offset > native))
+    }
+
+    /// A consumer has been told that an offset is out of range. The slot may have been known to reach it.
+    pub fn on_out_of_range(&self, slot: u32, offset: u64, was_known: bool) -> Checked {
+        let has_cause = !was_known || self.may_have_expired(slot, offset);
+        require!(Checkpoints, has_cause, "offset {offset} of slot {slot} is called out of range");
+        Ok(())
+    }
+
+    /// A search that began at `asked_at` has ended.
+    pub fn on_found(&mut self, (slot, mark): (u32, Mark), asked_at: Instant, found: Found) -> Checked {
+        let acked = self.topic.acked_end(slot, asked_at);
+        let is_short = found.saved_at.is_none() && found.offset < acked;
+        require!(
+            Checkpoints,
+            !is_short,
+            "{mark:?} of slot {slot} is {found:?}, though {acked} records were saved"
+        );
+        self.topic.searches.push((slot, mark, found));
+        Ok(())
+    }
+
+    pub fn check_topic(&self) -> Checked {
+        let Some(stream) = &self.topic.stream else { return Ok(()) };
+        for known in self.lineage.iter().filter(|known| known.partition.stream == stream.id) {
+            let (id, range) = (known.partition.id, known.partition.range);
+            let is_whole = stream.hash.unsplittable(range.first()).first() == range.first();
+            require!(Order, is_whole, "p{id} takes {range}, which begins inside a slot");
+        }
+        let mut last = FastMap::default();
+        for (id, batch) in (0..).zip(&self.topic.batches) {
+            let Some(base) = batch.base else { continue };
+            let earlier =
+                last.insert((batch.sender, batch.slot), (base, id)).filter(|(earlier, _)| *earlier > base);
+            let is_excused = earlier.is_none_or(|(_, earlier)| self.may_have_forgotten_sender(earlier));
+            require!(Order, is_excused, "batch {id} is at {base} of slot {}, before {earlier:?}", batch.slot);
+        }
+        self.topic.searches.iter().try_for_each(|&(slot, mark, found)| self.check_search(slot, mark, found))
+    }
+
+    /// What was found is past the mark, and the record before it is not.
+    fn check_search(&self, slot: u32, mark: Mark, found: Found) -> Checked {
+        let saved_at = |offset| self.topic.records.get(&(slot, offset)).and_then(|it| Some(it.read?.1));
+        let before = found.offset.checked_sub(1).filter(|it| !self.is_jump(slot, *it, found.offset));
+        let before = before.filter(|before| !self.may_have_expired(slot, *before));
+        let is_right = match mark {
+            Mark::Earliest => before.is_none(),
+            Mark::Latest => before.is_none_or(|before| before < self.topic.known_end(slot)),
+            Mark::Time(time) => {
+                found.saved_at.is_none_or(|it| it >= time) && before.and_then(saved_at) < Some(time)
+            }
+            Mark::Offset(wanted) => before.is_none_or(|before| before < wanted),
+        };
+        let is_dated_right =
+            found.saved_at.zip(saved_at(found.offset)).is_none_or(|(told, read)| told == read);
+        require!(Checkpoints, is_right && is_dated_right, "{mark:?} of slot {slot} was found at {found:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,25 @@
+//! The clients of the one topic. Each acts by itself, on dice of its own, until it is told to finish.
+
+mod consumer;
+mod native;
+mod producer;
+
+use tidelog_client::machine::Endpoints;
+
+pub(crate) use self::consumer::SlotConsumer;
+pub(crate) use self::native::NativeProducer;
+pub use self::producer::Sending;
+pub(crate) use self::producer::SlotProducer;
+use super::Client;
+use crate::check::Checker;
+
+pub(crate) trait TopicClient: Client {
+    /// The gateway that serves it dies, and it carries on through another.
+    fn reconnect(&mut self, endpoints: Endpoints);
+
+    /// It begins nothing more, and sees through what it has begun.
+    fn finish(&mut self);
+
+    /// What it is still waiting for.
+    fn lag(&self, checker: &Checker) -> Option<String>;
+}

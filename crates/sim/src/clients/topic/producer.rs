@@ -1,0 +1,222 @@
+//! One of Kafka's producers, and the gateway that serves it.
+//!
+//! With an id it has five batches in flight in each slot, and sends each again until it is acknowledged. Between it and
+//! its gateway, requests and answers get lost. Without one it sends each batch once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_client::machine::{Endpoints, SlotWriter};
+use tidelog_client::{AppendError, Sequence, SlotBatch};
+use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::wire::REMEMBERED_BATCHES;
+use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream, marks};
+
+use super::TopicClient;
+use crate::check::{BatchId, Checker, value_of};
+use crate::clients::{Client, Moment};
+use crate::dice::{Dice, ms, secs};
+use crate::{Checked, Host, broken, require};
+
+const RETRY_BACKOFF: Duration = ms(20);
+/// A producer whose oldest batch leaves a gap for this long begins a new epoch.
+const DELIVERY_TIMEOUT: Duration = secs(3);
+/// One without an id waits while it has this many batches in flight for a slot.
+const MAX_UNNUMBERED: usize = 20;
+
+/// How a producer of the topic behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Sending {
+    /// Its id, and the number that it begins with in every slot.
+    pub id: Option<(u64, u32)>,
+    /// The longest pause between two batches.
+    pub pause: Duration,
+    /// How long its gateway tries each request.
+    pub timeout: Duration,
+    /// The share of its requests, and of their answers, that are lost on the way to and from its gateway.
+    pub loss: f64,
+    /// The most that a record has in addition to its name.
+    pub padding_bytes: usize,
+}
+
+pub(crate) struct SlotProducer {
+    host: Host,
+    topic: Stream,
+    sending: Sending,
+    writer: SlotWriter<(u32, BatchId)>,
+    lanes: Vec<Lane>,
+    next_at: Instant,
+    random: Random,
+}
+
+/// Its business with one slot.
+struct Lane {
+    next: Option<Sequence>,
+    /// From the oldest that has no final answer. The others may have one.
+    window: VecDeque<Open>,
+}
+
+struct Open {
+    id: BatchId,
+    count: u32,
+    sequence: Option<Sequence>,
+    /// When it is next given to the gateway.
+    send_at: Instant,
+    first_gap_at: Option<Instant>,
+    is_settled: bool,
+}
+
+impl SlotProducer {
+    pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
+        let next = sending.id.map(|(producer, first)| Sequence { producer, epoch: 0, first });
+        let lanes =
+            (0..topic.hash.max_partitions()).map(|_| Lane { next, window: VecDeque::new() }).collect();
+        let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
+        Self { host, topic: topic.clone(), sending, writer, lanes, next_at: Instant(0), random }
+    }
+
+    fn make_batch(&mut self, moment: Moment, checker: &mut Checker) {
+        let (slot, count) =
+            (self.random.random_range(0..self.lanes.len()), self.random.magnitude(1, 40) as u32);
+        let Lane { next, window } = &mut self.lanes[slot];
+        if window.len() >= if next.is_some() { REMEMBERED_BATCHES } else { MAX_UNNUMBERED } {
+            return;
+        }
+        if window.is_empty() && self.random.chance(0.02) {
+            *next = next.map(next_epoch);
+        }
+        let id = checker.topic.new_batch(moment.real, self.host, slot as u32, count);
+        let sequence = std::mem::replace(next, next.map(|it| it.after(count)));
+        let send_at = moment.local.instant;
+        window.push_back(Open { id, count, sequence, send_at, first_gap_at: None, is_settled: false });
+    }
+
+    fn send_due(&mut self, now: Instant, checker: &Checker) {
+        for (slot, lane) in (0..).zip(&mut self.lanes) {
+            for open in lane.window.iter_mut().filter(|open| open.send_at <= now) {
+                if open.sequence.is_some() && self.random.chance(self.sending.loss) {
+                    open.send_at = now + RETRY_BACKOFF;
+                    continue;
+                }
+                let mut batch =
+                    SlotBatch::new(checker.topic.slots(), slot).expect("it has a lane for each slot");
+                for index in 0..open.count {
+                    let value = value_of(open.id, index, open.id as usize % (self.sending.padding_bytes + 1));
+                    batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
+                }
+                open.send_at = Instant::NEVER;
+                self.writer.submit(
+                    (slot, open.id),
+                    &self.topic,
+                    (batch, open.sequence),
+                    now + self.sending.timeout,
+                );
+            }
+        }
+    }
+
+    fn on_answer(
+        &mut self,
+        now: Instant,
+        (slot, id): (u32, BatchId),
+        answer: Result<u64, AppendError>,
+        checker: &mut Checker,
+    ) -> Checked {
+        tracing::debug!("batch {id} of slot {slot}: {answer:?}");
+        let lane = &mut self.lanes[slot as usize];
+        let place =
+            lane.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
+        let (open, is_lost) = (&mut lane.window[place], self.random.chance(self.sending.loss));
+        open.is_settled = match (answer, open.sequence) {
+            (Ok(base), sequence) => {
+                checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
+            }
+            (Err(AppendError::TimedOut), sequence) => sequence.is_none(),
+            (Err(AppendError::Gap), Some(_)) => {
+                open.first_gap_at = open.first_gap_at.or(Some(now)).filter(|_| place == 0);
+                false
+            }
+            // Kafka's clients fail such a batch.
+            (Err(AppendError::Behind), Some(_)) => {
+                let has_cause = checker.may_have_forgotten_sender(id);
+                require!(
+                    Order,
+                    has_cause,
+                    "batch {id} of slot {slot} was overtaken by its sender's later ones"
+                );
+                true
+            }
+            (Err(AppendError::StreamDeleted), _) if checker.lineage.is_deleted(self.topic.id) => true,
+            (Err(error), _) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
+        };
+        open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
+        let is_stuck = open.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT);
+        if is_stuck && checker.may_have_forgotten_sender(id) {
+            lane.begin_epoch();
+        }
+        while lane.window.pop_front_if(|open| open.is_settled).is_some() {}
+        Ok(())
+    }
+}
+
+impl Lane {
+    /// It waits for a moment at which its gateway has none of its batches.
+    fn begin_epoch(&mut self) {
+        if self.window.iter().all(|open| open.is_settled || open.send_at != Instant::NEVER) {
+            marks::reached("sim: a stuck producer began a new epoch");
+            self.next = self.next.map(next_epoch);
+            for open in self.window.iter_mut().filter(|open| !open.is_settled) {
+                (open.sequence, open.first_gap_at) = (self.next, None);
+                self.next = self.next.map(|it| it.after(open.count));
+            }
+        }
+    }
+}
+
+fn next_epoch(sequence: Sequence) -> Sequence {
+    Sequence { epoch: sequence.epoch + 1, first: 0, ..sequence }
+}
+
+impl TopicClient for SlotProducer {
+    /// One without an id could be overtaken by what the old gateway has sent, as it could in Kafka, so it stops.
+    fn reconnect(&mut self, endpoints: Endpoints) {
+        self.writer = SlotWriter::new(endpoints, usize::MAX);
+        if self.sending.id.is_none() {
+            self.lanes.iter_mut().for_each(|lane| lane.window.clear());
+            self.finish();
+        }
+        let open = self.lanes.iter_mut().flat_map(|lane| &mut lane.window);
+        open.filter(|open| !open.is_settled).for_each(|open| open.send_at = Instant(0));
+    }
+
+    fn finish(&mut self) {
+        (self.next_at, self.sending.timeout) = (Instant::NEVER, self.sending.timeout.max(secs(2)));
+    }
+
+    fn lag(&self, _: &Checker) -> Option<String> {
+        let open = self.lanes.iter().find_map(|lane| lane.window.front())?;
+        Some(format!("{} has no answer for batch {} at {:?}", self.host, open.id, open.sequence))
+    }
+}
+
+impl Client for SlotProducer {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        &mut self.writer
+    }
+
+    fn turn(&mut self, moment: Moment, net: &mut dyn Network, checker: &mut Checker) -> Checked<Instant> {
+        let now = moment.local.instant;
+        if self.next_at <= now {
+            self.next_at = now + self.random.up_to(self.sending.pause);
+            self.make_batch(moment, checker);
+        }
+        self.send_due(now, checker);
+        let wake_at = self.writer.turn(moment.local, net);
+        while let Some((batch, answer)) = self.writer.next_answer() {
+            self.on_answer(now, batch, answer, checker)?;
+        }
+        let resends = self.lanes.iter().flat_map(|lane| &lane.window).map(|open| open.send_at);
+        Ok(resends.fold(wake_at.min(self.next_at), Instant::min))
+    }
+}

@@ -1,0 +1,136 @@
+//! Making the one topic, starting its clients, and demanding that they get to the end.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
+use tidelog_protocol::{HashFunction, Instant, Partitioner, Slots, StreamSettings};
+
+use super::World;
+use super::cluster::RECOVERY_TIME;
+use crate::clients::{NativeProducer, Sending, SlotConsumer, SlotProducer, TopicClient};
+use crate::dice::{ms, secs};
+use crate::{Checked, Host, broken, require};
+
+impl World {
+    /// Makes the topic, and waits until that is done.
+    pub fn create_topic(
+        &mut self,
+        name: &str,
+        (slots, partitions): (u32, u32),
+        settings: StreamSettings,
+    ) -> Checked {
+        let hash =
+            HashFunction::Slots(Slots::new(slots, Partitioner::Murmur2).expect("a topic has some slots"));
+        let change = AdminChange::CreateStream { name: name.into(), partitions, hash, settings };
+        let nonce = Nonce(self.random.random());
+        let answer = self.ask(Request::Admin(AdminRequest::Change(nonce, change, None)))?;
+        self.run_until(secs(5), |world| world.map().stream_named(name).is_some())?;
+        self.checker.topic.stream = self.map().stream_named(name).cloned();
+        require!(Sanity, self.checker.topic.stream.is_some(), "topic {name} is not created: {answer:?}");
+        Ok(())
+    }
+
+    /// The id that a call for [one](AdminChange::IssueProducerIds) has been given, if it has.
+    pub fn producer_id(&self, call: CallId) -> Option<u64> {
+        let Ok(Response::Admin(AdminResponse::ProducerIds(ids))) = self.reply(call)? else { return None };
+        Some(ids.start)
+    }
+
+    /// Starts one of Kafka's producers.
+    pub fn add_slot_producer(&mut self, sending: Sending) -> Host {
+        let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
+        tracing::info!("{host} starts: {sending:?}");
+        let topic = self.checker.topic.stream.as_ref().expect("the topic has been made");
+        self.add_topic_client(SlotProducer::start(host, endpoints, topic, sending))
+    }
+
+    /// Starts a native producer of the topic, which pauses for up to so long between records.
+    pub fn add_native_producer(&mut self, pause: Duration) -> Host {
+        let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
+        self.add_topic_client(NativeProducer::start(host, endpoints, pause, &self.checker))
+    }
+
+    /// Starts one of Kafka's consumers.
+    pub fn add_slot_consumer(&mut self, buffer_bytes: usize, is_restless: bool) -> Host {
+        let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
+        let topic = self.checker.topic.stream.as_ref().expect("the topic has been made");
+        self.add_topic_client(SlotConsumer::start(host, endpoints, topic, buffer_bytes, is_restless))
+    }
+
+    fn next_topic_host(&self) -> Host {
+        Host::TopicClient(self.topic_clients.len())
+    }
+
+    fn add_topic_client(&mut self, client: impl TopicClient + 'static) -> Host {
+        let host = self.next_topic_host();
+        self.topic_clients.push(Box::new(client));
+        self.begin_process(host);
+        host
+    }
+
+    /// Kills the gateway that serves one of the topic's clients, which carries on through another.
+    pub fn restart_slot_gateway(&mut self, host: Host) {
+        let Host::TopicClient(index) = host else { return };
+        tracing::info!("{host} reconnects");
+        self.net.process_ended(host);
+        let endpoints = self.endpoints(None);
+        self.topic_clients[index].reconnect(endpoints);
+        // The client itself lives on, and so does its clock.
+        self.net.process_started(host);
+        self.cpu(host).is_paused = false;
+        self.cpu(host).turn_at = Instant::NEVER;
+        self.wake(host);
+    }
+
+    /// Whether every slot has a batch that was made `since` then, and is acknowledged.
+    pub fn has_every_slot_saved(&self, since: Instant) -> bool {
+        (0..self.checker.topic.slots().count()).all(|slot| self.checker.topic.has_saved(slot, since))
+    }
+
+    /// Demands that the producers are answered, and that the consumers and a new one read all that there is.
+    pub fn settle_topic(&mut self) -> Checked {
+        if self.checker.topic.stream.is_none() {
+            return Ok(());
+        }
+        let lag = |world: &mut Self| Ok(world.topic_clients.iter().find_map(|it| it.lag(&world.checker)));
+        self.finish_topic_clients();
+        self.wait_out(self.now + RECOVERY_TIME, lag)?;
+        // A batch that was given up may still be on its way.
+        self.run_for(secs(2))?;
+        self.add_slot_consumer(1 << 20, false);
+        self.finish_topic_clients();
+        self.wait_out(self.now + RECOVERY_TIME, lag)?;
+        let may_be_gone = self.checker.lineage.has_expired_any() || self.checker.lineage.has_deleted_any();
+        match self.checker.topic.unplaced() {
+            Some(batch) if !may_be_gone => broken!(Saved, "batch {batch} was saved, and is not in its slot"),
+            _ => self.checker.check_topic(),
+        }
+    }
+
+    fn finish_topic_clients(&mut self) {
+        for index in 0..self.topic_clients.len() {
+            self.topic_clients[index].finish();
+            self.wake(Host::TopicClient(index));
+        }
+    }
+
+    /// In a restored cluster, a producer that the old one knew carries on, and every offset keeps its meaning.
+    pub(super) fn review_restored_topic(&mut self) -> Checked {
+        if self.checker.topic.stream.as_ref().is_none_or(|topic| self.map().stream(topic.id).is_none()) {
+            self.checker.topic.stream = None;
+            return Ok(());
+        }
+        let since = self.now;
+        self.add_slot_producer(Sending {
+            id: Some((1, 1000)),
+            pause: ms(10),
+            timeout: secs(2),
+            loss: 0.0,
+            padding_bytes: 0,
+        });
+        let is_flowing = self.run_until(RECOVERY_TIME, |world| world.has_every_slot_saved(since))?;
+        require!(Recovery, is_flowing, "a restored topic takes no writes");
+        self.settle_topic()
+    }
+}
