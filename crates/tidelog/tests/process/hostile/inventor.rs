@@ -172,7 +172,7 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
         panic!("the protocol has a type that the inventor must be taught")
     }
 
-    serde::forward_to_deserialize_any!(i8 i16 i32 i64 f32 char unit unit_struct identifier ignored_any);
+    serde::forward_to_deserialize_any!(i8 i16 f32 char unit unit_struct identifier ignored_any);
 
     fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         visitor.visit_bool(if self.shape.random() {
@@ -203,6 +203,14 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_> {
             self.bytes.drain(..).fold(0, |n, byte| n << 8 | u64::from(byte))
         };
         visitor.visit_u64(number)
+    }
+
+    fn deserialize_i32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_i32(self.number() as i32)
+    }
+
+    fn deserialize_i64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_i64(self.number() as i64)
     }
 
     fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
