@@ -1,5 +1,5 @@
 //! Steps that wait for the log, in a line for each stream. Rights go by stream, so this is what keeps one
-//! stream's readers from delaying another's. Kafka's groups span streams, and share one line.
+//! stream's readers from delaying another's. Kafka's groups span streams, and have a line for each tenant.
 //!
 //! Work is counted in runs of hashes. A request's own are plain to see, but a short one may also walk, and be answered
 //! with, every run that its member owns. Members own different hashes, so an entry that has one heartbeat of each walks
@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::wire::{Call, GroupChange, GroupRequest};
 use tidelog_protocol::{StreamId, codec};
 
+use crate::kafka::{Tenant, tenant_of};
 use crate::shard::{CoordinatorShard, Step};
 
 pub(crate) const MAX_ENTRY_WEIGHT: usize = 1 << 15;
@@ -36,7 +37,7 @@ enum LineId {
     /// For steps that are about no one group.
     Other,
     Stream(StreamId),
-    Kafka,
+    Kafka(Tenant),
 }
 
 #[derive(Debug, Default)]
@@ -116,8 +117,8 @@ impl Line {
 
 fn line_of(step: &Step) -> LineId {
     match step {
-        Step::Request(GroupRequest::Kafka(..) | GroupRequest::ListKafka(..)) | Step::TimeOut(..) => {
-            LineId::Kafka
+        Step::Request(GroupRequest::Kafka(_, rights, _) | GroupRequest::ListKafka(_, rights)) => {
+            LineId::Kafka(tenant_of(rights))
         }
         _ => step.subject().0.map_or(LineId::Other, |key| LineId::Stream(key.stream)),
     }

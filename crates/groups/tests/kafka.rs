@@ -297,10 +297,14 @@ fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
         (0..200).map(|slot| (slot, Committed { offset: 0, metadata: "x".repeat(MAX_METADATA_BYTES) }));
     let offsets = [("vans".into(), TopicOffsets { stream: StreamId(1), slots: slots.collect() })];
     let commit = Action::Commit(None, Stamp::default(), offsets.into());
-    let fit = (0..100).take_while(|number| {
-        shard.request(GroupRequest::Kafka(number.to_string(), Rights::All, commit.clone().into())).is_ok()
-    });
-    assert!((25..=32).contains(&fit.count()));
+    let mut names = 0..;
+    let mut fill = |rights: Rights| {
+        let request =
+            |name: u32| GroupRequest::Kafka(name.to_string(), rights.clone(), commit.clone().into());
+        (0..100).take_while(|_| shard.request(request(names.next().unwrap())).is_ok()).count()
+    };
+    let tenant = |other: &str| Rights::Only(vec!["vans".into(), other.into()]);
+    assert_eq!([tenant("one"), tenant("two"), Rights::All].map(&mut fill), [9, 9, 11]);
     assert_eq!(shard.commit(None, 6), DONE);
     assert!(shard.join("a").is_ok());
     assert_eq!(codec::decode(&codec::encode(&shard.shard)), Ok(shard.shard));

@@ -28,22 +28,33 @@ const MAX_GROUP_BYTES: usize = 4 << 20;
 const MAX_BYTES: usize = 32 << 20;
 /// New groups leave some room for those that there are, whose members must be able to join again.
 const MAX_BYTES_FOR_NEW_GROUPS: usize = MAX_BYTES / 4 * 3;
+/// So one tenant cannot keep the others from making groups.
+const MAX_TENANT_BYTES: usize = MAX_BYTES / 4;
 /// Kafka's default bounds.
 const SESSION_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_mins(30);
 /// The memory of a group or a topic, and of a member, apart from their texts.
 const ITEM_BYTES: usize = 512;
 
+/// Stands for the credentials that may read the same few streams. Those that may read all have no limit of their own.
+pub(crate) type Tenant = Option<u32>;
+
+pub(crate) fn tenant_of(rights: &Rights) -> Tenant {
+    (*rights != Rights::All).then(|| codec::checksum(&codec::encode(rights)))
+}
+
 /// The Kafka groups of one shard. A group exists for as long as it has members or offsets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KafkaGroups {
     groups: BTreeMap<String, Group>,
-    bytes: usize,
+    /// Of the groups that each has made.
+    bytes: BTreeMap<Tenant, usize>,
     /// When a group or its offsets were last deleted. An older commit must not bring them back.
     deleted_at: Ticket,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Group {
+    maker: Tenant,
     members: Membership,
     offsets: GroupOffsets,
 }
@@ -82,20 +93,17 @@ impl KafkaGroups {
         if group.is_some_and(|group| !group.is_open_to(rights)) {
             return Err(Error::Unauthorized);
         }
-        let room = match group {
-            Some(it) => MAX_GROUP_BYTES.saturating_sub(it.bytes()).min(MAX_BYTES.saturating_sub(self.bytes)),
-            None if self.groups.len() >= MAX_GROUPS => 0,
-            None => MAX_BYTES_FOR_NEW_GROUPS.saturating_sub(self.bytes).min(MAX_GROUP_BYTES),
-        };
+        let maker = group.map_or_else(|| tenant_of(rights), |group| group.maker);
+        let room = self.room(group, maker);
         match action {
-            Action::Join(join) => self.change(name, |group| group.members.join(join, room)),
+            Action::Join(join) => self.change(name, maker, |group| group.members.join(join, room)),
             Action::Sync(speaker, assignments) => {
-                self.change(name, |group| group.members.sync(speaker, assignments, room))
+                self.change(name, maker, |group| group.members.sync(speaker, assignments, room))
             }
-            Action::Leave(_, member) => self.change(name, |group| group.members.leave(member)),
+            Action::Leave(_, member) => self.change(name, maker, |group| group.members.leave(member)),
             Action::Commit(speaker, stamp, offsets) => {
                 let absent = if speaker.is_none() { self.deleted_at.into() } else { Stamp::default() };
-                self.change(name, |group| {
+                self.change(name, maker, |group| {
                     group.members.may_commit(speaker.as_ref())?;
                     group.offsets.commit(*stamp, absent, offsets, room)
                 })
@@ -104,12 +112,12 @@ impl KafkaGroups {
             Action::Delete(_) if group.is_some_and(|it| !it.members.is_empty()) => Err(Error::NonEmptyGroup),
             Action::Delete(_) => {
                 self.deleted_at = now;
-                self.change(name, |group| group.offsets = GroupOffsets::default());
+                self.change(name, maker, |group| group.offsets = GroupOffsets::default());
                 Ok(())
             }
             Action::DeleteOffsets(_, slots) => {
                 self.deleted_at = now;
-                self.change(name, |group| group.offsets.delete(slots));
+                self.change(name, maker, |group| group.offsets.delete(slots));
                 Ok(())
             }
             Action::TakeTicket
@@ -121,7 +129,7 @@ impl KafkaGroups {
     }
 
     pub fn time_out(&mut self, name: &str, timeout: &Timeout) {
-        self.change(name, |group| match timeout {
+        self.change(name, None, |group| match timeout {
             Timeout::Session(member) => group.members.expel(member),
             Timeout::Rebalance(stage) => group.members.stop_waiting(*stage),
         })
@@ -129,23 +137,42 @@ impl KafkaGroups {
 
     /// Forgets the offsets in a stream that has been deleted.
     pub fn forget(&mut self, stream: StreamId) {
-        self.groups.values_mut().for_each(|group| group.offsets.forget(stream));
-        self.groups.retain(|_, group| !group.is_empty());
-        self.bytes = self.groups.values().map(Group::bytes).sum();
+        let readers =
+            self.groups.iter().filter(|(_, group)| group.offsets.topics().any(|(_, it)| it == stream));
+        for name in readers.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            self.change(&name, None, |group| group.offsets.forget(stream));
+        }
     }
 
     /// Takes over a group of the cluster that this one was restored from.
     pub fn inherit(&mut self, name: &str, offsets: &Offsets) {
         let first = Stamp::default();
-        _ = self.change(name, |group| group.offsets.commit(first, first, offsets, usize::MAX));
+        _ = self.change(name, None, |group| group.offsets.commit(first, first, offsets, usize::MAX));
+    }
+
+    /// By how many bytes a group may grow, or how large a new one may be.
+    fn room(&self, group: Option<&Group>, maker: Tenant) -> usize {
+        let limit = match group {
+            Some(_) => MAX_BYTES,
+            None if self.groups.len() < MAX_GROUPS => MAX_BYTES_FOR_NEW_GROUPS,
+            None => 0,
+        };
+        let of_maker = maker.and(self.bytes.get(&maker).copied()).unwrap_or(0);
+        limit
+            .saturating_sub(self.bytes.values().sum())
+            .min(MAX_TENANT_BYTES.saturating_sub(of_maker))
+            .min(MAX_GROUP_BYTES.saturating_sub(group.map_or(0, Group::bytes)))
     }
 
     /// Makes the group if need be, and drops it if it ends up with nothing.
-    fn change<T>(&mut self, name: &str, change: impl FnOnce(&mut Group) -> T) -> T {
-        let group = self.groups.entry(name.into()).or_default();
-        self.bytes -= group.bytes();
+    fn change<T>(&mut self, name: &str, maker: Tenant, change: impl FnOnce(&mut Group) -> T) -> T {
+        let group = self.groups.entry(name.into()).or_insert_with(|| Group { maker, ..Group::default() });
+        let others = self.bytes.get(&group.maker).map_or(0, |bytes| bytes - group.bytes());
         let result = change(group);
-        self.bytes += group.bytes();
+        match others + group.bytes() {
+            0 => self.bytes.remove(&group.maker),
+            bytes => self.bytes.insert(group.maker, bytes),
+        };
         if group.is_empty() {
             self.groups.remove(name);
         }
@@ -182,7 +209,7 @@ impl KafkaGroups {
 
     /// About how many bytes `action` walks or is answered with, besides its own.
     pub fn overhead_of(&self, name: &str, action: &Action) -> usize {
-        self.groups.get(name).map_or(0, |Group { members, offsets }| match action {
+        self.groups.get(name).map_or(0, |Group { members, offsets, .. }| match action {
             Action::Fetch(slots) => offsets.bytes_of(slots.as_ref()),
             Action::Describe => members.bytes(),
             Action::Join(_) | Action::Leave(..) => members.overhead_of(action.member()) + members.len(),
