@@ -1,6 +1,7 @@
 """Groups' offsets, rights and administration. No record is read here."""
 
 import time
+from urllib.request import urlopen
 
 import pytest
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
@@ -14,7 +15,12 @@ def consumer():
 
     def make(site, group, credential=None, **settings):
         settings = {name.replace("_", "."): value for name, value in settings.items()}
-        first = {"group.id": group, "enable.auto.commit": False, "heartbeat.interval.ms": 200}
+        first = {
+            "group.id": group,
+            "enable.auto.commit": False,
+            "heartbeat.interval.ms": 200,
+            "debug": "cgrp",
+        }
         made.append(Consumer(site.settings(credential=credential) | first | settings))
         return made[-1]
 
@@ -113,6 +119,18 @@ def test_a_group_is_listed_described_reset_and_deleted(site, consumer):
     assert [(it.partition, it.offset) for it in offsets.topic_partitions] == [(1, 3)]
     only(admin.delete_consumer_groups(["managed"]))
     assert "managed" not in groups(admin)
+
+
+def test_a_groups_lag_is_in_the_metrics(site, consumer):
+    topic = site.create("watched", 1)
+    site.nodes.produce(topic, [("van", "reading")] * 10)
+    commit(consumer(site, "watched"), topic, 3)
+    line = 'tidelog_group_lag_records{stream="watched",group="watched",protocol="kafka"} 7\n'
+
+    def metrics():
+        return "".join(urlopen(f"{site.nodes.url(node)}/metrics").read().decode() for node in range(3))
+
+    wait_for(lambda: line in metrics(), metrics)
 
 
 def test_a_static_member_restarts_without_a_rebalance(site, consumer):

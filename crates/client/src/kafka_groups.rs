@@ -1,9 +1,10 @@
 //! Kafka's consumer groups, for the Kafka listener and for monitors.
 
-use tidelog_protocol::wire::kafka_group::{self, Action, Answer, Rights, Summary};
+use tidelog_protocol::Stream;
+use tidelog_protocol::wire::kafka_group::{self, Action, Answer, Offsets, Rights, Summary};
 use tidelog_protocol::wire::{GroupRequest, GroupResponse};
 
-use crate::{Admin, Error};
+use crate::{Admin, Error, Mark};
 
 impl Admin {
     /// Every Kafka group that is open to these credentials, by name.
@@ -22,6 +23,24 @@ impl Admin {
         }
         all.sort_by(|one, other| one.0.cmp(&other.0));
         Ok(all)
+    }
+
+    /// All that a Kafka group has committed.
+    pub async fn kafka_offsets(&self, group: &str) -> Result<Offsets, Error> {
+        match self.ask_kafka_group(group, Action::Fetch(None)).await? {
+            Ok(Answer::Offsets(offsets)) => Ok(offsets),
+            _ => Err(Error::Protocol),
+        }
+    }
+
+    /// Where each of a topic's slots ends.
+    pub async fn slot_ends(&self, topic: &Stream) -> Result<Vec<u64>, Error> {
+        let (reader, waited) = (self.client.slot_reader(topic)?, self.client.options().call_timeout);
+        let ends: Vec<_> =
+            (0..topic.hash.slots().map_or(0, |it| it.count())).map(|it| (it, Mark::Latest)).collect();
+        let timed_out = |_| Error::TimedOut { waited, trouble: "some slot's leader has not answered".into() };
+        let found = tokio::time::timeout(waited, reader.offsets(&ends)).await.map_err(timed_out)?;
+        found.into_iter().map(|end| Ok(end?.offset)).collect()
     }
 
     /// Asks anything of a Kafka group's coordinator. The inner result is that one's answer.

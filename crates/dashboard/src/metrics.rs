@@ -9,8 +9,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidelog_client::{Admin, Client, ClientOptions, Deputy, Error};
-use tidelog_protocol::CredentialId;
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, RECENT};
+use tidelog_protocol::wire::kafka_group::Offsets;
+use tidelog_protocol::{CredentialId, Stream};
 use tidelog_security::NodeIdentity;
 
 use crate::PATIENCE;
@@ -88,6 +89,8 @@ async fn gather(admin: &Admin) -> Result<String, Error> {
     });
     let (streams, groups) = (admin.streams().await?, admin.groups().await.unwrap_or_default());
     let (mut unshown, shown_groups) = (streams.len() + groups.len(), &groups[..groups.len().min(MAX_SHOWN)]);
+    let (kafka_groups, unshown_kafka_groups) = kafka_groups(admin, &streams).await;
+    unshown += unshown_kafka_groups;
     for name in streams.iter().take(MAX_SHOWN).map(|stream| &stream.name) {
         let Ok(open) = admin.describe(name, false).await else { continue };
         let labels = vec![label("stream", name)];
@@ -109,12 +112,68 @@ async fn gather(admin: &Admin) -> Result<String, Error> {
             lag.get_or_create(&labels).set(behind as i64);
             unshown -= 1;
         }
+        for (group, behind) in kafka_lags(admin, &open.stream, &kafka_groups).await {
+            let labels = vec![label("stream", name), label("group", &group.name), label("protocol", "kafka")];
+            members.get_or_create(&labels).set(group.members.into());
+            lag.get_or_create(&labels).set(behind);
+        }
     }
     let help = "Streams and groups that have no series, for their number or for want of an answer";
     registry.register("unreported_streams_and_groups", help, ConstGauge::new(unshown as i64));
     let mut text = String::new();
     encode_registry(&mut text, &registry).expect("a string takes any write");
     Ok(text)
+}
+
+struct KafkaGroup {
+    name: String,
+    members: u32,
+    offsets: Offsets,
+}
+
+/// Those that have series, and how many have none.
+async fn kafka_groups(admin: &Admin, streams: &[Stream]) -> (Vec<KafkaGroup>, usize) {
+    if streams.iter().all(|stream| stream.hash.slots().is_none()) {
+        return Default::default();
+    }
+    let listed = admin.kafka_groups().await.unwrap_or_default();
+    let count = listed.len();
+    let groups = stream::iter(listed).take(MAX_SHOWN).map(|(name, summary)| async move {
+        Some(KafkaGroup { offsets: admin.kafka_offsets(&name).await.ok()?, name, members: summary.members })
+    });
+    let shown: Vec<_> = groups.buffered(GROUPS_AT_ONCE).filter_map(std::future::ready).collect().await;
+    let unshown = count - shown.len();
+    (shown, unshown)
+}
+
+/// The lag of each group that has offsets in `topic`. As in Kafka's tools, a slot without an offset does not count.
+async fn kafka_lags<'a>(
+    admin: &Admin,
+    topic: &Stream,
+    groups: &'a [KafkaGroup],
+) -> Vec<(&'a KafkaGroup, i64)> {
+    let own: Vec<_> = groups
+        .iter()
+        .filter_map(|group| Some((group, group.offsets.get(&topic.name).filter(|it| it.stream == topic.id)?)))
+        .collect();
+    if own.is_empty() {
+        return Vec::new();
+    }
+    let Ok(ends) = admin.slot_ends(topic).await else { return Vec::new() };
+    let behind = |slot: u32, offset: i64| {
+        Some(ends.get(slot as usize)?.saturating_sub(offset.try_into().ok()?) as i64)
+    };
+    let lags = own.into_iter().map(|(group, offsets)| {
+        (
+            group,
+            offsets
+                .slots
+                .iter()
+                .filter_map(|(slot, it)| behind(*slot, it.offset))
+                .fold(0, i64::saturating_add),
+        )
+    });
+    lags.collect()
 }
 
 /// The encoder writes a value as it is given, and a group may be called anything.
