@@ -187,6 +187,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
   - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)
   - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)
+  - [A node that lagged as a follower could not lead](bugs/a-lagging-follower-could-not-lead.md)
   - [The cluster called itself healthy with two replicas in one zone](bugs/healthy-with-two-replicas-in-a-zone.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

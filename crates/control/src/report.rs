@@ -38,7 +38,7 @@ pub struct Report {
     pub disk_filling: bool,
     /// Whether it is shutting down.
     pub stopping: bool,
-    /// Whether it is short of processor time, and is having producers hold back.
+    /// Whether it is short of processor time or disk bandwidth, and is having producers hold back.
     pub overloaded: bool,
     /// How long it has lately been kept waiting for the processor, one time in ten.
     pub lateness: Duration,

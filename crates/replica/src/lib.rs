@@ -23,7 +23,7 @@ mod wreck;
 
 pub use feeds::{Feeds, Source, Supply};
 pub use load::Load;
-pub use replica::Replica;
+pub use replica::{Backlog, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;
 pub use spec::{Outlook, Spec, Tuning};

@@ -61,7 +61,7 @@ impl Quarantine {
         }
     }
 
-    /// Whether many nodes are short of processor time, or lately were. What is saved is then less than what
+    /// Whether many nodes are holding producers back, or lately were. What is saved is then less than what
     /// is offered, and it is chance which nodes are the slowest.
     pub fn is_overloaded(&self) -> bool {
         !self.overload.is_zero()

@@ -55,9 +55,9 @@ impl Budget {
         self.queues / 4
     }
 
-    /// Up to this much, a partition with nothing under way may still take one batch of any size.
+    /// Up to this much, a partition with little under way may still take a batch of any size.
     pub(super) fn to_trickle(self) -> usize {
-        self.to_lead() + LEAST_TRICKLE_BYTES.max(self.queues / 8)
+        self.to_follow() + LEAST_TRICKLE_BYTES.max(self.queues / 16)
     }
 
     /// With this much in the store, followers drop records too. By then what was under way has had room.

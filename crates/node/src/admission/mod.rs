@@ -2,6 +2,7 @@
 
 mod budget;
 
+use tidelog_replica::Backlog;
 use tidelog_storage::Store;
 
 pub(crate) use self::budget::Budget;
@@ -34,11 +35,12 @@ pub(crate) struct Admission {
     /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds. This
     /// is the part of that which counts against nobody. It only falls.
     excused_bytes: usize,
+    was_behind: bool,
 }
 
 impl Admission {
     pub fn new(budget: Budget, store: StoreUse) -> Self {
-        let mut admission = Self { budget, buffered_bytes: 0, excused_bytes: usize::MAX };
+        let mut admission = Self { budget, buffered_bytes: 0, excused_bytes: usize::MAX, was_behind: false };
         admission.on_turn_ended(store, 0);
         admission
     }
@@ -65,13 +67,29 @@ impl Admission {
     /// Whether a leader may take a batch, with `queued_bytes` waiting at the replicas. Leaders stop well before
     /// followers must, so that what is under way can finish.
     ///
-    /// With nothing to write, what fills the memory may be stuck for good, behind a cut link. A partition that
-    /// `is_idle` then gets one batch at a time. There may be thousands of those, so in the end it must be a small one.
-    pub fn may_lead(&self, batch_bytes: usize, is_idle: bool, queued_bytes: usize, store: StoreUse) -> bool {
+    /// What fills the memory may be other leaders' entries, which keep coming because a majority does without this node.
+    /// So a partition with a short `backlog` has room even beyond where followers stop. And with nothing to write, the
+    /// memory may be stuck for good, behind a cut link. Thousands of idle partitions then get one small batch each.
+    pub fn may_lead(
+        &mut self,
+        batch_bytes: usize,
+        backlog: Backlog,
+        queued_bytes: usize,
+        store: StoreUse,
+    ) -> bool {
+        let limit_bytes = match backlog {
+            Backlog::Empty if !store.is_writing && batch_bytes <= SMALL_BATCH_BYTES => usize::MAX,
+            Backlog::Empty | Backlog::Short => self.budget.to_trickle(),
+            Backlog::Long => self.budget.to_lead(),
+        };
         let held_bytes = self.buffered_bytes + queued_bytes;
-        let fits = held_bytes < self.budget.to_trickle() || batch_bytes <= SMALL_BATCH_BYTES;
-        let may_trickle = is_idle && fits && !store.is_writing;
-        !store.is_full && (held_bytes < self.budget.to_lead() || may_trickle)
+        self.was_behind |= held_bytes >= self.budget.to_lead() && store.is_writing;
+        !store.is_full && held_bytes < limit_bytes
+    }
+
+    /// Whether the disk has held producers back since the last call.
+    pub fn take_was_behind(&mut self) -> bool {
+        std::mem::take(&mut self.was_behind)
     }
 
     /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones arrive, and
@@ -110,18 +128,27 @@ mod tests {
         let mut admission = started_with(writing(0));
         let mut room_with = |mib| {
             admission.on_turn_ended(writing(mib), 0);
-            (admission.may_lead(100, false, 0, writing(mib)), admission.may_follow(writing(mib)))
+            (admission.may_lead(100, Backlog::Long, 0, writing(mib)), admission.may_follow(writing(mib)))
         };
         assert_eq!([99, 100, 150].map(&mut room_with), [(true, true), (false, true), (false, false)]);
+    }
+
+    #[test]
+    fn a_short_backlog_has_room_after_followers_have_stopped() {
+        let mut admission = started_with(writing(0));
+        admission.on_turn_ended(writing(160), 0);
+        assert!(
+            !admission.may_follow(writing(160)) && admission.may_lead(MIB, Backlog::Short, 0, writing(160))
+        );
     }
 
     #[test]
     fn memory_that_is_stuck_behind_a_cut_leaves_an_idle_partition_small_batches() {
         let (mut admission, idle) = (started_with(writing(0)), StoreUse::default());
         admission.on_turn_ended(idle, 300 * MIB);
-        let cases = [(100, true), (MIB, true), (100, false)];
+        let cases = [(100, Backlog::Empty), (MIB, Backlog::Empty), (100, Backlog::Short)];
         assert_eq!(
-            cases.map(|(bytes, is_idle)| admission.may_lead(bytes, is_idle, 0, idle)),
+            cases.map(|(bytes, backlog)| admission.may_lead(bytes, backlog, 0, idle)),
             [true, false, false]
         );
     }
@@ -129,8 +156,8 @@ mod tests {
     #[test]
     fn what_a_start_replays_is_excused_only_once() {
         let mut admission = started_with(writing(300));
-        assert!(admission.may_lead(100, false, 0, writing(300)));
+        assert!(admission.may_lead(100, Backlog::Long, 0, writing(300)));
         [0, 300].into_iter().for_each(|mib| admission.on_turn_ended(writing(mib), 0));
-        assert!(!admission.may_lead(100, false, 0, writing(300)));
+        assert!(!admission.may_lead(100, Backlog::Long, 0, writing(300)));
     }
 }

@@ -397,15 +397,12 @@ impl Node {
                 cx.answer(caller, WriteAcks::all(writes, &AckStatus::Pending));
                 true
             }
-            Task::Write(writes) if !request.is_probe() => {
-                let is_idle = entries_in_flight == Some(0) && replica.waiting_bytes() == 0;
-                self.admission.may_lead(
-                    writes.encoded.len(),
-                    is_idle,
-                    self.partitions.waiting_bytes(),
-                    (&cx.store).into(),
-                )
-            }
+            Task::Write(writes) if !request.is_probe() => self.admission.may_lead(
+                writes.encoded.len(),
+                replica.backlog(),
+                self.partitions.waiting_bytes(),
+                (&cx.store).into(),
+            ),
             _ => true,
         };
         let refused = if has_room { self.partitions.submit(cx.now.instant, request) } else { Some(request) };

@@ -58,7 +58,8 @@ impl Node {
     /// How it is, and how it has been in the `interval` since its last report.
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         let (led, commit_waits) = self.partitions.take_report(interval);
-        let busy_percent = self.load.take_busy_percent(interval);
+        let (busy_percent, was_behind) =
+            (self.load.take_busy_percent(interval), self.admission.take_was_behind());
         let (slow_peers, quick_peers) = self.cx.peers.take_outliers(self.map.map());
         let (cx, files) = (&self.cx, self.partitions.files());
         let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
@@ -72,7 +73,7 @@ impl Node {
             disk_full: cx.store.is_full(),
             disk_filling: cx.store.is_filling(),
             stopping: cx.is_stopping,
-            overloaded: cx.is_overloaded,
+            overloaded: cx.is_overloaded || was_behind,
             lateness: self.load.lateness(),
             busy_percent,
             sync_time: cx.peers.sync_time(cx.me),

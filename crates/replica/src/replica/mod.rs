@@ -11,6 +11,7 @@ use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, codec};
 
+pub use self::serving::Backlog;
 use crate::appender::Appender;
 use crate::reshard::{Resharding, Turn};
 use crate::state::{Command, Phase, State, UNREADABLE};

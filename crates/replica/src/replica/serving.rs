@@ -28,6 +28,17 @@ const MAX_CONFIRMING: usize = 16 << 10;
 /// Probes and repeats make no entry, so the limits on entries do not bound their acks.
 const MAX_UNACKNOWLEDGED_DRAFTS: usize = 256;
 
+/// How much a partition has under way at its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    /// Nothing waits, and nothing is in flight.
+    Empty,
+    /// Less than one entry waits.
+    Short,
+    /// More than that, or it cannot propose.
+    Long,
+}
+
 impl Lead {
     fn has_room_for_answers(&self) -> bool {
         self.confirming.len() < MAX_CONFIRMING && self.appender.unacknowledged() < MAX_UNACKNOWLEDGED_DRAFTS
@@ -44,6 +55,15 @@ impl Replica {
         self.waiting_bytes += request.bytes();
         self.waiting.push_back((now, request));
         None
+    }
+
+    /// How much it has under way.
+    pub fn backlog(&self) -> Backlog {
+        match (self.group.can_propose().then(|| self.group.entries_in_flight()), self.waiting_bytes) {
+            (Some(0), 0) => Backlog::Empty,
+            (Some(_), ..FULL_ENTRY_BYTES) => Backlog::Short,
+            _ => Backlog::Long,
+        }
     }
 
     pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {

@@ -1,5 +1,6 @@
 //! More than a queue can hold. The random search has too little data to fill one.
 
+use tidelog_protocol::Autoscale;
 use tidelog_protocol::wire::{AdminRequest, Request};
 use tidelog_sim::Weather;
 
@@ -93,4 +94,54 @@ fn a_leaders_memory_is_full_of_another_groups_entries() {
         s.write_through(stuffed);
         s.save(second);
     });
+}
+
+/// Found on real processes: `journal/bugs/a-lagging-follower-could-not-lead.md`.
+#[test]
+fn a_node_that_lags_as_a_follower_still_takes_writes_for_what_it_leads() {
+    let nodes = |node: &mut tidelog_node::Config| {
+        // Each of the flood's entries then fills one write of the log, so a slower sync is less bandwidth.
+        (node.memory_bytes, node.storage.large_entry_bytes) = (256 << 10, 1 << 20);
+    };
+    Scenario::of(3, 2).with_nodes(nodes).play(|s| {
+        s.assume_apart(P1, P2);
+        let ([flooded, quiet], laggard) = ([P1, P2].map(|partition| s.van_in(partition)), s.leader(P2));
+        let flood = s.add_gateway(&[STREAM], Default::default(), None)[0];
+        // Its disk is too like the others for a quarantine.
+        s.slow_all_disks(ms(40));
+        s.slow_disk(laggard, ms(40));
+        let mut quiet_writes = Vec::new();
+        for _ in 0..200 {
+            s.write(flood, Reading { padding_bytes: 2100, ..flooded.into() }, None);
+            quiet_writes.push(s.send(quiet));
+            s.wait(ms(55));
+        }
+        let waiting = quiet_writes.iter().filter(|write| s.answer(**write).is_none()).count();
+        s.expect(Promise::Overload, waiting < 25, format_args!("{waiting} of its writes wait for the flood"));
+        s.slow_all_disks(ms(1));
+    });
+}
+
+#[test]
+fn partitions_are_not_merged_because_the_disks_take_less_than_is_offered() {
+    let autoscale =
+        Autoscale { min: 1, max: 4, records_per_s: Some(50.0), bytes_per_s: None, merge_delay: secs(4) };
+    Scenario::of(3, 4)
+        .with_nodes(|node| (node.memory_bytes, node.storage.large_entry_bytes) = (256 << 10, 1 << 20))
+        .with_stream(|stream| stream.autoscale = Some(autoscale))
+        .on_seeds(1)
+        .play(|s| {
+            let mut vans = (0..).map(|van| Reading { padding_bytes: 1000, ..Van(van).into() });
+            for second in 0..25 {
+                if second == 3 {
+                    s.slow_all_disks(ms(400));
+                }
+                for _ in 0..50 {
+                    vans.by_ref().take(4).for_each(|reading| _ = s.send(reading));
+                    s.wait(ms(20));
+                }
+            }
+            s.expect(Promise::Overload, s.map().intents_begun() == 0, "it has resharded under a steady load");
+            s.slow_all_disks(ms(1));
+        });
 }
