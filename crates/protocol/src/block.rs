@@ -7,9 +7,10 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::codec::Malformed;
-use crate::{Offset, Record, Records, Timestamp};
+use crate::{Offset, Record, Records, Timestamp, prefetch_room};
 
 const HEADER_BYTES: usize = 20;
+const PREFETCHED_AHEAD_BYTES: usize = 512;
 
 /// A view of an encoded block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +65,9 @@ impl BlockWriter {
     }
 
     /// Adds one encoded record.
+    #[inline]
     pub fn push(&mut self, record: &[u8]) {
+        prefetch_room(self.bytes.as_ptr_range().end.wrapping_add(PREFETCHED_AHEAD_BYTES), record.len());
         self.bytes.extend_from_slice(record);
         self.count += 1;
     }

@@ -59,6 +59,9 @@ pub(crate) fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     (number, *bytes) = match **bytes {
         [low @ ..0x80, ref rest @ ..] => (u64::from(low), rest),
         [low, high @ ..0x80, ref rest @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+        [low, middle, high @ ..0x80, ref rest @ ..] => {
+            (u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7 | u64::from(high) << 14, rest)
+        }
         _ => return take(bytes),
     };
     Ok(number)
@@ -71,6 +74,19 @@ pub(crate) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed
     let field;
     (field, *bytes) = bytes.split_at_checked(length).ok_or(Malformed)?;
     Ok(field)
+}
+
+/// For `#[serde(with)]`: a `Vec<u8>` as one byte string, and not byte by byte.
+pub(crate) mod byte_string {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(<[u8]>::to_vec)
+    }
 }
 
 /// CRC-32C.

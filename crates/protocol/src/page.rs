@@ -95,7 +95,13 @@ pub struct PageWriter {
 impl PageWriter {
     /// An empty page that begins at `from`, with room for `capacity` bytes.
     pub fn new(from: Offset, capacity: usize) -> Self {
-        Self { from, last: (from, Timestamp(0)), bytes: Vec::with_capacity(capacity) }
+        Self::over(from, Vec::with_capacity(capacity))
+    }
+
+    /// The same, in memory that the caller has to spare.
+    pub fn over(from: Offset, mut bytes: Vec<u8>) -> Self {
+        bytes.clear();
+        Self { from, last: (from, Timestamp(0)), bytes }
     }
 
     /// Adds one encoded record. Offsets must rise.

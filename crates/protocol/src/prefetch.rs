@@ -10,7 +10,19 @@ const MOST_BYTES: usize = 6 * CACHE_LINE_BYTES;
 /// Starts loading `value` into the cache, without waiting for it.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(MOST_BYTES));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for room that is about to be written: so many values from `start` on. A store that misses holds up
+/// all those behind it.
+#[inline]
+pub fn prefetch_room<T>(start: *const T, count: usize) {
+    prefetch_bytes(start.cast(), count * size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: *const u8, bytes: usize) {
+    let bytes = bytes.min(MOST_BYTES);
     let offsets = (0..bytes).step_by(CACHE_LINE_BYTES).chain(bytes.checked_sub(1));
     offsets.for_each(|offset| prefetch_line(start.wrapping_add(offset)));
 }

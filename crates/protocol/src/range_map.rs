@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadHash, HashRange, KeyHash};
+use crate::{BadHash, HashRange, KeyHash, prefetch};
+
+/// How many runs away from its guess a search looks first.
+const LIKELY_WITHIN: usize = 8;
 
 /// A value for every hash. Neighbours with equal values are one run, so the size follows the number
 /// of distinct runs and not how the map came to be.
@@ -124,8 +127,30 @@ impl<T: Clone + PartialEq> RangeMap<T> {
         (self.runs[runs.start].0 == range.first() && last == range.last().0).then_some(runs)
     }
 
+    /// Starts loading what [`get`](Self::get) is likely to look at.
+    #[inline]
+    pub fn prefetch(&self, hash: KeyHash) {
+        prefetch(&self.runs[self.likely_runs(hash)]);
+    }
+
+    /// A map is seldom in the cache, and each step of a search of all of it would be a miss.
+    #[inline]
     fn run_of(&self, hash: KeyHash) -> usize {
-        self.runs.partition_point(|(first, _)| *first <= hash) - 1
+        let starts_by = |(first, _): &(KeyHash, T)| *first <= hash;
+        let likely = self.likely_runs(hash);
+        let within = match self.runs[likely.clone()].partition_point(starts_by) {
+            0 => 0..likely.start,
+            count if count == likely.len() => likely.end - 1..self.runs.len(),
+            count => return likely.start + count - 1,
+        };
+        within.start + self.runs[within].partition_point(starts_by) - 1
+    }
+
+    /// Those around where `hash` would be if all were equally wide. Hashes are even, so partitions nearly are.
+    #[inline]
+    fn likely_runs(&self, hash: KeyHash) -> Range<usize> {
+        let guess = ((u128::from(hash.0) * self.runs.len() as u128) >> u64::BITS) as usize;
+        guess.saturating_sub(LIKELY_WITHIN)..self.runs.len().min(guess + LIKELY_WITHIN)
     }
 }
 

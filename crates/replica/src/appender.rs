@@ -100,8 +100,8 @@ impl Appender {
                 Err(status) => refusals.push(*conn, batch.tag, status),
             }
         }
-        draft.acks.extend((!acks.acks.is_empty()).then_some((caller, acks)));
-        (!refusals.acks.is_empty()).then_some(refusals)
+        draft.acks.extend((!acks.is_empty()).then_some((caller, acks)));
+        (!refusals.is_empty()).then_some(refusals)
     }
 
     /// Gives the status that the batch will have once the draft has committed, or else its refusal.
@@ -261,10 +261,9 @@ impl Appender {
 
     /// The term is over. What was in flight may or may not commit, and its producers must ask.
     pub fn abandon(self, effects: &mut Vec<Effect>) {
-        for (caller, mut acks) in self.in_flight.into_iter().flat_map(|entry| entry.acks) {
+        for (caller, acks) in self.in_flight.into_iter().flat_map(|entry| entry.acks) {
             marks::reached("write left in doubt by a deposed leader");
-            acks.acks.iter_mut().for_each(|(_, ack)| ack.status = AckStatus::Unavailable);
-            effects.push(Effect::Answer(caller, acks.into()));
+            effects.push(Effect::Answer(caller, acks.with_status(&AckStatus::Unavailable).into()));
         }
     }
 }

@@ -239,7 +239,7 @@ impl World {
 }
 
 pub fn ack(tag: Tag, status: AckStatus) -> NodeFrame {
-    NodeFrame::Acks(Acks { acks: vec![Ack { tag, status }], is_overloaded: false })
+    NodeFrame::Acks(Acks::from_iter([Ack { tag, status }]))
 }
 
 fn each(batches: &Batches) -> impl Iterator<Item = Batch<'_>> {

@@ -5,15 +5,17 @@
 //! when they are late as well, or tens of thousands of such clients would cost the most just when the cluster is full.
 
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{Ack, AckStatus, Acks, NodeFrame, Response, WriteAcks};
+use tidelog_protocol::wire::{Acks, NodeFrame, Response, WriteAcks};
 use tidelog_protocol::{Instant, KeyedHasher};
 
 /// A client that lets this much pile up is not reading, and is cut off.
 pub(crate) const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// A redirect can name hundreds of partitions, so this keeps a frame well under that.
-const MAX_ACKS_IN_FRAME: usize = 1024;
+/// A redirect can name hundreds of partitions, so a frame takes no more acks once it is this large.
+const FULL_FRAME_BYTES: usize = 64 << 10;
+const USUAL_FRAME_BYTES: usize = 256;
 
 pub(super) struct Answers {
     held: IndexMap<ConnId, Held, KeyedHasher>,
@@ -25,7 +27,9 @@ pub(super) struct Answers {
 #[derive(Default)]
 struct Held {
     frames: Vec<NodeFrame>,
-    acks: Acks,
+    /// A frame's worth each.
+    acks: SmallVec<[Acks; 1]>,
+    ack_count: usize,
     is_urgent: bool,
     gathering: Gathering,
 }
@@ -55,17 +59,18 @@ impl Answers {
         held.gathering.until = Instant(0);
     }
 
-    pub fn add_acks(&mut self, WriteAcks { acks, is_overloaded, .. }: WriteAcks, deadline: Instant) {
+    pub fn add_acks(&mut self, acks: &WriteAcks, deadline: Instant) {
         self.due_at = self.due_at.min(deadline);
-        for (conn, ack) in acks {
-            let held = self.hold(conn, ack.status.is_redirect());
+        let are_saved = acks.are_saved();
+        let are_redirects = !are_saved && acks.kind().is_some_and(|status| status.is_redirect());
+        for (conn, ack) in acks.iter() {
+            let held = self.hold(conn, are_redirects);
             held.gathering.owed = held.gathering.owed.saturating_sub(1);
             // One that calls for action does not wait for the others.
-            if !matches!(ack, Ack { status: AckStatus::Committed { .. }, .. }) {
+            if !are_saved {
                 held.gathering.until = Instant(0);
             }
-            held.acks.is_overloaded |= is_overloaded;
-            held.acks.acks.push(ack);
+            held.add_ack(ack, acks.is_overloaded);
         }
     }
 
@@ -81,7 +86,7 @@ impl Answers {
     /// The client on `conn` is waiting for `count` acks, those that are held included.
     pub fn gather(&mut self, now: Instant, conn: ConnId, count: u8) {
         let held = self.held.entry(conn).or_default();
-        let owed = usize::from(count).saturating_sub(held.acks.acks.len()) as u8;
+        let owed = usize::from(count).saturating_sub(held.ack_count) as u8;
         let until = if held.is_empty() { now + HEARTBEAT } else { held.gathering.until };
         held.gathering = Gathering { owed, asked_at: now, until };
         self.due_at = self.due_at.min(until);
@@ -117,8 +122,21 @@ impl Answers {
 }
 
 impl Held {
+    #[inline]
+    fn add_ack(&mut self, encoded: &[u8], is_overloaded: bool) {
+        self.ack_count += 1;
+        if let Some(acks) = self.acks.last_mut().filter(|acks| acks.encoded.len() < FULL_FRAME_BYTES) {
+            acks.encoded.extend_from_slice(encoded);
+            acks.is_overloaded |= is_overloaded;
+        } else {
+            let mut acks = Acks { encoded: Vec::with_capacity(USUAL_FRAME_BYTES), is_overloaded };
+            acks.encoded.extend_from_slice(encoded);
+            self.acks.push(acks);
+        }
+    }
+
     fn is_empty(&self) -> bool {
-        self.acks.acks.is_empty() && self.frames.is_empty()
+        self.acks.is_empty() && self.frames.is_empty()
     }
 
     fn is_gathering(&self, now: Instant) -> bool {
@@ -127,13 +145,7 @@ impl Held {
 
     /// Says whether the client had room for it all.
     fn send(self, conn: ConnId, net: &mut dyn Network) -> bool {
-        let Acks { mut acks, is_overloaded } = self.acks;
-        let ack_frames = std::iter::from_fn(|| {
-            let rest = acks.split_off(acks.len().min(MAX_ACKS_IN_FRAME));
-            let acks = std::mem::replace(&mut acks, rest);
-            (!acks.is_empty()).then_some(NodeFrame::Acks(Acks { acks, is_overloaded }))
-        });
-        ack_frames.chain(self.frames).all(|frame| {
+        self.acks.into_iter().map(NodeFrame::Acks).chain(self.frames).all(|frame| {
             let has_room = net.backlog(conn) <= MAX_BACKLOG_BYTES;
             has_room.then(|| net.send(conn, &frame)).is_some()
         })

@@ -12,11 +12,15 @@ use tidelog_protocol::{KeyedHasher, PartitionId};
 const FULL_WRITES_BYTES: usize = 256 << 10;
 /// The same for all partitions together.
 const FULL_BYTES: usize = 2 << 20;
+/// Room that a buffer does not use is counted nowhere.
+const MOST_USUAL_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(super) struct Intake {
     buffers: IndexMap<PartitionId, Buffer, KeyedHasher>,
     bytes: usize,
+    /// What a buffer starts with. Growing one would copy it several times in each interval.
+    usual_bytes: usize,
     has_urgent: bool,
     /// These go in this turn, ahead of what their partitions have been sent since.
     closed: Vec<Writes>,
@@ -40,10 +44,10 @@ impl Intake {
             self.close(batch.partition);
             return self.closed.push(Writes::one(conn, &batch));
         }
-        let buffer = self
-            .buffers
-            .entry(batch.partition)
-            .or_insert_with(|| Buffer { encoded: Vec::new(), may_wait: may_wait() });
+        let buffer = self.buffers.entry(batch.partition).or_insert_with(|| Buffer {
+            encoded: Vec::with_capacity(self.usual_bytes),
+            may_wait: may_wait(),
+        });
         let before = buffer.encoded.len();
         Writes::append(conn, encoded, &mut buffer.encoded);
         self.bytes += buffer.encoded.len() - before;
@@ -79,6 +83,9 @@ impl Intake {
     /// All of it if it `is_due`, and otherwise what should not wait. Each partition's are in order.
     pub fn take(&mut self, is_due: bool) -> Vec<Writes> {
         let takes_all = is_due || self.bytes >= FULL_BYTES;
+        if takes_all && !self.buffers.is_empty() {
+            self.usual_bytes = MOST_USUAL_BYTES.min(self.bytes / self.buffers.len() * 3 / 2);
+        }
         let mut taken = std::mem::take(&mut self.closed);
         if std::mem::take(&mut self.has_urgent) || takes_all {
             for (partition, Buffer { encoded, .. }) in

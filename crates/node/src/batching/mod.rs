@@ -250,7 +250,7 @@ impl Batcher {
     }
 
     pub fn hold_acks(&mut self, acks: WriteAcks) {
-        self.answers.add_acks(acks, self.schedule.deadline(Traffic::Answer));
+        self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
     }
 
     /// The client on `conn` is waiting for `count` acks, and wants them together.

@@ -447,7 +447,7 @@ impl Node {
             Standing::Open(partition) => &partition.replicas[..],
             _ => &[],
         };
-        if *status == AckStatus::Unavailable {
+        if status == AckStatus::Unavailable {
             cx.router.on_refusal(cx.now.instant, from);
             cx.router.try_another(log, replicas, from, cx.peers.health());
             self.with_group(log, |group, around| group.ask_if_still_leading(from, around.peers));

@@ -55,7 +55,7 @@ impl Partitions {
                 Some(status) => acks.push(conn, batch.tag, status),
                 None => self.settle(&request, conn, batch.probe(), map, cx),
             }
-            if acks.acks.len() == MAX_REDIRECTS_IN_ANSWER {
+            if acks.len() == MAX_REDIRECTS_IN_ANSWER {
                 send_redirects(
                     request.caller,
                     std::mem::replace(&mut acks, WriteAcks::with_capacity(id, 0)),
@@ -157,8 +157,8 @@ impl Partitions {
 }
 
 fn send_redirects(caller: Caller, acks: WriteAcks, cx: &mut Context) {
-    if !acks.acks.is_empty() {
-        cx.counters.redirects += acks.acks.len() as u64;
+    if !acks.is_empty() {
+        cx.counters.redirects += acks.len() as u64;
         cx.answer(caller, acks);
     }
 }

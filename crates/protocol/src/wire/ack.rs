@@ -2,12 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Tag, Writes};
-use crate::net::ConnId;
+use super::Tag;
+use crate::codec::{self, Malformed, put_varint, take_varint};
 use crate::{Address, HashRange, Offset, PartitionId};
 
 /// The answer to a [`Batch`](super::Batch).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// ```text
+/// tag: two varints | how many numbers it has appended, plus one: varint | first_seq, first_offset: varints
+/// tag: two varints | 0 | any other status: postcard
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ack {
     /// The batch's.
     pub tag: Tag,
@@ -15,52 +20,36 @@ pub struct Ack {
     pub status: AckStatus,
 }
 
-/// Acks for one client, of any partitions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Acks {
-    /// In the order in which the entry node got them.
-    pub acks: Vec<Ack>,
-    /// A node on their way is short of processor time. If they are late, keep less in flight.
-    pub is_overloaded: bool,
-}
-
-/// The acks for some or all of one [`Writes`], on their way back to its entry node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteAcks {
-    /// The partition.
-    pub partition: PartitionId,
-    /// Each with its client's connection.
-    pub acks: Vec<(ConnId, Ack)>,
-    /// See [`Acks::is_overloaded`].
-    pub is_overloaded: bool,
-}
-
-impl WriteAcks {
-    /// None yet, and room for so many.
-    pub fn with_capacity(partition: PartitionId, count: usize) -> Self {
-        Self { partition, acks: Vec::with_capacity(count), is_overloaded: false }
-    }
-
-    /// The same status for all of `writes`.
-    pub fn all(writes: &Writes, status: &AckStatus) -> Self {
-        let acks = writes.iter().map(|(conn, batch)| (conn, Ack { tag: batch.tag, status: status.clone() }));
-        Self { partition: writes.partition, acks: acks.collect(), is_overloaded: false }
-    }
-
-    /// Adds one.
+impl Ack {
+    /// Appends the ack to `out`.
     #[inline]
-    pub fn push(&mut self, conn: ConnId, tag: Tag, status: AckStatus) {
-        self.acks.push((conn, Ack { tag, status }));
+    pub(super) fn encode_into(&self, out: &mut Vec<u8>) {
+        put_varint(self.tag.0.into(), out);
+        put_varint(self.tag.1.into(), out);
+        if let AckStatus::Committed { first_seq, next_seq, first_offset, skipped } = &self.status
+            && skipped.is_empty()
+            && let Some(count) = next_seq.checked_sub(*first_seq).and_then(|count| count.checked_add(1))
+        {
+            [count, *first_seq, *first_offset].into_iter().for_each(|number| put_varint(number, out));
+        } else {
+            codec::encode_into(&(0u8, &self.status), out);
+        }
     }
 
-    /// The status of the first. What is committed, what is refused and what is redirected never travel together.
-    pub fn kind(&self) -> Option<&AckStatus> {
-        self.acks.first().map(|(_, ack)| &ack.status)
-    }
-
-    /// Whether they say that records are saved.
-    pub fn are_saved(&self) -> bool {
-        matches!(self.kind(), Some(AckStatus::Committed { .. }))
+    /// Decodes the ack at the front of `bytes`, and steps past it.
+    #[inline]
+    pub(super) fn take(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
+        let tag = Tag(narrow(take_varint(bytes)?)?, narrow(take_varint(bytes)?)?);
+        let Some(count) = take_varint(bytes)?.checked_sub(1) else {
+            return Ok(Self { tag, status: codec::take(bytes)? });
+        };
+        let (first_seq, first_offset) = (take_varint(bytes)?, take_varint(bytes)?);
+        let next_seq = first_seq.checked_add(count).ok_or(Malformed)?;
+        Ok(Self {
+            tag,
+            status: AckStatus::Committed { first_seq, next_seq, first_offset, skipped: Vec::new() },
+        })
     }
 }
 

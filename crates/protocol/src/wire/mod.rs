@@ -7,6 +7,7 @@
 pub mod kafka_group;
 
 mod ack;
+mod acks;
 mod admin;
 mod call;
 mod greeting;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::Address;
 
 pub use ack::*;
+pub use acks::*;
 pub use admin::*;
 pub use call::*;
 pub use greeting::*;

@@ -127,7 +127,8 @@ impl Feed {
     fn push_fresh(&mut self, now: Instant, net: &mut dyn Network) {
         let blocks = std::mem::take(&mut self.fresh);
         let Some(fresh) = Fresh::parse(&blocks) else { return };
-        let mut pushed_bytes = 0;
+        // A page is copied to its connection at once, so the next can be made in the same memory while that is in the cache.
+        let (mut pushed_bytes, mut scratch) = (0, Vec::new());
         for subscriber in self.subscribers.values_mut() {
             let is_ready = fresh.offsets.contains(&subscriber.next)
                 && !subscriber.reading
@@ -136,11 +137,11 @@ impl Feed {
             if !is_ready {
                 continue;
             }
-            match fresh.page_for(subscriber) {
+            match fresh.page_for(subscriber, &mut scratch) {
                 None => subscriber.next = fresh.offsets.end,
                 Some(page) => {
                     pushed_bytes += page.bytes.len();
-                    subscriber.send(now, page, net);
+                    scratch = subscriber.send(now, page, net);
                 }
             }
             if pushed_bytes >= MAX_PUSH_BYTES {

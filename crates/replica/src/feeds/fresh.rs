@@ -7,9 +7,13 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidelog_protocol::{Block, HashRange, KeyHash, Offset, Page, Timestamp, marks};
 
 use super::subscriber::Subscriber;
+
+/// For one reader in one batch interval.
+const USUAL_RECORDS: usize = 128;
 
 pub(super) struct Fresh<'a> {
     pub offsets: Range<Offset>,
@@ -38,10 +42,10 @@ impl<'a> Fresh<'a> {
         Some(Self { offsets, records, hashes, by_hash: OnceCell::new() })
     }
 
-    /// The next page of a subscriber that has reached these records, if any of them are for it.
-    pub fn page_for(&self, subscriber: &Subscriber) -> Option<Page> {
+    /// The next page of a subscriber that has reached these records, if any of them are for it. It is made in `scratch`.
+    pub fn page_for(&self, subscriber: &Subscriber, scratch: &mut Vec<u8>) -> Option<Page> {
         if subscriber.range.covers(self.hashes) {
-            return self.page_of(subscriber.next..self.offsets.end, subscriber);
+            return self.page_of(subscriber.next..self.offsets.end, subscriber, scratch);
         }
         let by_hash = self.by_hash.get_or_init(|| {
             let mut all: Vec<_> =
@@ -51,17 +55,22 @@ impl<'a> Fresh<'a> {
         });
         let first = by_hash.partition_point(|(hash, _)| *hash < subscriber.range.first());
         let inside = by_hash[first..].iter().take_while(|(hash, _)| *hash <= subscriber.range.last());
-        let mut wanted: Vec<_> =
+        let mut wanted: SmallVec<[_; USUAL_RECORDS]> =
             inside.map(|(_, offset)| *offset).filter(|it| *it >= subscriber.next).collect();
         wanted.sort_unstable();
-        self.page_of(wanted.into_iter(), subscriber)
+        self.page_of(wanted.iter().copied(), subscriber, scratch)
     }
 
-    fn page_of(&self, wanted: impl Iterator<Item = Offset>, subscriber: &Subscriber) -> Option<Page> {
+    fn page_of(
+        &self,
+        wanted: impl Iterator<Item = Offset>,
+        subscriber: &Subscriber,
+        scratch: &mut Vec<u8>,
+    ) -> Option<Page> {
         let (mut page, mut next) = (None, self.offsets.end);
         for offset in wanted {
             let (_, saved_at, encoded) = self.records[(offset - self.offsets.start) as usize];
-            let page = page.get_or_insert_with(|| subscriber.begin_page());
+            let page = page.get_or_insert_with(|| subscriber.begin_page(std::mem::take(scratch)));
             page.push(offset, saved_at, encoded);
             if page.bytes() >= subscriber.allowance() {
                 marks::reached("reader ran out of credit");

@@ -78,15 +78,20 @@ impl Subscriber {
         }
     }
 
-    pub fn begin_page(&self) -> PageWriter {
-        PageWriter::new(self.told, 1024 + self.last_page_bytes * 5 / 4)
+    pub fn begin_page(&self, mut scratch: Vec<u8>) -> PageWriter {
+        scratch.clear();
+        scratch.reserve(1024 + self.last_page_bytes * 5 / 4);
+        PageWriter::over(self.told, scratch)
     }
 
-    pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
+    /// Gives back the page's memory, unless the network has kept it.
+    pub fn send(&mut self, now: Instant, page: Page, net: &mut dyn Network) -> Vec<u8> {
         (self.next, self.told, self.told_at) = (page.next, page.next, Some(now));
         self.last_page_bytes = page.bytes.len();
         self.credit -= page.bytes.len() as i64;
+        let bytes = page.bytes.clone();
         self.push(Push::Page(page), net);
+        bytes.try_into_mut().map(Vec::from).unwrap_or_default()
     }
 
     /// When it should be told how far it has got, if it does not know.

@@ -62,7 +62,7 @@ impl<'a> Bearer<'a> {
             return None;
         }
         *batches = Batches(allowed.concat().into());
-        Some(NodeFrame::Acks(Acks { acks, is_overloaded: false }))
+        Some(NodeFrame::Acks(Acks::from_iter(acks)))
     }
 
     fn admit_batch(&mut self, batch: &Batch<'_>) -> Result<(), AckStatus> {

@@ -69,8 +69,8 @@ pub fn spread(write: u64, prefixed: &mut [u8], out: &mut [u8]) {
             rest.put_slice(&parity);
         } else {
             let part = parts.next().unwrap_or_default();
-            xor(&mut parity, part);
             rest.put_slice(part);
+            xor(&mut parity, part);
             rest.fill(0);
         }
         checksum.copy_from_slice(&piece::checksum(checked, SEED));

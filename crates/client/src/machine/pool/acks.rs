@@ -1,5 +1,6 @@
 //! What a producer does about each status.
 
+use smallvec::SmallVec;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Ack, AckStatus, Acks, Refusal, Routes};
 use tidelog_protocol::{Instant, marks, prefetch};
@@ -11,14 +12,18 @@ use crate::Reason;
 
 impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
-        let Acks { acks, is_overloaded } = acks;
+        let is_overloaded = acks.is_overloaded;
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, is_overloaded);
         }
-        let mut acks = acks.into_iter();
-        while acks.len() > 0 {
-            self.prefetch_for(&acks.as_slice()[..acks.len().min(LOOKAHEAD)]);
-            for Ack { tag, status } in acks.by_ref().take(LOOKAHEAD) {
+        let (mut acks, mut lot) = (acks.iter(), SmallVec::<[Ack; LOOKAHEAD]>::new());
+        loop {
+            lot.extend(acks.by_ref().take(LOOKAHEAD).inspect(|ack| self.queues.prefetch(ack.tag)));
+            if lot.is_empty() {
+                return;
+            }
+            self.prefetch_for(&lot);
+            for Ack { tag, status } in lot.drain(..) {
                 if let Some(slot) = self.queues.find(tag) {
                     self.on_ack(now, (conn, is_overloaded), slot, status, net);
                 }
@@ -26,9 +31,8 @@ impl<T> Pool<T> {
         }
     }
 
-    /// Each step needs what the one before has fetched.
+    /// Their queues must have been prefetched.
     fn prefetch_for(&self, acks: &[Ack]) {
-        acks.iter().for_each(|ack| self.queues.prefetch(ack.tag));
         let queues = acks.iter().filter_map(|ack| Some(&self.queues[self.queues.find(ack.tag)?]));
         for queue in queues {
             self.producers.prefetch(queue.owner);

@@ -25,7 +25,7 @@ use std::time::Duration;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{Instant, Now, StreamId};
+use tidelog_protocol::{Instant, Now, StreamId, prefetch_room};
 
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
@@ -150,6 +150,7 @@ impl<T> Pool<T> {
             self.wants_turn = true;
             return Ok(());
         }
+        prefetch_room(self.incoming.as_ptr_range().end.wrapping_add(1), 2);
         let record = self.buffer.admit(now, token, write);
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
         self.next_deadline = self.next_deadline.min(record.deadline);

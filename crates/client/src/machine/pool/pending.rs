@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidelog_protocol::{HashFunction, Instant, KeyHash, Record};
+use tidelog_protocol::{HashFunction, Instant, KeyHash, Record, prefetch_room};
 
 use crate::{Outcome, Reason, Write};
 
@@ -13,7 +13,8 @@ const ENCODING_BYTES: usize = 24;
 
 /// Buffers up to this size are used again, up to so many. Taking one from the allocator would miss the cache.
 const SPARE_BYTES: usize = 512;
-const MAX_SPARES: usize = 256;
+const MAX_SPARES: usize = 512;
+const SPARES_AHEAD: usize = 1;
 
 /// A record that the producer is responsible for.
 #[derive(Debug)]
@@ -100,6 +101,9 @@ impl<T> Buffer<T> {
         let Write { key, value, headers, key_seq, hash, deadline, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = self.spares.pop().unwrap_or_default();
+        if let Some(soon) = self.spares.iter().nth_back(SPARES_AHEAD) {
+            prefetch_room(soon.as_ptr(), soon.capacity());
+        }
         let bytes = key.len() + value.len() + headers.encoded().len();
         encoded.reserve_exact(ENCODING_BYTES + bytes);
         Record { headers, key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);

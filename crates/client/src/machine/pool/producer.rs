@@ -93,7 +93,7 @@ impl<T> Producer<T> {
     pub fn prepare(&self, record: &mut Pending<T>) {
         if let Some(target) = self.target() {
             record.set_hash(target.hash);
-            std::hint::black_box(target.route(record.hash));
+            target.prefetch_route(record.hash);
         }
     }
 

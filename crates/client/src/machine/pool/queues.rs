@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use tidelog_protocol::wire::Tag;
-use tidelog_protocol::{Instant, PartitionId, prefetch};
+use tidelog_protocol::{Instant, PartitionId, prefetch, prefetch_room};
 
 use super::breakers::Breakers;
 use super::pending::Pending;
@@ -116,6 +116,12 @@ impl<T> Queues<T> {
     /// Prefetches the slots that the next so many queues will get.
     pub fn prefetch_free(&self, count: usize) {
         self.free.iter().rev().take(count).for_each(|slot| prefetch(&self.entries[*slot as usize]));
+    }
+
+    /// The same for those slots' lists, once the slots have come.
+    pub fn prefetch_spare_lists(&self, count: usize) {
+        let lists = self.free.iter().rev().take(count).map(|slot| &self.entries[*slot as usize].spare);
+        lists.for_each(|list| prefetch_room(list.as_slices().0.as_ptr(), 1));
     }
 
     /// Call this after changing a queue, so that it gets its turn to send and its timeout.

@@ -29,6 +29,10 @@ impl Target {
         *self.map.get(hash)
     }
 
+    pub fn prefetch_route(&self, hash: KeyHash) {
+        self.map.prefetch(hash);
+    }
+
     /// Takes in routes of any age, and says which partitions they supersede. `latest` is the last map that
     /// any producer arrived at.
     pub fn learn(&mut self, routes: &Routes, latest: &mut RouteMap) -> Vec<PartitionId> {

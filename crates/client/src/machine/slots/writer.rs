@@ -161,10 +161,10 @@ impl<T> SlotWriter<T> {
     }
 
     fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
-        if acks.acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
+        if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, acks.is_overloaded);
         }
-        for Ack { tag, status } in acks.acks {
+        for Ack { tag, status } in acks.iter() {
             self.on_ack(now, conn, Subject::of(tag), status, net);
         }
     }

@@ -84,7 +84,7 @@ pub async fn send(attack: Attack, credentials: Credentials, flood: Vec<u8>) -> a
             while let Some(body) = frame::take(&mut rest, frame::MAX_BYTES).unwrap() {
                 match codec::decode(body).unwrap() {
                     NodeFrame::Acks(all) => {
-                        all.acks.iter().for_each(|ack| attack.answers.count(names_in(&ack.status)))
+                        all.iter().for_each(|ack| attack.answers.count(names_in(&ack.status)))
                     }
                     answer => attack.answers.count(names_in(&answer)),
                 }
