@@ -4,8 +4,9 @@
 //! by the time that its entry node does, it is lost. So its question stays open, and is answered again. It also is when
 //! the node finds itself cut off, or no longer so.
 //!
-//! That is also how clients are spread. Each is sent to a new node with the chance that gives that node its share,
-//! and all are sent away from one that is draining.
+//! That is also how clients are spread. A client moves from its seed to the first node named, so each node is first in
+//! turn: by chance, some of a hundred would get twice their share. Later, each client is sent to a new node with the
+//! chance that gives that node its share, and all are sent away from one that is draining.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub(super) struct Bulletin {
     /// The nodes that were there to stay, at the last bulletin.
     members: Vec<Member>,
     was_cut_off: bool,
+    /// How many times it has named the members.
+    namings: usize,
     next_at: Instant,
 }
 
@@ -60,7 +63,8 @@ impl Bulletin {
             self.plan_moves_to_new_nodes(map, cx);
             (self.members, self.was_cut_off) = (members().cloned().collect(), is_cut_off(cx));
             self.next_at = now + PAUSE_A_CLIENT * self.askers.len() as u32;
-            self.askers.values().for_each(|call| self.name_members(*call, None, map, cx));
+            let calls: Vec<_> = self.askers.values().copied().collect();
+            calls.into_iter().for_each(|call| self.name_members(call, None, map, cx));
         }
     }
 
@@ -105,17 +109,21 @@ impl Bulletin {
         }
     }
 
-    fn name_members(&self, call: Call, move_to: Option<Contact>, map: &Map, cx: &mut Context) {
+    fn name_members(&mut self, call: Call, move_to: Option<Contact>, map: &Map, cx: &mut Context) {
         let (health, random) = (cx.peers.health(), &mut cx.random);
         // A node that reaches nobody says so, and does not vouch for those that it has merely not tried.
         let is_alone = health.connected().next().is_none();
         let is_in_reach = |node| if is_alone { node == cx.me } else { health.is_reachable(node) };
         let usable = staying(map).filter(|it| is_alone || !health.is_slow(it.member.id));
-        let (near, far): (Vec<_>, Vec<_>) = usable.partition(|it| is_in_reach(it.member.id));
-        let mut chosen: Vec<_> = near.choose_multiple(random, NAMED_IN_REACH).collect();
+        let (mut near, far): (Vec<_>, Vec<_>) = usable.partition(|it| is_in_reach(it.member.id));
+        self.namings += 1;
+        // Each seed begins its round at its own place.
+        let place = near.partition_point(|it| it.member.id < cx.me) + self.namings;
+        let first = place.checked_rem(near.len()).map(|place| near.swap_remove(place));
+        let mut chosen: Vec<_> = near.choose_multiple(random, NAMED_IN_REACH - 1).collect();
         chosen.extend(far.choose_multiple(random, NAMED_OUT_OF_REACH));
         chosen.shuffle(random);
-        let contacts = chosen.into_iter().map(|it| contact(it, is_in_reach(it.member.id))).collect();
+        let contacts = first.iter().chain(chosen).map(|it| contact(it, is_in_reach(it.member.id))).collect();
         let members = Members { zone: self.zone.clone(), is_cut_off: is_cut_off(cx), contacts, move_to };
         cx.reply(call, Ok(Response::Members(members)));
     }

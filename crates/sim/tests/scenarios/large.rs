@@ -43,6 +43,17 @@ fn a_third_of_the_relays_are_cut_off_with_writes_in_their_hands() {
 }
 
 #[test]
+fn gateways_that_share_three_seeds_are_spread_evenly() {
+    Scenario::of(24, 1).in_zones(3).play(|s| {
+        Fleet::start(s, 24 * 8, 0);
+        let entry_nodes: Vec<_> = s.clients().flat_map(|client| s.connected_to(client)).collect();
+        // The seeds keep the shares of all three between them.
+        let most = (3..24).map(|node| entry_nodes.iter().filter(|it| **it == node).count()).max();
+        s.expect(Promise::Sanity, most <= Some(10), format_args!("one node has {most:?}, and the mean is 8"));
+    });
+}
+
+#[test]
 fn writes_that_trickle_in_through_many_entry_nodes_share_entries() {
     Scenario::of(18, 1).play(|s| {
         let leader = s.leader(P1);
