@@ -9,9 +9,6 @@ use tidelog_protocol::{Now, Stream};
 use crate::machine::{self, Fetch, FetchError, Fetched, Found, Mark, SearchId};
 use crate::{Client, Driver, Error};
 
-/// About the most that one reader holds, unless its consumer leaves some slots out of its fetches.
-const BUFFER_BYTES: usize = 16 << 20;
-
 /// Fetches from the slots of one topic. It reads ahead of each, so give every consumer one of its own.
 ///
 /// Only the offsets that are asked for move it on. So cancelling a call loses nothing, and a fetch can be repeated.
@@ -24,14 +21,15 @@ pub struct SlotReader {
 struct OpenSearches<'a>(&'a Driver<machine::SlotReader>, Vec<SearchId>);
 
 impl Client {
-    /// A reader of a topic, with connections of its own.
+    /// A reader of a topic, with connections of its own. It holds about `buffer_bytes` at most, unless its consumer
+    /// leaves some slots out of its fetches.
     ///
     /// # Panics
     /// Outside a tokio runtime.
-    pub fn slot_reader(&self, topic: &Stream) -> Result<SlotReader, Error> {
+    pub fn slot_reader(&self, topic: &Stream, buffer_bytes: usize) -> Result<SlotReader, Error> {
         let not_a_topic = || Refusal::Invalid(format!("stream `{}` was made without --slots", topic.name));
         let reader =
-            machine::SlotReader::new(self.endpoints(), topic, BUFFER_BYTES).ok_or_else(not_a_topic)?;
+            machine::SlotReader::new(self.endpoints(), topic, buffer_bytes).ok_or_else(not_a_topic)?;
         Ok(SlotReader { driver: Driver::spawn(self, reader) })
     }
 }

@@ -1,7 +1,7 @@
 //! One connection's requests, and their answers, which must go in the same order.
 //!
-//! As in Kafka, a request is carried out when those before it have been answered. Produce is the exception: it is
-//! begun as it is read. librdkafka sends a request for each slot, and could not wait a commit for each. So is
+//! As in Kafka, a request is carried out when those before it have been answered. Produce and OffsetCommit
+//! are begun as they are read. librdkafka sends a request for each slot, and could not wait a commit for each. So is
 //! OffsetCommit.
 
 use std::net::IpAddr;
@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::context::Context;
+use crate::readers::Readers;
 use crate::room::Space;
 use crate::session::Session;
 use crate::wire::{self, Decoded, Label, MAX_REQUEST_BYTES};
@@ -35,6 +36,7 @@ pub(crate) struct Connection {
     pub peer: IpAddr,
     pub find_brokers: FindBrokers,
     pub groups: Mutex<groups::State>,
+    pub readers: Readers,
 }
 
 /// A request that has been read.
@@ -58,7 +60,7 @@ pub(crate) type Pending = BoxFuture<'static, Result<Answer>>;
 
 impl Connection {
     pub fn new(peer: IpAddr, find_brokers: FindBrokers) -> Arc<Self> {
-        Arc::new(Self { peer, find_brokers, groups: Mutex::default() })
+        Arc::new(Self { peer, find_brokers, groups: Mutex::default(), readers: Readers::default() })
     }
 
     /// When the client hangs up, whatever is pending is dropped.

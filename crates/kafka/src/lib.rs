@@ -6,12 +6,13 @@
 //! | module | knows |
 //! |---|---|
 //! | `connection`, `wire` | how requests arrive and answers leave |
+//! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
 //! | `brokers` | which nodes a client is sent to |
-//! | `session`, `room` | one caller's connections and memory |
+//! | `session`, `readers`, `room` | one caller's connections and memory |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
 
@@ -20,6 +21,8 @@ mod connection;
 mod context;
 mod error;
 mod groups;
+mod readers;
+mod records;
 mod requests;
 mod room;
 mod sasl;

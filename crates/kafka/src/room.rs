@@ -5,26 +5,37 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const ROOM_BYTES: usize = 32 << 20;
+const USUAL_BYTES: usize = 32 << 20;
 
-pub(crate) struct Room(Arc<Semaphore>);
+pub(crate) struct Room {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
 
 /// Some of a room, until it is dropped.
 pub(crate) type Space = OwnedSemaphorePermit;
 
 impl Default for Room {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(ROOM_BYTES)))
+        Self::of(USUAL_BYTES)
     }
 }
 
 impl Room {
+    pub fn of(bytes: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
+    }
+
+    pub fn free_bytes(&self) -> usize {
+        self.free.available_permits()
+    }
+
     /// Whatever is larger than the room has it to itself.
     pub async fn reserve(&self, bytes: usize) -> Space {
-        self.0.clone().acquire_many_owned(bytes.min(ROOM_BYTES) as u32).await.expect("it is never closed")
+        self.free.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await.expect("it is never closed")
     }
 
     pub fn try_reserve(&self, bytes: usize) -> Option<Space> {
-        self.0.clone().try_acquire_many_owned(bytes.min(ROOM_BYTES) as u32).ok()
+        self.free.clone().try_acquire_many_owned(bytes.min(self.bytes) as u32).ok()
     }
 }

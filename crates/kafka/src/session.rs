@@ -1,16 +1,17 @@
 //! One caller's connections and memory, which all of that caller's Kafka connections share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
-use tidelog_client::{Admin, Client};
+use tidelog_client::{Admin, Client, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Slots, Stream};
+use tidelog_protocol::{Slots, Stream, StreamId};
 
 use crate::error::{Error, Result};
 use crate::lock;
+use crate::readers::ReaderSupply;
 use crate::room::Room;
 
 /// With more topics than this in use, some are looked up again.
@@ -19,11 +20,17 @@ const MAX_TOPICS: usize = 4096;
 /// A request takes from the rooms in the order that they are listed, so no two can wait for each other.
 pub(crate) struct Session {
     pub admin: Admin,
+    pub writer: SlotWriter,
+    pub readers: ReaderSupply,
     pub frames: Room,
     pub decoded: Room,
     pub answers: Room,
     /// Nobody waits for this one, and fetches cannot keep a rebalance out of it.
     pub group_answers: Room,
+    /// For answers that hold records.
+    pub fetches: Room,
+    /// The topics for which the log has a warning about partitioners.
+    warned: Mutex<BTreeSet<StreamId>>,
     /// Each as it was last heard of, and when it was last asked for.
     topics: Mutex<BTreeMap<String, (Topic, Instant)>>,
 }
@@ -47,8 +54,19 @@ impl TryFrom<Stream> for Topic {
 
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
-        let (frames, decoded, answers, group_answers, topics) = Default::default();
-        Self { admin: client.admin(), frames, decoded, answers, group_answers, topics }
+        let (frames, decoded, answers, group_answers, fetches, warned, topics) = Default::default();
+        Self {
+            admin: client.admin(),
+            writer: client.slot_writer(),
+            readers: ReaderSupply::new(client),
+            frames,
+            decoded,
+            answers,
+            group_answers,
+            fetches,
+            warned,
+            topics,
+        }
     }
 }
 
@@ -88,6 +106,16 @@ impl Session {
 
     pub fn forget(&self, name: &str) {
         lock(&self.topics).remove(name);
+    }
+
+    pub fn on_misplaced_keys(&self, Topic { stream, slots }: &Topic) {
+        if lock(&self.warned).insert(stream.id) {
+            tracing::warn!(
+                topic = stream.name,
+                partitioner = ?slots.partitioner(),
+                "a Kafka producer does not use the topic's partitioner: a key that others write too will be in no order"
+            );
+        }
     }
 
     /// Every topic, for a caller who has a right on every stream. Others are shown none.

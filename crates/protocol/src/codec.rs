@@ -44,7 +44,7 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed
 
 /// Appends what [`encode_into`] would for an integer. This and [`take_varint`] are for what is done for every record.
 #[inline]
-pub(crate) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
@@ -54,7 +54,7 @@ pub(crate) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
 
 /// The same as [`take`], for an integer.
 #[inline(always)]
-pub(crate) fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+pub fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     let number;
     (number, *bytes) = match **bytes {
         [low @ ..0x80, ref rest @ ..] => (u64::from(low), rest),

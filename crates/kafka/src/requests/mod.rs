@@ -4,7 +4,10 @@
 //! connection, as it does in Kafka.
 
 mod configs;
+mod fetch;
 mod metadata;
+mod offsets;
+mod produce;
 mod topics;
 
 use anyhow::{Result, bail};
@@ -17,9 +20,15 @@ use crate::connection::{Answer, Arrival, Pending};
 use crate::wire::Label;
 use crate::{groups, sasl};
 
+const PRODUCE: i16 = ApiKey::Produce as i16;
+const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
 const API_VERSIONS: i16 = ApiKey::ApiVersions as i16;
 const LATEST_API_VERSIONS: i16 = 5;
-const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
+
+/// The keys and versions that [`begin`] sees to itself. Produce is served from version 3, but older librdkafka
+/// compresses only if 0 is listed.
+const AT_ONCE: &[(i16, i16, i16)] =
+    &[(PRODUCE, 0, 12), (OFFSET_COMMIT, 2, 9), (API_VERSIONS, 0, LATEST_API_VERSIONS)];
 
 /// Makes `IN_TURN` and `in_turn`. A handler is an `async fn(&Context, XRequest) -> XResponse`.
 macro_rules! handlers {
@@ -45,6 +54,9 @@ macro_rules! handlers {
 handlers! {
     MetadataRequest 0..=13 => metadata::metadata,
     DescribeClusterRequest 0..=2 => metadata::describe_cluster,
+    FetchRequest 4..=12 => fetch::fetch,
+    ListOffsetsRequest 1..=6 => offsets::list,
+    InitProducerIdRequest 0..=5 => produce::init_producer_id,
     CreateTopicsRequest 2..=7 => topics::create,
     DeleteTopicsRequest 1..=6 => topics::delete,
     CreatePartitionsRequest 0..=3 => topics::add_partitions,
@@ -67,20 +79,23 @@ handlers! {
 /// Does as much of a request as must be done before the next is read.
 pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
     let label = arrival.label;
+    let is_listed =
+        AT_ONCE.iter().any(|&(key, min, max)| key == label.key && (min..=max).contains(&label.version));
     match label.key {
+        PRODUCE if is_listed => produce::begin(arrival).await,
         API_VERSIONS => Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) })),
-        OFFSET_COMMIT if (2..=9).contains(&label.version) => Box::pin(groups::commits::begin(arrival)).await,
+        OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
         _ => Box::pin(in_turn(arrival)).await,
     }
 }
 
 /// The answer to ApiVersions. A client that is too new is answered in version 0, and asks again.
 pub(crate) fn versions(label: Label) -> Result<Vec<u8>> {
-    let served = [(API_VERSIONS, 0, LATEST_API_VERSIONS), (OFFSET_COMMIT, 2, 9)].iter().chain(IN_TURN);
     let describe = |&(key, min, max)| {
         ApiVersion::default().with_api_key(key).with_min_version(min).with_max_version(max)
     };
-    let response = ApiVersionsResponse::default().with_api_keys(served.map(describe).collect());
+    let response =
+        ApiVersionsResponse::default().with_api_keys(AT_ONCE.iter().chain(IN_TURN).map(describe).collect());
     match label.version {
         0..=LATEST_API_VERSIONS => label.encode(&response),
         _ => Label { version: 0, ..label }

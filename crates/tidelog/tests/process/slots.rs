@@ -60,7 +60,7 @@ async fn offsets_are_dense_and_repeats_are_known_through_reshards_and_a_kill() {
     }
     assert!(admin.describe("s", true).await.unwrap().partitions.len() > 2);
 
-    let (reader, end) = (client.slot_reader(&topic).unwrap(), u64::from(ROUNDS * BATCH));
+    let (reader, end) = (client.slot_reader(&topic, 16 << 20).unwrap(), u64::from(ROUNDS * BATCH));
     let mut fetches: Vec<_> = (0..SLOTS).map(|slot| Fetch { slot, offset: 0, max_bytes: 1 << 20 }).collect();
     while fetches.iter().any(|fetch| fetch.offset < end) {
         let answers = reader.fetch(&fetches, 1 << 20, PATIENCE).await;

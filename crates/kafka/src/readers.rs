@@ -1,0 +1,77 @@
+//! The readers that serve fetches. Each reads ahead for one connection, in one topic.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use kafka_protocol::ResponseError;
+use tidelog_client::{Client, SlotReader};
+use tidelog_protocol::StreamId;
+use tidelog_protocol::timing::IDLE_TIMEOUT;
+
+use crate::error::Result;
+use crate::lock;
+use crate::room::{Room, Space};
+use crate::session::Topic;
+
+const READ_AHEAD_BYTES: usize = 128 << 20;
+/// A new reader gets this share of what is left above half, so a few read far ahead and a thousand still fit.
+const SHARE: usize = 16;
+const LEAST_BYTES: usize = 64 << 10;
+
+/// Makes one caller's readers.
+pub(crate) struct ReaderSupply {
+    client: Client,
+    room: Room,
+}
+
+/// One connection's.
+#[derive(Default)]
+pub(crate) struct Readers(Mutex<BTreeMap<StreamId, OpenReader>>);
+
+pub(crate) struct OpenReader {
+    pub reader: SlotReader,
+    used_at: Instant,
+    _space: Space,
+}
+
+impl ReaderSupply {
+    pub fn new(client: Client) -> Self {
+        Self { client, room: Room::of(READ_AHEAD_BYTES) }
+    }
+
+    /// One that is only to look for offsets.
+    pub fn for_searches(&self, topic: &Topic) -> Result<OpenReader> {
+        self.reader(topic, LEAST_BYTES)
+    }
+
+    fn reader(&self, topic: &Topic, bytes: usize) -> Result<OpenReader> {
+        let space = self.room.try_reserve(bytes).ok_or(ResponseError::KafkaStorageError)?;
+        Ok(OpenReader {
+            reader: self.client.slot_reader(&topic.stream, bytes)?,
+            used_at: Instant::now(),
+            _space: space,
+        })
+    }
+}
+
+impl Readers {
+    pub fn of(&self, topic: &Topic, supply: &ReaderSupply) -> Result<SlotReader> {
+        let mut readers = lock(&self.0);
+        let open = match readers.entry(topic.stream.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let bytes = supply.room.free_bytes().saturating_sub(READ_AHEAD_BYTES / 2) / SHARE;
+                place.insert(supply.reader(topic, bytes.max(LEAST_BYTES))?)
+            }
+        };
+        open.used_at = Instant::now();
+        Ok(open.reader.clone())
+    }
+
+    pub fn close_unused(&self) {
+        let now = Instant::now();
+        lock(&self.0).retain(|_, open| now - open.used_at < IDLE_TIMEOUT);
+    }
+}

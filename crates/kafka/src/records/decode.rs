@@ -1,0 +1,99 @@
+//! Reading the batch that a producer has sent.
+
+use std::borrow::Cow;
+
+use bytes::Buf;
+use kafka_protocol::ResponseError::{self, CorruptMessage, InvalidRecord};
+use tidelog_client::Sequence;
+use tidelog_protocol::codec::take_varint;
+use tidelog_protocol::{HeaderBuf, KeyHash, Record, Timestamp};
+
+use super::compression::decompress;
+use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
+
+const CODEC: i16 = 7;
+/// A transaction's records, or the marker that ends one.
+const TRANSACTIONAL: i16 = 3 << 4;
+
+/// A batch whose checksum is good.
+#[derive(Debug)]
+pub(crate) struct Batch<'a> {
+    /// An idempotent producer's batches have one.
+    pub sequence: Option<Sequence>,
+    base_timestamp: i64,
+    count: i32,
+    records: Cow<'a, [u8]>,
+}
+
+impl<'a> Batch<'a> {
+    /// A request has exactly one for each slot.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, ResponseError> {
+        let (mut header, records) = bytes.split_at_checked(HEADER_BYTES).ok_or(InvalidRecord)?;
+        let (_base_offset, length, _leader_epoch) = (header.get_i64(), header.get_u32(), header.get_i32());
+        if header.get_u8() != MAGIC || length as usize != bytes.len() - LENGTH_END {
+            return Err(InvalidRecord);
+        }
+        if header.get_u32() != crc_fast::crc32_iscsi(&bytes[CHECKSUM_END..]) {
+            return Err(CorruptMessage);
+        }
+        let (attributes, last_offset_delta) = (header.get_i16(), header.get_i32());
+        let (base_timestamp, _max_timestamp) = (header.get_i64(), header.get_i64());
+        let (producer, epoch, first, count) =
+            (header.get_i64(), header.get_i16(), header.get_i32(), header.get_i32());
+        if attributes & TRANSACTIONAL != 0 {
+            return Err(ResponseError::TransactionalIdAuthorizationFailed);
+        }
+        if count < 1 || last_offset_delta != count - 1 {
+            return Err(InvalidRecord);
+        }
+        let sequence = match (producer.try_into(), epoch.try_into(), first.try_into()) {
+            (Err(_), ..) => None,
+            (Ok(producer), Ok(epoch), Ok(first)) => Some(Sequence { producer, epoch, first }),
+            _ => return Err(InvalidRecord),
+        };
+        Ok(Self { sequence, base_timestamp, count, records: decompress(attributes & CODEC, records)? })
+    }
+
+    /// Its records have no hashes yet.
+    pub fn for_each(
+        &self,
+        mut take: impl FnMut(Record<'_>) -> Result<(), ResponseError>,
+    ) -> Result<(), ResponseError> {
+        let (mut rest, mut headers) = (&*self.records, HeaderBuf::default());
+        for _ in 0..self.count {
+            let record = field(&mut rest).flatten().and_then(|bytes| self.record(bytes, &mut headers));
+            take(record.ok_or(InvalidRecord)?)?;
+        }
+        if rest.is_empty() { Ok(()) } else { Err(InvalidRecord) }
+    }
+
+    fn record<'r>(&self, mut bytes: &'r [u8], headers: &'r mut HeaderBuf) -> Option<Record<'r>> {
+        let _attributes = bytes.split_off_first()?;
+        let (timestamp, _offset_delta) =
+            (self.base_timestamp.wrapping_add(varint(&mut bytes)?), varint(&mut bytes)?);
+        let (key, value) = (field(&mut bytes)?, field(&mut bytes)?);
+        headers.clear();
+        for _ in 0..u64::try_from(varint(&mut bytes)?).ok()? {
+            headers.push(field(&mut bytes)??, field(&mut bytes)?);
+        }
+        bytes.is_empty().then(|| Record {
+            null_key: key.is_none(),
+            null_value: value.is_none(),
+            created_at: timestamp.try_into().ok().map(Timestamp),
+            headers: headers.as_headers(),
+            ..Record::new(KeyHash(0), key.unwrap_or_default(), value.unwrap_or_default())
+        })
+    }
+}
+
+/// The inner `None` is Kafka's null.
+fn field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    match usize::try_from(varint(bytes)?) {
+        Ok(length) => bytes.split_off(..length).map(Some),
+        Err(_) => Some(None),
+    }
+}
+
+fn varint(bytes: &mut &[u8]) -> Option<i64> {
+    take_varint(bytes).ok().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+}

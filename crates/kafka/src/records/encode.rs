@@ -1,0 +1,97 @@
+//! Making the batch that a consumer is sent.
+
+use bytes::BufMut;
+use tidelog_protocol::codec::put_varint;
+use tidelog_protocol::{Record, SavedRecord};
+
+use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
+
+/// One batch of records whose slot offsets are consecutive, or nothing if there are none.
+pub(crate) fn encode<'a>(records: impl Iterator<Item = SavedRecord<'a>>, capacity: usize) -> Vec<u8> {
+    let mut records = records.peekable();
+    let Some(first) = records.peek() else { return Vec::new() };
+    let base_offset = first.record.slot_offset.expect("a topic's records are stamped");
+    let base_timestamp = timestamp(first);
+    let (mut batch, mut count, mut max_timestamp) =
+        (Vec::with_capacity(HEADER_BYTES + capacity), 0, base_timestamp);
+    batch.resize(HEADER_BYTES, 0);
+    for saved in records {
+        let deltas = (timestamp(&saved) - base_timestamp, count.into());
+        let mut length = Length(0);
+        write(&saved.record, deltas, &mut length);
+        batch.number(length.0 as i64);
+        write(&saved.record, deltas, &mut batch);
+        (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(&saved)));
+    }
+
+    let length = (batch.len() - LENGTH_END) as u32;
+    let (mut unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
+    let mut header = &mut *checked;
+    header.put_i16(0); // No codec, and the producer's timestamps.
+    header.put_i32(count - 1);
+    header.put_i64(base_timestamp);
+    header.put_i64(max_timestamp);
+    header.put_bytes(0xff, 8 + 2 + 4); // No producer id, epoch or sequence.
+    header.put_i32(count);
+    unchecked.put_u64(base_offset);
+    unchecked.put_u32(length);
+    unchecked.put_i32(-1); // No leader epoch.
+    unchecked.put_u8(MAGIC);
+    unchecked.put_u32(crc_fast::crc32_iscsi(checked));
+    batch
+}
+
+fn timestamp(saved: &SavedRecord<'_>) -> i64 {
+    saved.record.created_at.unwrap_or(saved.saved_at).0.try_into().unwrap_or(i64::MAX)
+}
+
+fn write(record: &Record<'_>, (timestamp_delta, offset_delta): (i64, i64), out: &mut impl Output) {
+    out.bytes(&[0]); // No attributes.
+    out.number(timestamp_delta);
+    out.number(offset_delta);
+    out.field((!record.null_key).then_some(record.key));
+    out.field((!record.null_value).then_some(record.value));
+    out.number(record.headers.iter().count() as i64);
+    for header in record.headers.iter() {
+        out.field(Some(header.name));
+        out.field(header.value);
+    }
+}
+
+/// A record begins with its length, so it is written twice: once only to be measured.
+trait Output {
+    fn bytes(&mut self, bytes: &[u8]);
+
+    fn varint(&mut self, value: u64);
+
+    fn number(&mut self, value: i64) {
+        self.varint(((value << 1) ^ (value >> 63)) as u64);
+    }
+
+    fn field(&mut self, field: Option<&[u8]>) {
+        self.number(field.map_or(-1, |bytes| bytes.len() as i64));
+        self.bytes(field.unwrap_or_default());
+    }
+}
+
+struct Length(usize);
+
+impl Output for Length {
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len();
+    }
+
+    fn varint(&mut self, value: u64) {
+        self.0 += (value | 1).ilog2() as usize / 7 + 1;
+    }
+}
+
+impl Output for Vec<u8> {
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+
+    fn varint(&mut self, value: u64) {
+        put_varint(value, self);
+    }
+}

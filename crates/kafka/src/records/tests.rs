@@ -1,0 +1,144 @@
+//! The codec is held to `kafka-protocol`'s, and fed batches that have been damaged.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, CorruptMessage, MessageTooLarge};
+use kafka_protocol::records::RecordBatchDecoder;
+use proptest::collection::vec;
+use proptest::option::of;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidelog_protocol::{HeaderBuf, KeyHash, Record, SavedRecord, Timestamp};
+
+use super::compression::MAX_BYTES;
+use super::{Batch, CHECKSUM_END, HEADER_BYTES, LENGTH_END, encode};
+
+type Field = Option<Vec<u8>>;
+
+#[derive(Clone, Debug, PartialEq)]
+struct Sample {
+    time: u64,
+    key: Field,
+    value: Field,
+    headers: Vec<(Vec<u8>, Field)>,
+}
+
+fn samples() -> impl Strategy<Value = Vec<Sample>> {
+    let field = || of(vec(any::<u8>(), 0..200));
+    let headers = vec(("[ab]{0,2}".prop_map(String::into_bytes), field()), 0..4);
+    let sample = (0..=i64::MAX as u64, field(), field(), headers);
+    vec(sample.prop_map(|(time, key, value, headers)| Sample { time, key, value, headers }), 1..8)
+}
+
+fn batch_of(samples: &[Sample]) -> Vec<u8> {
+    let mut headers = vec![HeaderBuf::default(); samples.len()];
+    let records = samples.iter().zip(&mut headers).zip(70..).map(|((sample, headers), slot_offset)| {
+        sample.headers.iter().for_each(|(name, value)| headers.push(name, value.as_deref()));
+        let (key, value) = (sample.key.as_deref(), sample.value.as_deref());
+        let record = Record {
+            null_key: key.is_none(),
+            null_value: value.is_none(),
+            created_at: Some(Timestamp(sample.time)),
+            headers: headers.as_headers(),
+            slot_offset: Some(slot_offset),
+            ..Record::new(KeyHash(0), key.unwrap_or_default(), value.unwrap_or_default())
+        };
+        SavedRecord { offset: 0, saved_at: Timestamp(0), record }
+    });
+    encode(records, 0)
+}
+
+fn samples_in(batch: &[u8]) -> Result<Vec<Sample>, ResponseError> {
+    let mut samples = Vec::new();
+    Batch::decode(batch)?.for_each(|record| {
+        samples.push(Sample {
+            time: record.created_at.unwrap_or_default().0,
+            key: (!record.null_key).then(|| record.key.into()),
+            value: (!record.null_value).then(|| record.value.into()),
+            headers: record.headers.iter().map(|it| (it.name.into(), it.value.map(Vec::from))).collect(),
+        });
+        Ok(())
+    })?;
+    Ok(samples)
+}
+
+/// The last is Snappy as Java's client frames it.
+const CODECS: std::ops::Range<u8> = 0..6;
+
+fn compressed(batch: &[u8], codec: u8) -> Vec<u8> {
+    let (mut header, records) = (batch[..HEADER_BYTES].to_vec(), &batch[HEADER_BYTES..]);
+    header[CHECKSUM_END + 1] = if codec == 5 { 2 } else { codec };
+    let snappy = |block| snap::raw::Encoder::new().compress_vec(block).unwrap();
+    match codec {
+        0 => header.extend(records),
+        1 => flate2::write::GzEncoder::new(&mut header, Default::default()).write_all(records).unwrap(),
+        2 => header.extend(snappy(records)),
+        3 => lz4_flex::frame::FrameEncoder::new(&mut header).auto_finish().write_all(records).unwrap(),
+        4 => zstd::stream::copy_encode(records, &mut header, 0).unwrap(),
+        _ => {
+            header.extend(b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01");
+            for block in records.chunks(300).map(snappy) {
+                header.extend((block.len() as u32).to_be_bytes().into_iter().chain(block));
+            }
+        }
+    }
+    sealed(header)
+}
+
+/// With a length and a checksum to match.
+fn sealed(mut batch: Vec<u8>) -> Vec<u8> {
+    let (length, checksum) =
+        ((batch.len() - LENGTH_END) as u32, crc_fast::crc32_iscsi(&batch[CHECKSUM_END..]));
+    batch[LENGTH_END - 4..LENGTH_END].copy_from_slice(&length.to_be_bytes());
+    batch[CHECKSUM_END - 4..CHECKSUM_END].copy_from_slice(&checksum.to_be_bytes());
+    batch
+}
+
+proptest! {
+    #[test]
+    fn records_come_back_as_they_were_under_any_codec(samples in samples(), codec in CODECS) {
+        prop_assert_eq!(samples_in(&compressed(&batch_of(&samples), codec)), Ok(samples));
+    }
+
+    #[test]
+    fn another_decoder_reads_the_same(samples in samples()) {
+        let theirs = RecordBatchDecoder::decode(&mut Bytes::from(batch_of(&samples))).unwrap().records;
+        let seen = theirs.iter().map(|it| (it.offset, it.timestamp as u64, it.key.as_deref(), it.value.as_deref()));
+        let meant = samples.iter().zip(70..).map(|(it, offset)| (offset, it.time, it.key.as_deref(), it.value.as_deref()));
+        prop_assert!(seen.eq(meant));
+    }
+
+    #[test]
+    fn the_checksum_catches_a_flipped_bit(samples in samples(), at: Index, bit in 0..8) {
+        let mut batch = batch_of(&samples);
+        *at.get_mut(&mut batch[CHECKSUM_END - 4..]) ^= 1u8 << bit;
+        prop_assert_eq!(samples_in(&batch), Err(CorruptMessage));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+
+    #[test]
+    fn damage_under_a_good_checksum_causes_no_panic(
+        samples in samples(),
+        codec in CODECS,
+        damage in vec((any::<Index>(), prop_oneof![any::<u8>(), Just(0xff)]), 1..6),
+        cut in of(any::<Index>()),
+    ) {
+        let mut batch = compressed(&batch_of(&samples), codec);
+        damage.iter().for_each(|(at, byte)| *at.get_mut(&mut batch) = *byte);
+        batch.truncate(cut.map_or(usize::MAX, |at| at.index(batch.len()).max(CHECKSUM_END)));
+        _ = samples_in(&sealed(batch));
+    }
+}
+
+#[test]
+fn no_codec_expands_beyond_the_limit() {
+    let batch =
+        batch_of(&[Sample { time: 0, key: None, value: Some(vec![0; MAX_BYTES]), headers: Vec::new() }]);
+    for codec in CODECS.skip(1) {
+        assert_eq!(samples_in(&compressed(&batch, codec)), Err(MessageTooLarge));
+    }
+}

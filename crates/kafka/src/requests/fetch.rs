@@ -1,0 +1,152 @@
+//! Reading records. No fetch session is ever granted, so each request names all its slots.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
+use tidelog_client::{Fetch, FetchError, Fetched, SlotReader};
+use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::{FastSet, Slots, StreamId};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::context::Context;
+use crate::error::Error;
+use crate::{PATIENCE, records};
+
+/// Clients ask for 50 MiB, and take less without complaint.
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+/// What is asked of one topic.
+struct Wanted {
+    name: TopicName,
+    reader: Option<SlotReader>,
+    fetches: Vec<Fetch>,
+    refused: Vec<PartitionData>,
+}
+
+pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse {
+    if request.session_id != 0 {
+        return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
+    }
+    let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
+    let (mut topics, mut seen) = (Vec::with_capacity(request.topics.len()), FastSet::default());
+    for topic in request.topics {
+        topics.push(Wanted::new(cx, topic, &mut seen).await);
+    }
+    cx.connection.readers.close_unused();
+
+    let max_bytes = size(request.max_bytes).clamp(1, MAX_ANSWER_BYTES);
+    let min_bytes = size(request.min_bytes).min(max_bytes);
+    let may_wait = min_bytes > 0 && topics.iter().all(|topic| topic.refused.is_empty());
+    if may_wait {
+        let mut waits: FuturesUnordered<_> = topics.iter().flat_map(Wanted::wait).collect();
+        _ = timeout_at(deadline, waits.next()).await;
+    }
+    let (found, bytes) = loop {
+        let (found, bytes) = take(&topics, max_bytes).await;
+        let has_failed = found.iter().flatten().any(Result::is_err);
+        if bytes >= min_bytes || has_failed || !may_wait || Instant::now() >= deadline {
+            break (found, bytes);
+        }
+        sleep_until(deadline.min(Instant::now() + RETRY)).await;
+    };
+
+    // Once as batches, and once as the frame.
+    cx.reserve(&cx.session.fetches, 2 * bytes).await;
+    let answer = |(Wanted { name, fetches, refused, .. }, found): (Wanted, Vec<_>)| {
+        let slots = fetches.iter().zip(found).map(|(fetch, found)| describe(fetch.slot as i32, found));
+        FetchableTopicResponse::default().with_topic(name).with_partitions(slots.chain(refused).collect())
+    };
+    FetchResponse::default().with_responses(topics.into_iter().zip(found).map(answer).collect())
+}
+
+/// What each topic's slots have now, and the size of it all.
+async fn take(topics: &[Wanted], max_bytes: usize) -> (Vec<Vec<Result<Fetched, FetchError>>>, usize) {
+    let (mut all, mut bytes) = (Vec::with_capacity(topics.len()), 0);
+    for Wanted { reader, fetches, .. } in topics {
+        let found = match reader {
+            Some(reader) => reader.fetch(fetches, max_bytes.saturating_sub(bytes), Duration::ZERO).await,
+            None => Vec::new(),
+        };
+        bytes += found.iter().flatten().map(Fetched::bytes).sum::<usize>();
+        all.push(found);
+    }
+    (all, bytes)
+}
+
+impl Wanted {
+    async fn new(
+        cx: &Context,
+        FetchTopic { topic: name, partitions, .. }: FetchTopic,
+        seen: &mut FastSet<(StreamId, u32)>,
+    ) -> Self {
+        let topic = cx.session.topic(&name).await;
+        let opened =
+            topic.and_then(|topic| Ok((cx.connection.readers.of(&topic, &cx.session.readers)?, topic)));
+        let (mut fetches, mut refused) = (Vec::with_capacity(partitions.len()), Vec::new());
+        for partition in partitions {
+            let fetch = opened.as_ref().map_err(for_consumer).and_then(|(_, topic)| {
+                let fetch = check(&partition, topic.slots)?;
+                seen.insert((topic.stream.id, fetch.slot))
+                    .then_some(fetch)
+                    .ok_or(ResponseError::InvalidRequest)
+            });
+            match fetch {
+                Ok(fetch) => fetches.push(fetch),
+                Err(error) => refused.push(refusal(partition.partition, error)),
+            }
+        }
+        Self { name, reader: opened.ok().map(|(reader, _)| reader), fetches, refused }
+    }
+
+    fn wait(&self) -> Option<impl Future<Output = ()>> {
+        self.reader.as_ref().map(|reader| reader.wait(&self.fetches))
+    }
+}
+
+fn check(partition: &FetchPartition, slots: Slots) -> Result<Fetch, ResponseError> {
+    Ok(Fetch {
+        slot: u32::try_from(partition.partition)
+            .ok()
+            .filter(|it| *it < slots.count())
+            .ok_or(UnknownTopicOrPartition)?,
+        offset: partition.fetch_offset.try_into().map_err(|_| ResponseError::OffsetOutOfRange)?,
+        max_bytes: size(partition.partition_max_bytes),
+    })
+}
+
+fn describe(slot: i32, found: Result<Fetched, FetchError>) -> PartitionData {
+    match found {
+        Ok(fetched) => {
+            let end = fetched.end.map_or(-1, |end| end as i64);
+            PartitionData::default()
+                .with_partition_index(slot)
+                .with_high_watermark(end)
+                .with_last_stable_offset(end)
+                .with_records(Some(records::encode(fetched.iter(), fetched.bytes()).into()))
+        }
+        Err(FetchError::OutOfRange) => refusal(slot, ResponseError::OffsetOutOfRange),
+        Err(FetchError::Failed(error)) => refusal(slot, for_consumer(&error.into())),
+    }
+}
+
+fn refusal(slot: i32, error: ResponseError) -> PartitionData {
+    PartitionData::default().with_partition_index(slot).with_error_code(error.code()).with_high_watermark(-1)
+}
+
+/// Java's consumer throws at any code that it does not expect here, even one that can be retried.
+pub(super) fn for_consumer(error: &Error) -> ResponseError {
+    match error.kind {
+        ResponseError::RequestTimedOut => ResponseError::NotLeaderOrFollower,
+        ResponseError::InvalidTopicException => UnknownTopicOrPartition,
+        kind => kind,
+    }
+}
+
+fn size(number: i32) -> usize {
+    number.max(0) as usize
+}

@@ -1,0 +1,112 @@
+//! Writing: Produce and InitProducerId.
+
+use anyhow::ensure;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::PartitionProduceData;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{
+    InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId,
+};
+use tidelog_client::{AppendError, Appending, SlotBatch};
+use tidelog_protocol::wire::Refusal;
+
+use crate::PATIENCE;
+use crate::connection::{Answer, Arrival, Pending};
+use crate::context::Context;
+use crate::error::{Error, Result};
+use crate::records::Batch;
+use crate::session::{Session, Topic};
+
+/// Queues the request's batches, so that they are stored before those of the connection's next request.
+pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
+    let label = arrival.label;
+    let (cx, request) = arrival.decode::<ProduceRequest>().await?;
+    let mut topics = Vec::with_capacity(request.topic_data.len());
+    for data in request.topic_data {
+        let topic = match (&request.transactional_id, request.acks) {
+            (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
+            (None, -1..=1) => cx.session.topic(&data.name).await,
+            (None, _) => Err(ResponseError::InvalidRequiredAcks.into()),
+        };
+        let mut slots = Vec::with_capacity(data.partition_data.len());
+        for slot in data.partition_data {
+            cx.session.writer.room().await;
+            slots.push((slot.index, topic.clone().and_then(|topic| append(&cx.session, &topic, &slot))));
+            // A request may hold thousands of batches that each take milliseconds to decompress.
+            tokio::task::consume_budget().await;
+        }
+        topics.push((data.name, slots));
+    }
+
+    Ok(Box::pin(async move {
+        let mut response = ProduceResponse::default();
+        for (name, slots) in topics {
+            let mut topic = TopicProduceResponse::default().with_name(name);
+            for (index, appending) in slots {
+                topic.partition_responses.push(outcome(index, appending).await);
+            }
+            response.responses.push(topic);
+        }
+        if request.acks != 0 {
+            return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
+        }
+        // Hanging up is the only way to tell such a producer of trouble.
+        let mut outcomes = response.responses.iter().flat_map(|topic| &topic.partition_responses);
+        ensure!(outcomes.all(|it| it.error_code == 0), "a batch that wanted no ack has failed");
+        Ok(Answer { frame: Vec::new(), context: Some(cx) })
+    }))
+}
+
+fn append(session: &Session, topic: &Topic, data: &PartitionProduceData) -> Result<Appending> {
+    let slot = u32::try_from(data.index).ok().and_then(|slot| SlotBatch::new(topic.slots, slot));
+    let mut ours = slot.ok_or(ResponseError::UnknownTopicOrPartition)?;
+    let theirs = Batch::decode(data.records.as_deref().unwrap_or_default())?;
+    theirs.for_each(|record| ours.push(record).map_err(|_| ResponseError::MessageTooLarge))?;
+    if ours.misplaced() > 0 {
+        session.on_misplaced_keys(topic);
+    }
+    Ok(session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE))
+}
+
+async fn outcome(index: i32, appending: Result<Appending>) -> PartitionProduceResponse {
+    let response = PartitionProduceResponse::default().with_index(index);
+    match async { appending?.await.map_err(Error::from) }.await {
+        Ok(offset) => response.with_base_offset(offset as i64),
+        Err(Error { kind, message }) => {
+            response.with_base_offset(-1).with_error_code(kind.code()).with_error_message(message)
+        }
+    }
+}
+
+impl From<AppendError> for Error {
+    fn from(error: AppendError) -> Self {
+        let kind = match error {
+            // Given Kafka's own error for this, librdkafka raises its epoch and sends again what may be stored.
+            AppendError::Gap => ResponseError::NotEnoughReplicas,
+            AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
+            AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
+            AppendError::TimedOut => ResponseError::RequestTimedOut,
+            AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
+            AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
+            AppendError::Invalid(_) => ResponseError::InvalidRecord,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// As in Kafka, a producer that asks again is given a new id.
+pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
+    let issued = match request.transactional_id {
+        // Of the errors that would fit, this is the one that no client retries.
+        Some(_) => Err(ResponseError::TransactionalIdAuthorizationFailed),
+        None => cx.session.writer.producer_id().await.map_err(|error| match error {
+            tidelog_client::Error::Refused(Refusal::Denied(_)) => ResponseError::ClusterAuthorizationFailed,
+            _ => ResponseError::CoordinatorLoadInProgress,
+        }),
+    };
+    let response = InitProducerIdResponse::default();
+    match issued {
+        Ok(id) => response.with_producer_id(ProducerId(id as i64)),
+        Err(error) => response.with_producer_epoch(-1).with_error_code(error.code()),
+    }
+}

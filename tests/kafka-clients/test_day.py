@@ -1,0 +1,160 @@
+"""A short day: the load rises and falls, the topic splits and merges by itself, and its leaders are killed.
+
+All the clients write to one topic and read all of it. Their settings are their defaults, but for those below.
+"""
+
+import json
+import os
+import signal
+import threading
+import time
+from collections import Counter, defaultdict
+
+import pytest
+from nodes import Nodes
+from programs import CLIENTS, Record, Site, read, wait_for
+
+from cluster import PROGRAM
+
+TOPIC, SLOTS, VANS = "readings", 64, 500
+# Records a second from each writer, and what one partition is to carry.
+NIGHT, PEAK, PARTITION_RATE = 20, 400, 300
+WRITERS = {
+    "java": ("java", {}),
+    "franz": ("franz", {}),
+    "kafkajs": ("kafkajs", {}),
+    "confluent": ("confluent", {"enable.idempotence": True}),
+    # By default librdkafka is not idempotent, so a dying broker can double its records, as in Kafka.
+    "plain": ("confluent", {}),
+}
+
+
+class Day:
+    def __init__(self, site):
+        self.site, self.nodes = site, site.nodes
+        scaling = ["--autoscale", "1..16", "--partition-rate", PARTITION_RATE, "--merge-delay", "4s"]
+        site.create(TOPIC, SLOTS, *scaling)
+        self.writers = {name: site.client(it, "write", TOPIC, more) for name, (it, more) in WRITERS.items()}
+        self.writers["native"] = site.start("native", PROGRAM, "produce", TOPIC, "--json")
+        self.readers = {it: site.client(it, "read", TOPIC, {"group.id": it}) for it in CLIENTS}
+        self.rate, self.sent = NIGHT, Counter()
+        self.senders = [threading.Thread(target=self.send, args=[it], daemon=True) for it in self.writers]
+
+    def send(self, name):
+        """A van's readings count up from 0."""
+        while count := self.rate // 10:
+            numbers = range(self.sent[name], self.sent[name] + count)
+            readings = [(f"{name}-{n % VANS}", str(n // VANS)) for n in numbers]
+            line = " ".join if name != "native" else lambda it: json.dumps({"key": it[0], "value": it[1]})
+            self.writers[name].send(map(line, readings))
+            self.sent[name] += count
+            time.sleep(0.1)
+
+    def partitions(self):
+        return self.nodes.json("stream", "describe", TOPIC)[0]["partitions"]
+
+    def wait_for_partitions(self, is_enough):
+        wait_for(lambda: is_enough(len(self.partitions())), self.partitions)
+
+    def wait_for_progress(self):
+        for program in (self.writers | self.readers).values():
+            before = len(program.lines())
+            wait_for(lambda it=program, before=before: len(it.lines()) > before + 10, program.complaint)
+
+    def restart_a_leader(self, how):
+        """It stays down until every client has got on without it."""
+        leader = Counter(it["leader"] for it in self.partitions() if it["leader"]).most_common(1)[0][0]
+        os.kill(next(it["pid"] for it in self.nodes.nodes if it["listen"] == leader), how)
+        time.sleep(3.5)
+        self.wait_for_progress()
+        self.nodes.up()
+        wait_for(lambda: self.nodes.json("status")[0]["healthy"], lambda: self.nodes.json("status"))
+
+    def run(self):
+        for sender in self.senders:
+            sender.start()
+        self.wait_for_progress()
+        self.rate = PEAK
+        self.wait_for_partitions(lambda count: count >= 2)
+        self.restart_a_leader(signal.SIGKILL)
+        self.wait_for_partitions(lambda count: count >= 5)
+        self.restart_a_leader(signal.SIGKILL)
+        self.restart_a_leader(signal.SIGTERM)
+        self.rate, most = NIGHT, len(self.partitions())
+        self.wait_for_partitions(lambda count: count < most)
+        self.restart_a_leader(signal.SIGKILL)
+        self.wait_for_partitions(lambda count: count <= 2)
+        self.rate = 0
+        for sender, writer in zip(self.senders, self.writers.values(), strict=True):
+            sender.join()
+            writer.finish()
+        self.stored = [it for it in self.nodes.json("consume", TOPIC, "--until-end") if "key" in it]
+        print(len(self.stored), "records,", dict(self.sent), "sent, and", most, "partitions at the peak")
+
+
+@pytest.fixture(scope="module")
+def day(tmp_path_factory):
+    with (
+        Nodes(tmp_path_factory.mktemp("nodes")) as nodes,
+        Site(nodes, tmp_path_factory.mktemp("day")) as site,
+    ):
+        day = Day(site)
+        day.run()
+        yield day
+
+
+@pytest.fixture(scope="module")
+def log(day):
+    """The topic as Java's consumer read it."""
+    return sorted(read(day.readers["java"], len(day.stored)))
+
+
+def by_key(pairs):
+    values = defaultdict(list)
+    for key, value in pairs:
+        values[key].append(int(value))
+    return values
+
+
+def sent_by(day, writer):
+    return by_key((f"{writer}-{n % VANS}", n // VANS) for n in range(day.sent[writer]))
+
+
+def test_offsets_are_dense(log):
+    for slot, offsets in by_key((it.slot, it.offset) for it in log).items():
+        assert offsets == list(range(len(offsets))), f"in slot {slot}"
+
+
+@pytest.mark.parametrize("writer", [*WRITERS.keys() - {"plain"}, "native"])
+def test_nothing_is_lost_doubled_or_reordered(day, log, writer):
+    assert by_key((it.key, it.value) for it in log if it.key.startswith(writer)) == sent_by(day, writer)
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_every_record_is_acknowledged_with_the_offset_that_it_is_read_at(day, log, writer):
+    acknowledged = day.writers[writer].records()
+    assert by_key(sorted((it.key, int(it.value)) for it in acknowledged)) == sent_by(day, writer)
+    assert not set(acknowledged) - set(log)
+
+
+@pytest.mark.parametrize("reader", CLIENTS)
+def test_every_reader_is_given_each_slot_once_and_in_order(day, log, reader):
+    records: list[Record] = read(day.readers[reader], len(log))
+    assert sorted(records, key=lambda it: it.slot) == log
+
+
+def test_a_native_reader_sees_the_same(day, log):
+    assert by_key((it["key"], it["value"]) for it in day.stored) == by_key((it.key, it.value) for it in log)
+
+
+def test_no_group_has_any_lag_at_rest(day, log):
+    ends = Counter(it.slot for it in log)
+
+    def table():
+        lines = day.site.tool("consumer.group.ConsumerGroupCommand", "--describe", "--all-groups")
+        return sorted(tuple(line.split()[:6]) for line in lines if f" {TOPIC} " in line)
+
+    at_rest = [
+        (group, TOPIC, *map(str, (slot, end, end, 0))) for group in CLIENTS for slot, end in ends.items()
+    ]
+    wait_for(lambda: table() == sorted(at_rest), table)

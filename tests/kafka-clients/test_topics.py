@@ -1,0 +1,83 @@
+"""Administration, and what is refused."""
+
+import pytest
+from confluent_kafka import KafkaException, Producer
+from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
+from programs import read
+
+
+def refusal(futures):
+    with pytest.raises(KafkaException) as raised:
+        next(iter(futures.values())).result(60)
+    return raised.value.args[0].name()
+
+
+def test_kafkas_tools_make_change_and_delete_a_topic(site):
+    def settings():
+        return next(it for it in site.nodes.json("stream", "list") if it["name"] == "made")
+
+    site.tool(
+        "TopicCommand", "--create", "--topic", "made", "--partitions", 12, "--config", "retention.ms=9000"
+    )
+    assert settings()["retention"] == {"seconds": 9, "bytes": None}
+    assert (settings()["replicas"], settings()["autoscale"]["max"]) == (3, 12)
+
+    change = ["--alter", "--topic", "made", "--add-config", "retention.bytes=1000"]
+    site.tool("ConfigCommand", *change, "--delete-config", "retention.ms")
+    assert settings()["retention"] == {"seconds": None, "bytes": 12_000}
+    summary = site.tool("TopicCommand", "--describe", "--topic", "made")[0]
+    assert "PartitionCount: 12" in summary and "Configs: retention.bytes=1000" in summary
+
+    site.tool("TopicCommand", "--delete", "--topic", "made")
+    assert "made" not in AdminClient(site.settings()).list_topics(timeout=60).topics
+
+
+def test_a_topic_that_is_made_again_starts_from_nothing(site):
+    admin = AdminClient(site.settings())
+    for value in ["old", "new"]:
+        admin.create_topics([NewTopic("again", 1)])["again"].result(60)
+        writer = site.client("franz", "write", "again")
+        writer.send([f"van {value}"])
+        assert (
+            writer.finish().records()
+            == read(site.client("franz", "read", "again"), 1)
+            == [(0, 0, "van", value)]
+        )
+        admin.delete_topics(["again"])["again"].result(60)
+
+
+def test_what_cannot_be_done_is_refused_with_kafkas_errors(site):
+    admin = AdminClient(site.settings())
+    site.create("fixed", 2)
+    site.nodes.tidelog("stream", "create", "no-slots")
+    for topic, error in [
+        (NewTopic("fixed", 2), "TOPIC_ALREADY_EXISTS"),
+        (NewTopic("a/b", 2), "TOPIC_EXCEPTION"),
+        (NewTopic("wide", 16_385), "INVALID_PARTITIONS"),
+        (NewTopic("safe", 1, 4), "INVALID_REPLICATION_FACTOR"),
+        (NewTopic("odd", 1, config={"message.timestamp.type": "LogAppendTime"}), "INVALID_CONFIG"),
+    ]:
+        for is_trial in [True, False]:
+            assert refusal(admin.create_topics([topic], validate_only=is_trial)) == error
+    admin.create_topics([NewTopic("tried", 1)], validate_only=True)["tried"].result(60)
+    assert refusal(admin.delete_topics(["tried"])) == "UNKNOWN_TOPIC_OR_PART"
+    assert refusal(admin.delete_topics(["no-slots"])) == "TOPIC_EXCEPTION"
+    assert refusal(admin.create_partitions([NewPartitions("fixed", 3)])) == "INVALID_PARTITIONS"
+    assert "no-slots" not in admin.list_topics(timeout=60).topics
+
+
+def test_transactions_are_refused_at_once(site):
+    settings = {"transactional.id": "t"}
+    with pytest.raises(KafkaException, match="TRANSACTIONAL_ID_AUTHORIZATION_FAILED"):
+        Producer(site.settings() | settings).init_transactions(60)
+    java = site.client("java", "write", "any", settings).finish()
+    assert "TransactionalIdAuthorizationException" in java.complaint()
+
+
+def test_other_calls_are_refused_at_once(site):
+    with pytest.raises(AssertionError, match="UnsupportedVersionException"):
+        site.tool("AclCommand", "--list")
+    java = site.client(
+        "java", "read", site.create("next", 1), {"group.id": "g", "group.protocol": "consumer"}
+    )
+    assert "UnsupportedVersionException" in java.finish().complaint()
