@@ -3,6 +3,7 @@
 All the clients write to one topic and read all of it. Their settings are their defaults, but for those below.
 """
 
+import itertools
 import json
 import os
 import signal
@@ -12,7 +13,7 @@ from collections import Counter, defaultdict
 
 import pytest
 from nodes import Nodes
-from programs import CLIENTS, Record, Site, read, wait_for
+from programs import CLIENTS, Site, read, wait_for
 
 from cluster import PROGRAM
 
@@ -125,7 +126,7 @@ def test_offsets_are_dense(log):
         assert offsets == list(range(len(offsets))), f"in slot {slot}"
 
 
-@pytest.mark.parametrize("writer", [*WRITERS.keys() - {"plain"}, "native"])
+@pytest.mark.parametrize("writer", ["java", "franz", "kafkajs", "confluent", "native"])
 def test_nothing_is_lost_doubled_or_reordered(day, log, writer):
     assert by_key((it.key, it.value) for it in log if it.key.startswith(writer)) == sent_by(day, writer)
 
@@ -139,8 +140,15 @@ def test_every_record_is_acknowledged_with_the_offset_that_it_is_read_at(day, lo
 
 @pytest.mark.parametrize("reader", CLIENTS)
 def test_every_reader_is_given_each_slot_once_and_in_order(day, log, reader):
-    records: list[Record] = read(day.readers[reader], len(log))
-    assert sorted(records, key=lambda it: it.slot) == log
+    program = day.readers[reader]
+    wait_for(lambda: len(set(program.lines())) >= len(log), program.complaint)
+    records = program.records()
+    assert sorted(dict.fromkeys(records), key=lambda it: it.slot) == log
+    # KafkaJS leaves a dead coordinator only by restarting, and then goes on from its last commit.
+    restarts = program.log.read_text().count("Restarting the consumer")
+    for offsets in by_key((it.slot, it.offset) for it in records).values():
+        steps = [after - before for before, after in itertools.pairwise(offsets)]
+        assert max(steps) == 1 and len(steps) - steps.count(1) <= restarts
 
 
 def test_a_native_reader_sees_the_same(day, log):

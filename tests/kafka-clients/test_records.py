@@ -76,7 +76,9 @@ def test_librdkafka_does_compress(site, codec):
     settings = {"compression.type": codec, "statistics.interval.ms": 100, "stats_cb": statistics.append}
     producer = Producer(site.settings() | settings)
     producer.produce(topic, "x" * 500_000)
-    wait_for(lambda: producer.poll(0.1) and json.loads(statistics[-1])["txmsgs"], lambda: statistics)
+    wait_for(
+        lambda: producer.poll(0.1) and statistics and json.loads(statistics[-1])["txmsgs"], lambda: statistics
+    )
     assert producer.flush(60) == 0 and json.loads(statistics[-1])["tx_bytes"] < 100_000
 
 
@@ -85,9 +87,16 @@ def test_a_record_that_is_too_large_is_refused_and_its_producer_goes_on(site):
     records = [{"value": "a"}, {"key": "k" * 1025}, {"value": "x" * 2**20}, {"value": "x" * (2**20 + 1)}, {}]
     settings = {"message.max.bytes": 10**7, "batch.num.messages": 1, "enable.idempotence": True}
     outcomes = [it if isinstance(it, int) else it.name() for it in produce(site, topic, records, settings)]
-    assert outcomes == [0, "MSG_SIZE_TOO_LARGE", 1, "MSG_SIZE_TOO_LARGE", 2]
+    assert outcomes == [0, "INVALID_RECORD", 1, "MSG_SIZE_TOO_LARGE", 2]
     found = consumer_at(site, topic, 0, {"max.partition.fetch.bytes": 1000}).consume(3, 60)
     assert [len(it.value() or "") for it in found] == [1, 2**20, 0]
+
+    java = site.client("java", "write", topic)
+    java.send([f"{'k' * 1025} reading"] * 2)
+    wait_for(lambda: len(java.lines()) == 2, java.complaint)
+    java.send(["van next"])
+    *refused, saved = java.finish().lines()
+    assert saved == "0 3 van next" and all("a key is at most 1 KiB" in line for line in refused)
 
 
 def test_a_producer_may_ask_for_no_acks(site):

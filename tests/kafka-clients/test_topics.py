@@ -3,7 +3,7 @@
 import pytest
 from confluent_kafka import KafkaException, Producer
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
-from programs import read
+from programs import JAVA, read
 
 
 def refusal(futures):
@@ -75,8 +75,10 @@ def test_transactions_are_refused_at_once(site):
 
 
 def test_other_calls_are_refused_at_once(site):
-    with pytest.raises(AssertionError, match="UnsupportedVersionException"):
-        site.tool("AclCommand", "--list")
+    acls = site.start(
+        "acls", *JAVA, "org.apache.kafka.tools.AclCommand", "--bootstrap-server", site.bootstrap, "--list"
+    )
+    assert "UnsupportedVersionException" in acls.finish().output.read_text()
     java = site.client(
         "java", "read", site.create("next", 1), {"group.id": "g", "group.protocol": "consumer"}
     )

@@ -9,6 +9,7 @@
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
+//! | `gaps` | how a producer is told that its batches are out of order |
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
 //! | `brokers` | which nodes a client is sent to |
@@ -20,6 +21,7 @@ mod brokers;
 mod connection;
 mod context;
 mod error;
+mod gaps;
 mod groups;
 mod readers;
 mod records;

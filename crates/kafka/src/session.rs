@@ -10,6 +10,7 @@ use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Slots, Stream, StreamId};
 
 use crate::error::{Error, Result};
+use crate::gaps::Gaps;
 use crate::lock;
 use crate::readers::ReaderSupply;
 use crate::room::Room;
@@ -21,6 +22,7 @@ const MAX_TOPICS: usize = 4096;
 pub(crate) struct Session {
     pub admin: Admin,
     pub writer: SlotWriter,
+    pub gaps: Gaps,
     pub readers: ReaderSupply,
     pub frames: Room,
     pub decoded: Room,
@@ -58,6 +60,7 @@ impl From<Client> for Session {
         Self {
             admin: client.admin(),
             writer: client.slot_writer(),
+            gaps: Gaps::default(),
             readers: ReaderSupply::new(client),
             frames,
             decoded,
@@ -79,8 +82,13 @@ impl Session {
             }
             *asked_at = Instant::now();
         }
+        Box::pin(self.look_up(name)).await
+    }
+
+    /// The topic as this node knows it.
+    pub async fn look_up(&self, name: &str) -> Result<Topic> {
         check_name(name)?;
-        self.remember(name, Box::pin(self.admin.stream(name)).await)
+        self.remember(name, self.admin.stream(name).await)
     }
 
     /// The topic as it is now, from the metadata group.

@@ -1,7 +1,5 @@
 //! Reading the batch that a producer has sent.
 
-use std::borrow::Cow;
-
 use bytes::Buf;
 use kafka_protocol::ResponseError::{self, CorruptMessage, InvalidRecord};
 use tidelog_client::Sequence;
@@ -22,7 +20,8 @@ pub(crate) struct Batch<'a> {
     pub sequence: Option<Sequence>,
     base_timestamp: i64,
     count: i32,
-    records: Cow<'a, [u8]>,
+    codec: i16,
+    records: &'a [u8],
 }
 
 impl<'a> Batch<'a> {
@@ -51,20 +50,21 @@ impl<'a> Batch<'a> {
             (Ok(producer), Ok(epoch), Ok(first)) => Some(Sequence { producer, epoch, first }),
             _ => return Err(InvalidRecord),
         };
-        Ok(Self { sequence, base_timestamp, count, records: decompress(attributes & CODEC, records)? })
+        Ok(Self { sequence, base_timestamp, count, codec: attributes & CODEC, records })
     }
 
     /// Its records have no hashes yet.
-    pub fn for_each(
+    pub fn for_each<E: From<ResponseError>>(
         &self,
-        mut take: impl FnMut(Record<'_>) -> Result<(), ResponseError>,
-    ) -> Result<(), ResponseError> {
-        let (mut rest, mut headers) = (&*self.records, HeaderBuf::default());
+        mut take: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let records = decompress(self.codec, self.records)?;
+        let (mut rest, mut headers) = (&*records, HeaderBuf::default());
         for _ in 0..self.count {
             let record = field(&mut rest).flatten().and_then(|bytes| self.record(bytes, &mut headers));
             take(record.ok_or(InvalidRecord)?)?;
         }
-        if rest.is_empty() { Ok(()) } else { Err(InvalidRecord) }
+        if rest.is_empty() { Ok(()) } else { Err(InvalidRecord.into()) }
     }
 
     fn record<'r>(&self, mut bytes: &'r [u8], headers: &'r mut HeaderBuf) -> Option<Record<'r>> {

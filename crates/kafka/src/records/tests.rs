@@ -51,7 +51,7 @@ fn batch_of(samples: &[Sample]) -> Vec<u8> {
 
 fn samples_in(batch: &[u8]) -> Result<Vec<Sample>, ResponseError> {
     let mut samples = Vec::new();
-    Batch::decode(batch)?.for_each(|record| {
+    Batch::decode(batch)?.for_each::<ResponseError>(|record| {
         samples.push(Sample {
             time: record.created_at.unwrap_or_default().0,
             key: (!record.null_key).then(|| record.key.into()),

@@ -59,7 +59,7 @@ pub(super) async fn describe_cluster(cx: &Context, _: DescribeClusterRequest) ->
 
 /// The answer has no place for an error, and a consumer of a pattern would take an empty list to be true. So this
 /// waits until the cluster answers, or the client gives up.
-pub(super) async fn all(cx: &Context) -> Vec<Topic> {
+async fn all(cx: &Context) -> Vec<Topic> {
     loop {
         match cx.session.topics().await {
             Ok(topics) => return topics,
@@ -91,9 +91,9 @@ async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>
 }
 
 async fn by_name(cx: &Context, name: TopicName) -> Found {
-    cx.topic(&name).await.map_err(|error| match error {
+    cx.session.look_up(&name).await.map_err(|error| match error.kind {
         ResponseError::RequestTimedOut => refusal(name, Uuid::nil(), ResponseError::LeaderNotAvailable),
-        _ => refusal(name, Uuid::nil(), error),
+        kind => refusal(name, Uuid::nil(), kind),
     })
 }
 

@@ -8,12 +8,14 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId,
 };
 use tidelog_client::{AppendError, Appending, SlotBatch};
+use tidelog_protocol::MAX_KEY_BYTES;
 use tidelog_protocol::wire::Refusal;
 
 use crate::PATIENCE;
 use crate::connection::{Answer, Arrival, Pending};
 use crate::context::Context;
 use crate::error::{Error, Result};
+use crate::gaps::Gaps;
 use crate::records::Batch;
 use crate::session::{Session, Topic};
 
@@ -42,8 +44,8 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         let mut response = ProduceResponse::default();
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
-            for (index, appending) in slots {
-                topic.partition_responses.push(outcome(index, appending).await);
+            for (index, queued) in slots {
+                topic.partition_responses.push(outcome(index, queued, &cx.session.gaps).await);
             }
             response.responses.push(topic);
         }
@@ -57,20 +59,27 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }))
 }
 
-fn append(session: &Session, topic: &Topic, data: &PartitionProduceData) -> Result<Appending> {
-    let slot = u32::try_from(data.index).ok().and_then(|slot| SlotBatch::new(topic.slots, slot));
-    let mut ours = slot.ok_or(ResponseError::UnknownTopicOrPartition)?;
+fn append(session: &Session, topic: &Topic, data: &PartitionProduceData) -> Result<Queued> {
+    let mut ours =
+        SlotBatch::new(topic.slots, data.index as u32).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = Batch::decode(data.records.as_deref().unwrap_or_default())?;
-    theirs.for_each(|record| ours.push(record).map_err(|_| ResponseError::MessageTooLarge))?;
+    let producer = theirs.sequence.map(|it| it.producer);
+    let copied = theirs.for_each(|record| {
+        // Told that a small batch is too large, Java's producer would split it and send it again for ever.
+        let is_key = record.key.len() > MAX_KEY_BYTES;
+        let kind = if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge };
+        ours.push(record).map_err(|limits| Error::new(kind, limits))
+    });
+    copied.inspect_err(|_| producer.into_iter().for_each(|it| session.gaps.on_refused(it)))?;
     if ours.misplaced() > 0 {
         session.on_misplaced_keys(topic);
     }
-    Ok(session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE))
+    Ok(Queued { appending: session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE), producer })
 }
 
-async fn outcome(index: i32, appending: Result<Appending>) -> PartitionProduceResponse {
+async fn outcome(index: i32, queued: Result<Queued>, gaps: &Gaps) -> PartitionProduceResponse {
     let response = PartitionProduceResponse::default().with_index(index);
-    match async { appending?.await.map_err(Error::from) }.await {
+    match async { queued?.offset(gaps).await }.await {
         Ok(offset) => response.with_base_offset(offset as i64),
         Err(Error { kind, message }) => {
             response.with_base_offset(-1).with_error_code(kind.code()).with_error_message(message)
@@ -78,19 +87,28 @@ async fn outcome(index: i32, appending: Result<Appending>) -> PartitionProduceRe
     }
 }
 
-impl From<AppendError> for Error {
-    fn from(error: AppendError) -> Self {
-        let kind = match error {
-            // Given Kafka's own error for this, librdkafka raises its epoch and sends again what may be stored.
-            AppendError::Gap => ResponseError::NotEnoughReplicas,
-            AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
-            AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
-            AppendError::TimedOut => ResponseError::RequestTimedOut,
-            AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
-            AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
-            AppendError::Invalid(_) => ResponseError::InvalidRecord,
-        };
-        Self::new(kind, error)
+struct Queued {
+    appending: Appending,
+    producer: Option<u64>,
+}
+
+impl Queued {
+    async fn offset(self, gaps: &Gaps) -> Result<u64> {
+        let Self { appending, producer } = self;
+        appending.await.map_err(|error| {
+            let kind = match error {
+                AppendError::Gap => {
+                    producer.map_or(ResponseError::NotEnoughReplicas, |it| gaps.error_for(it))
+                }
+                AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
+                AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
+                AppendError::TimedOut => ResponseError::RequestTimedOut,
+                AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
+                AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
+                AppendError::Invalid(_) => ResponseError::InvalidRecord,
+            };
+            Error::new(kind, error)
+        })
     }
 }
 
