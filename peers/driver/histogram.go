@@ -1,40 +1,52 @@
 package main
 
 import (
-	"math"
-	"math/bits"
-	"sync/atomic"
+	"sync"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// A histogram counts microseconds in 64 buckets for each power of two. It is sharded, so that clients seldom contend.
-type histogram [16][2048]atomic.Int64
+const longestWait = time.Hour
 
-func (h *histogram) add(shard int, ns int64) {
-	us := uint64(max(ns, 0) / 1000)
-	shift := max(bits.Len64(us)-7, 0)
-	h[shard%len(h)][shift*64+int(us>>shift)].Add(1)
+// A histogram counts waits. It is sharded, so that clients seldom contend.
+type histogram [16]struct {
+	sync.Mutex
+	microseconds *hdr.Histogram
+}
+
+func newShard() *hdr.Histogram { return hdr.New(1, longestWait.Microseconds(), 3) }
+
+func newHistogram() *histogram {
+	h := new(histogram)
+	for i := range h {
+		h[i].microseconds = newShard()
+	}
+	return h
+}
+
+func (h *histogram) add(client int, ns int64) {
+	shard := &h[client%len(h)]
+	shard.Lock()
+	defer shard.Unlock()
+	check(shard.microseconds.RecordValue(max(ns, 0) / 1000))
+}
+
+func (h *histogram) each(visit func(*hdr.Histogram)) {
+	for i := range h {
+		h[i].Lock()
+		visit(h[i].microseconds)
+		h[i].Unlock()
+	}
 }
 
 func (h *histogram) count() (total int64) {
-	for shard := range h {
-		for bucket := range h[shard] {
-			total += h[shard][bucket].Load()
-		}
-	}
+	h.each(func(shard *hdr.Histogram) { total += shard.TotalCount() })
 	return total
 }
 
-// ms returns the upper edge of the bucket that holds the quantile.
-func (h *histogram) ms(quantile float64) float64 {
-	left := int64(math.Ceil(quantile * float64(h.count())))
-	for bucket := range h[0] {
-		for shard := range h {
-			left -= h[shard][bucket].Load()
-		}
-		if left <= 0 {
-			shift := max(bucket/64-1, 0)
-			return float64((bucket-shift*64+1)<<shift) / 1000
-		}
-	}
-	return math.NaN()
+func (h *histogram) ms(percentile float64) float64 {
+	all := newShard()
+	h.each(func(shard *hdr.Histogram) { all.Merge(shard) })
+	return float64(all.ValueAtPercentile(percentile)) / 1000
 }

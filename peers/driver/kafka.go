@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -10,12 +11,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-const groupMembers = 4
-
-var (
-	ctx   = context.Background()
-	seeds = kgo.SeedBrokers("127.0.0.1:19091", "127.0.0.1:19092", "127.0.0.1:19093")
+const (
+	groupMembers = 4
+	topicPrefix  = "peers-driver-"
 )
+
+var ctx = context.Background()
 
 // kafkaBackend has a topic of its own, idempotent producers, and one consumer group.
 type kafkaBackend struct {
@@ -27,8 +28,8 @@ type kafkaBackend struct {
 
 func newKafka() *kafkaBackend {
 	k := &kafkaBackend{
-		admin:     kadm.NewClient(must(kgo.NewClient(seeds))),
-		topic:     fmt.Sprint("t", time.Now().UnixMilli()),
+		admin:     kadm.NewClient(dialKafka()),
+		topic:     fmt.Sprint(topicPrefix, time.Now().UnixMilli()),
 		producers: make([]*kgo.Client, *clients),
 		promises:  make([]func(*kgo.Record, error), *clients),
 	}
@@ -52,8 +53,10 @@ func newKafka() *kafkaBackend {
 // createTopic returns once every leader answers.
 func (k *kafkaBackend) createTopic() {
 	// A run that timed out has left its topic.
-	if old, err := k.admin.ListTopics(ctx); err == nil && len(old) > 0 {
-		k.admin.DeleteTopics(ctx, old.Names()...)
+	for _, old := range must(k.admin.ListTopics(ctx)).Names() {
+		if strings.HasPrefix(old, topicPrefix) {
+			k.admin.DeleteTopics(ctx, old)
+		}
 	}
 	settings := map[string]*string{"min.insync.replicas": kadm.StringPtr("2")}
 	must(k.admin.CreateTopic(ctx, int32(*parts), 3, settings, k.topic))
@@ -67,12 +70,17 @@ func (k *kafkaBackend) createTopic() {
 }
 
 func (k *kafkaBackend) addConsumer(member int) {
+	least, wait := int32(1), 500*time.Millisecond
+	if *fetchWait > 0 {
+		least, wait = 1<<20, *fetchWait
+	}
 	consumer := dialKafka(
 		kgo.ConsumerGroup(k.topic),
 		kgo.ConsumeTopics(k.topic),
 		kgo.Balancers(kgo.RoundRobinBalancer()),
 		kgo.HeartbeatInterval(500*time.Millisecond),
-		kgo.FetchMaxWait(500*time.Millisecond),
+		kgo.FetchMinBytes(least),
+		kgo.FetchMaxWait(wait),
 	)
 	go func() {
 		for {
@@ -101,6 +109,7 @@ func (k *kafkaBackend) addProducer(client int) {
 }
 
 func dialKafka(options ...kgo.Opt) *kgo.Client {
+	seeds := kgo.SeedBrokers(strings.Split(*brokers, ",")...)
 	options = append(options, seeds, kgo.MetadataMaxAge(5*time.Minute), kgo.MetadataMinAge(250*time.Millisecond))
 	return must(kgo.NewClient(options...))
 }

@@ -14,12 +14,14 @@ import (
 
 var (
 	system    = flag.String("sys", "kafka", "kafka or nats")
+	brokers   = flag.String("brokers", "127.0.0.1:19091,127.0.0.1:19092,127.0.0.1:19093", "Kafka's bootstrap servers")
 	parts     = flag.Int("parts", 16, "partitions, or for NATS streams")
 	clients   = flag.Int("clients", 8, "independent producers")
 	linger    = flag.Duration("linger", 0, "Kafka's linger")
+	fetchWait = flag.Duration("fetchwait", 0, "if set, a Kafka consumer's fetch gathers records for this long, which is 10ms or more")
 	window    = flag.Int("window", 50000, "the most unacknowledged records of one client")
 	plan      = flag.String("steps", "", "a comma-separated list of RATE, max or search:RATE. Each takes 3 s, or as in max@5s")
-	budget    = flag.Duration("budget", 41*time.Second, "start no step that would end after this")
+	limitMs   = flag.Float64("p99", 50, "a search keeps the deliveries' p99 under so many ms")
 	maxGB     = flag.Float64("maxgb", 3.5, "a max step ends after this much payload")
 	nodePids  = numbersFlag("pids", "the nodes' process ids")
 	nodeCores = numbersFlag("nodecores", "the nodes' cores, to report others' load on them")
@@ -56,11 +58,9 @@ func connect() backend {
 func play(b backend) {
 	for item := range strings.SplitSeq(*plan, ",") {
 		load, length := parseStep(item)
-		if !fits(length) {
-			return
-		}
 		if load == "max" {
-			runStep(b, "max", closedLoop, length)
+			_, mbPerSecond := runStep(b, "max", closedLoop, length)
+			fmt.Printf("result %.0f MB/s\n", mbPerSecond)
 		} else if first, isSearch := strings.CutPrefix(load, "search:"); isSearch {
 			search(b, must(strconv.ParseFloat(first, 64)), length)
 		} else {
@@ -94,8 +94,6 @@ func numbersFlag(name, usage string) *[]int {
 var epoch = time.Now()
 
 func nowNs() int64 { return int64(time.Since(epoch)) }
-
-func fits(length time.Duration) bool { return time.Since(epoch)+length < *budget }
 
 func must[T any](value T, err error) T {
 	check(err)

@@ -1,63 +1,40 @@
 package main
 
 import (
+	"fmt"
 	"math"
 	"time"
 )
 
 const (
-	// A limit is found once the rates on either side of it are within this ratio.
-	closeEnough = 1.12
-	lowestRate  = 100
+	// The search ends once a rate that holds and one that does not are this close, as that of `tidelog bench` does.
+	precision = 1.06
+	// All trials share one cluster, and doubling would leave it a backlog.
+	stride     = 1.25
+	lowestRate = 100
 )
 
-// trials holds the acknowledgements' p99, in ms, at each rate that has been tried.
-type trials map[float64]float64
-
-// search looks for the highest rates that keep p99 under 250 ms and under 50 ms, for as long as the budget lasts.
+// search looks for the highest rate at which every record is delivered, with a p99 under the limit.
 func search(b backend, rate float64, length time.Duration) {
-	tried := trials{}
-	for fits(length) {
-		tried[rate] = runStep(b, "search", rate, length)
-		if rate = tried.next(); rate < lowestRate {
-			return
+	held, missed := 0.0, math.Inf(1)
+	for missed/held > precision && rate >= lowestRate {
+		if p99Ms, _ := runStep(b, "search", rate, length); p99Ms < *limitMs {
+			held = rate
+		} else {
+			missed = rate
 		}
+		rate = math.Round(nextRate(held, missed))
 	}
+	fmt.Printf("result %.0f records/s\n", held)
 }
 
-// next doubles, halves or bisects, for the limit of which least is known. It returns 0 once both are found.
-func (tried trials) next() (rate float64) {
-	widest := closeEnough
-	for _, limitMs := range []float64{250, 50} {
-		held, missed := tried.around(limitMs)
-		if missed/held <= widest {
-			continue
-		}
-		widest = missed / held
-		switch {
-		case held == 0:
-			rate = missed / 2
-		case math.IsInf(missed, 1):
-			rate = held * 2
-		default:
-			rate = math.Round(math.Sqrt(held * missed))
-		}
+func nextRate(held, missed float64) float64 {
+	switch {
+	case held == 0:
+		return missed / stride
+	case math.IsInf(missed, 1):
+		return held * stride
+	default:
+		return math.Sqrt(held * missed)
 	}
-	return rate
-}
-
-// around returns the highest rate that kept under the limit, and the next one above it that was tried.
-func (tried trials) around(limitMs float64) (held, missed float64) {
-	for rate, p99Ms := range tried {
-		if p99Ms < limitMs {
-			held = max(held, rate)
-		}
-	}
-	missed = math.Inf(1)
-	for rate := range tried {
-		if rate > held {
-			missed = min(missed, rate)
-		}
-	}
-	return held, missed
 }

@@ -13,12 +13,12 @@ const (
 	// In place of a rate: send as fast as the clients' windows allow.
 	closedLoop = 0
 	// The longest wait, after a step, for its acknowledgements and deliveries.
-	drainFor = 5 * time.Second
+	drainFor = 30 * time.Second
 )
 
 // A step counts what becomes of the records that were sent in it, however late that is.
 type step struct {
-	acks, deliveries      histogram
+	acks, deliveries      *histogram
 	sent, failed          atomic.Int64
 	batches, batchRecords atomic.Int64
 }
@@ -45,9 +45,10 @@ func delivered(reader int, value []byte) {
 	steps[stepOf(value)].Load().deliveries.add(reader, nowNs()-intendedNsOf(value))
 }
 
-// runStep offers rate records a second. It returns the acknowledgements' p99, which is infinite if any is missing.
-func runStep(b backend, name string, rate float64, length time.Duration) (p99Ms float64) {
-	s, id := new(step), nextStepID
+// runStep offers rate records a second. It returns the deliveries' p99, which is infinite if any is missing, and the
+// rate of acknowledged keys and values.
+func runStep(b backend, name string, rate float64, length time.Duration) (p99Ms, mbPerSecond float64) {
+	s, id := &step{acks: newHistogram(), deliveries: newHistogram()}, nextStepID
 	nextStepID++
 	steps[id].Store(s)
 
@@ -57,25 +58,23 @@ func runStep(b backend, name string, rate float64, length time.Duration) (p99Ms 
 	used, acks, reads := usageNow().since(before), float64(s.acks.count()), float64(s.deliveries.count())
 	s.drain()
 	unacked := s.unacked()
+	mbPerSecond = acks / seconds * recordBytes / 1e6
 
 	fmt.Printf("%-6s offer=%-7.0f %4.1fs acked/s=%-7.0f MB/s=%-5.1f read/s=%-7.0f",
-		name, rate, seconds, acks/seconds, acks/seconds*recordBytes/1e6, reads/seconds)
-	fmt.Printf(" ack50=%.1f ack99=%.1f ackmax=%.0f e2e99=%.1f rec/batch=%.2f",
-		s.acks.ms(.5), s.acks.ms(.99), s.acks.ms(1), s.deliveries.ms(.99),
+		name, rate, seconds, acks/seconds, mbPerSecond, reads/seconds)
+	fmt.Printf(" ack50=%.1f ack99=%.1f ackmax=%.0f e2e50=%.1f e2e99=%.1f rec/batch=%.2f",
+		s.acks.ms(50), s.acks.ms(99), s.acks.ms(100), s.deliveries.ms(50), s.deliveries.ms(99),
 		float64(s.batchRecords.Load())/float64(max(1, s.batches.Load())))
 	fmt.Printf(" brokerCPUs=%.1f rec/cpus=%.0f rssMB=%d driverCores=%.1f otherCores=%.1f onBrokerCores=%.1f",
 		used.nodes, acks/used.nodes, used.largestNodeMiB,
 		used.driver/seconds, (used.machine-used.nodes-used.driver)/seconds, (used.nodeCores-used.nodes)/seconds)
 	failed, unread := s.failed.Load(), max(0, s.unread())
 	if failed > 0 || unacked > 0 || unread > 0 {
-		fmt.Printf(" FAILED=%d UNACKED=%d UNREAD=%d", failed, unacked, unread)
+		fmt.Printf(" FAILED=%d UNACKED=%d UNREAD=%d\n", failed, unacked, unread)
+		return math.Inf(1), mbPerSecond
 	}
 	fmt.Println()
-
-	if failed > 0 || unacked > 0 {
-		return math.Inf(1)
-	}
-	return s.acks.ms(.99)
+	return s.deliveries.ms(99), mbPerSecond
 }
 
 // offer sends with Poisson arrivals. Waits count from the intended times, so a stall counts against all that it delays.
@@ -109,7 +108,7 @@ func (s *step) offer(b backend, id int, rate float64, startNs, endNs int64) {
 }
 
 func (s *step) drain() {
-	limitNs := min(nowNs()+int64(drainFor), int64(*budget+time.Second))
+	limitNs := nowNs() + int64(drainFor)
 	for nowNs() < limitNs && (s.unacked() > 0 || s.unread() > 0) {
 		time.Sleep(20 * time.Millisecond)
 	}

@@ -61,12 +61,12 @@ func probeDisk() string {
 	file := must(os.CreateTemp(".", "probe"))
 	defer os.Remove(file.Name())
 	defer file.Close()
-	waits := new(histogram)
+	waits := newHistogram()
 	for range 20 {
 		startNs := nowNs()
 		must(file.Write(noise[:4096]))
 		check(file.Sync())
 		waits.add(0, nowNs()-startNs)
 	}
-	return fmt.Sprintf("idle fsync p50=%.2fms max=%.2fms", waits.ms(.5), waits.ms(1))
+	return fmt.Sprintf("idle fsync p50=%.2fms max=%.2fms", waits.ms(50), waits.ms(100))
 }
