@@ -47,11 +47,12 @@ export class Chart {
     this.#lineage = lineage;
     lineage.sumUp();
     const figure = (n, words) => [element("b", {}, count(n)), words];
-    const { open, blocks, depth, fullLoad } = lineage;
+    const { open, blocks, depth, paged, fullLoad } = lineage;
     byId("totals").replaceChildren(
       ...figure(open.size, " open · "),
       ...figure(blocks.size - open.size, " sealed · "),
       ...figure(depth, " deep"),
+      ...(paged > 0 ? [" · ", ...figure(paged, " older ones not shown")] : []),
     );
     byId("legend-top").textContent = `${rough(fullLoad)} records/s`;
     this.follow(this.#hash);

@@ -23,6 +23,8 @@ export class Lineage {
   // In the order of their seals, which is the order in which they are sent and in which they expire.
   sealed = new Map();
   lastSealed = null;
+  // How many older ones are listed only in the object store.
+  paged = 0;
   target = null;
   // Summed up after each change.
   since = Infinity;
@@ -33,7 +35,8 @@ export class Lineage {
     this.stream = stream;
   }
 
-  takeHistory({ sealed, oldest }) {
+  takeHistory({ sealed, oldest, paged }) {
+    this.paged = paged;
     for (const sent of sealed) {
       const life = Math.max(SHORTEST_LIFE_MS, sent.sealed_at - sent.opened_at);
       const known = block({ ...sent, records_per_s: (1000 * sent.records) / life });

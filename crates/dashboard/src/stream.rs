@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidelog_client::Error;
-use tidelog_protocol::wire::{Description, PartitionStatus};
+use tidelog_protocol::wire::{Description, HistoryPage, PartitionStatus};
 use tidelog_protocol::{FastMap, Partition, PartitionId, Timestamp};
 
 use crate::recent::Dated;
@@ -80,7 +80,8 @@ pub(crate) async fn history(viewer: Viewer, Query(question): Query<Question>) ->
         Some(block)
     });
     let sealed: Value = sealed.collect();
-    Ok(Json(json!({ "stream": page.stream, "sealed": sealed, "more": page.more, "oldest": page.oldest })))
+    let HistoryPage { stream, more, oldest, paged, .. } = page;
+    Ok(Json(json!({ "stream": stream, "sealed": sealed, "more": more, "oldest": oldest, "paged": paged })))
 }
 
 pub(crate) async fn groups(viewer: Viewer, Query(Question { stream, .. }): Query<Question>) -> Answer {

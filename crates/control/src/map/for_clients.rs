@@ -150,6 +150,7 @@ impl Map {
             sealed: sealed.collect(),
             more: newer > limit,
             oldest: lineage.sealed().next(),
+            paged: lineage.pages.iter().map(|page| page.partitions()).sum(),
         })
     }
 }

@@ -119,6 +119,11 @@ impl PageSummary {
         Some(Self { attempt, ids, last, last_sealed_at, bytes, ends, highest_end })
     }
 
+    /// How many it has.
+    pub fn partitions(&self) -> u64 {
+        self.ids.len()
+    }
+
     pub fn has(&self, id: PartitionId) -> bool {
         self.ids.contains(id.0)
     }

@@ -81,4 +81,6 @@ pub struct HistoryPage {
     pub more: bool,
     /// The first in that order that the map has kept.
     pub oldest: Option<PartitionId>,
+    /// How many were sealed before that one, and are listed only in the object store.
+    pub paged: u64,
 }
