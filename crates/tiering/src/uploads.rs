@@ -19,6 +19,8 @@ pub(crate) struct Uploads {
     running: BTreeMap<Attempt, usize>,
     /// Those that are over, until the map says so too.
     ended: BTreeMap<Attempt, (PartitionId, Option<Object>)>,
+    /// The index of the map, if it has nothing that could be started. It may list thousands of other nodes' uploads.
+    idle_at: Option<u64>,
 }
 
 pub(crate) enum Failure {
@@ -30,28 +32,34 @@ pub(crate) enum Failure {
 impl Uploads {
     /// Starts as many of this node's attempts as there is room for, oldest first.
     pub fn start(&mut self, map: &Map, store: &Store, chunk_bytes: usize, jobs: &mut Jobs) {
+        if self.idle_at.replace(map.index()) == Some(map.index()) {
+            return;
+        }
         self.ended.retain(|attempt, (id, _)| map.upload(*id).is_some_and(|it| it.attempt == *attempt));
         for (id, upload) in map.uploads().filter(|(_, upload)| upload.boot == store.boot()) {
             let attempt = upload.attempt;
             if self.running.len() >= MAX_RUNNING || self.running.values().sum::<usize>() >= chunk_bytes {
                 return;
             }
-            if !self.running.contains_key(&attempt)
-                && !self.ended.contains_key(&attempt)
-                && let Standing::Sealed(partition) = map.standing(id)
-                && let Some((ending, export)) = partition.ending.zip(store.export(id, chunk_bytes))
-            {
-                self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
-                jobs.spawn_blocking(async move |bucket| {
-                    let result = async { write(&*bucket, (id, attempt), ending, export()?).await };
-                    Outcome::Uploaded(id, attempt, result.await)
-                });
+            if self.running.contains_key(&attempt) || self.ended.contains_key(&attempt) {
+                continue;
             }
+            let Standing::Sealed(partition) = map.standing(id) else { continue };
+            let Some((ending, export)) = partition.ending.zip(store.export(id, chunk_bytes)) else {
+                self.idle_at = None;
+                continue;
+            };
+            self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
+            jobs.spawn_blocking(async move |bucket| {
+                let result = async { write(&*bucket, (id, attempt), ending, export()?).await };
+                Outcome::Uploaded(id, attempt, result.await)
+            });
         }
     }
 
     pub fn finish(&mut self, id: PartitionId, attempt: Attempt, object: Option<Object>) {
         self.running.remove(&attempt);
+        self.idle_at = None;
         self.ended.insert(attempt, (id, object));
     }
 

@@ -161,7 +161,11 @@ impl Map {
 
     /// The page that a partition has been moved to.
     pub fn page_of(&self, id: PartitionId) -> Option<Attempt> {
-        self.lineages().flat_map(|lineage| &lineage.pages).find(|page| page.has(id)).map(|page| page.attempt)
+        self.summary_of(id).map(|page| page.attempt)
+    }
+
+    fn summary_of(&self, id: PartitionId) -> Option<&PageSummary> {
+        self.lineages().flat_map(|lineage| &lineage.pages).find(|page| page.has(id))
     }
 
     /// The stream of a partition that has been moved to a page.
@@ -178,8 +182,11 @@ impl Map {
         if let Some(entry) = self.entry(id) {
             return Ok(Some((entry.partition.clone(), entry.object)));
         }
-        let Some(page) = self.page_of(id) else { return Ok(None) };
-        Ok(pages.get(page)?.get(id).map(|paged| (paged.partition.clone(), paged.object)))
+        let Some(summary) = self.summary_of(id) else { return Ok(None) };
+        // Every step of every reader asks this, and a search of the page would miss the cache a dozen times.
+        let (page, place) = (pages.get(summary.attempt)?, summary.ids.rank(id.0) as usize - 1);
+        let paged = page.partitions.get(place).filter(|paged| paged.partition.id == id);
+        Ok(paged.map(|paged| (paged.partition.clone(), paged.object)))
     }
 
     pub(super) fn begin_page(&mut self, stream: StreamId, count: usize) {

@@ -67,7 +67,7 @@ pub struct Feeds {
     /// The partitions whose supply was [`Supply::Fetching`].
     fetching: BTreeSet<PartitionId>,
     reads: Reads,
-    /// A subscription has ended since the last turn.
+    /// A subscription has ended since the last turn, while a read for it was under way.
     has_lost_subscribers: bool,
 }
 
@@ -98,8 +98,9 @@ impl Feeds {
     /// Ends a subscription.
     pub fn unsubscribe(&mut self, conn: ConnId, id: SubscriptionId) {
         let Some(partition) = self.partition_of.remove(&(conn, id)) else { return };
-        self.has_lost_subscribers = true;
-        if self.feeds.get_mut(&partition).is_some_and(|feed| feed.remove((conn, id))) {
+        let Some(feed) = self.feeds.get_mut(&partition) else { return };
+        self.has_lost_subscribers |= feed.find((conn, id)).is_some_and(|subscriber| subscriber.reading);
+        if feed.remove((conn, id)) {
             self.feeds.remove(&partition);
         }
     }

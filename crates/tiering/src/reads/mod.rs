@@ -24,7 +24,7 @@ const MAX_FETCHES: usize = 64;
 const CHUNKS_AHEAD: usize = 3;
 /// Writes wait for the turn, so a turn sends only so much history.
 const BYTES_A_TURN: usize = 1 << 20;
-const QUESTIONS_A_TURN: usize = 64;
+const QUESTIONS_A_TURN: usize = 16;
 
 /// A question about a partition that is in the store.
 #[derive(Clone, Copy, Debug)]
@@ -237,12 +237,18 @@ impl Reads {
         is_wanted: bool,
         jobs: &mut Jobs,
     ) -> Result<(), Wait> {
-        if self.fetches.len() >= MAX_FETCHES {
+        let (key, page_bytes) = (Key::Run(partition, chunk, range), self.options.page_bytes);
+        // Deep lineage is mostly small objects, and one of those takes less to decode than to hand to a thread.
+        let at_hand = source.pages_in_memory((chunk, range), page_bytes);
+        if at_hand.is_none() && self.fetches.len() >= MAX_FETCHES {
             return Err(Wait::Room(Instant::NEVER));
         }
-        let (key, source, page_bytes) =
-            (Key::Run(partition, chunk, range), source.clone(), self.options.page_bytes);
         self.runs.reserve(now, key, source.share(chunk, range), is_wanted).map_err(Wait::Room)?;
+        if let Some(pages) = at_hand {
+            self.runs.fill(now, key, pages);
+            return Ok(());
+        }
+        let source = source.clone();
         self.fetch((source.object, key), jobs, async move |bucket| {
             source.pages(&*bucket, (chunk, range), page_bytes).await.map(Part::Run)
         });

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_control::Object;
 use tidelog_protocol::{HashRange, Page, PartitionId};
-use tidelog_storage::Layout;
+use tidelog_storage::{Buckets, Layout};
 
 use crate::{Bucket, Error, Name};
 
@@ -66,13 +66,27 @@ impl Source {
         let (all, index) = (self.layout.chunk_span(chunk), self.layout.index_span(chunk));
         let is_wide = all.end - all.start - self.share(chunk, range) as u64 <= self.small_bytes;
         let first = self.get(bucket, if is_wide { all.clone() } else { index.clone() }).await?;
-        let buckets = self.layout.buckets(chunk, &self.cut(&first, all.start, index)?, range);
-        let buckets = buckets.map_err(|_| self.name.damaged())?;
+        let buckets = self.buckets((chunk, range), &self.cut(&first, all.start, index)?)?;
         let bytes = match is_wide {
             true => self.cut(&first, all.start, buckets.span.clone())?,
             false => self.get(bucket, buckets.span.clone()).await?,
         };
         buckets.pages(&bytes, page_bytes).map_err(|_| self.name.damaged())
+    }
+
+    /// The same at once, if the object is in memory and intact.
+    pub fn pages_in_memory(
+        &self,
+        (chunk, range): (usize, HashRange),
+        page_bytes: usize,
+    ) -> Option<Vec<Page>> {
+        let within = |span: Range<u64>| self.whole.as_ref()?.get(span.start as usize..span.end as usize);
+        let buckets = self.buckets((chunk, range), within(self.layout.index_span(chunk))?).ok()?;
+        buckets.pages(within(buckets.span.clone())?, page_bytes).ok()
+    }
+
+    fn buckets(&self, (chunk, range): (usize, HashRange), index: &[u8]) -> Result<Buckets, Error> {
+        self.layout.buckets(chunk, index, range).map_err(|_| self.name.damaged())
     }
 
     /// Checks every piece of the producer table.
