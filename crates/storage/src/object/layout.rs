@@ -6,7 +6,7 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId};
 
 use crate::piece;
-use crate::segment::{Footer, Index, Pieces, Region};
+use crate::segment::{Footer, Index, Pieces, Region, by_offset};
 use crate::store::count_in;
 
 /// An object's footer.
@@ -109,10 +109,9 @@ impl Buckets {
         let mut records =
             self.index.records(&self.partition, self.span.start, self.numbers.clone(), bytes)?;
         records.retain(|record| self.range.contains(record.hash));
-        records.sort_unstable_by_key(|record| record.offset);
         let begin = |from| PageWriter::new(from, bytes.len().min(page_bytes + page_bytes / 32));
         let (mut pages, mut page) = (Vec::new(), begin(self.offsets.start));
-        for record in records {
+        for record in by_offset(records) {
             if page.bytes() >= page_bytes {
                 pages.push(std::mem::replace(&mut page, begin(record.offset)).finish(record.offset));
             }

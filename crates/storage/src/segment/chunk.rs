@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp};
 
+use super::order::{by_hash, by_offset};
 use super::splice::splice;
 use super::stub::{self, Effort};
 use super::{Pieces, Region, SegmentFile};
@@ -132,8 +133,7 @@ impl Chunk {
         let index: Index = codec::decode(piece::open(index, file.seed(self.region.at))?)?;
         let (buckets_at, all) = (self.region.at + u64::from(self.index_bytes), 0..index.buckets.len());
         let (buckets, table) = rest.split_at_checked(index.bytes(all.clone()) as usize).ok_or(Malformed)?;
-        let mut records = index.records(file, buckets_at, all, buckets)?;
-        records.sort_unstable_by_key(|record| record.offset);
+        let records = by_offset(index.records(file, buckets_at, all, buckets)?);
         let rows: Vec<Row> =
             codec::take(&mut piece::open(table, file.seed(buckets_at + buckets.len() as u64))?)?;
 
@@ -183,18 +183,6 @@ fn fetch(entries: &[Entry]) -> usize {
         block.records.len().min(block.count as usize)
     };
     blocks.map(count).sum()
-}
-
-/// Sorts by hash and then offset. Plain numbers sort several times faster than records do, so each record is
-/// stood in for by its hash, with its place for the low bits.
-fn by_hash<'a>(records: &[Stored<'a>]) -> Vec<Stored<'a>> {
-    let low_bits = records.len().next_power_of_two() as u64 - 1;
-    let mut keys: Vec<_> = records.iter().zip(0..).map(|(it, place)| it.hash.0 & !low_bits | place).collect();
-    keys.sort_unstable();
-    let mut sorted: Vec<_> = keys.iter().map(|key| records[(key & low_bits) as usize]).collect();
-    // This finds them in order, unless two hashes differ in those bits alone.
-    sorted.sort_unstable_by_key(|record| (record.hash, record.offset));
-    sorted
 }
 
 impl Index {
