@@ -1,8 +1,53 @@
-//! Listing and deleting in a folder. `object_store` lists one in no order, and hides the files that a crash leaves
-//! in the middle of an upload, so that they could never be swept.
+//! Listing, deleting and uploading in a folder. `object_store` lists one in no order, and hides the files that a
+//! crash leaves in the middle of an upload, so that they could never be swept. It also syncs an upload all at once,
+//! which holds up the logs of any node on the same disk.
 
-use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+/// The most that an upload leaves unsynced.
+const SYNC_BYTES: usize = 1 << 20;
+
+/// An object that is being written, under a name that a sweep knows.
+pub(crate) struct Upload {
+    file: File,
+    unfinished: PathBuf,
+    path: PathBuf,
+}
+
+impl Upload {
+    pub async fn begin(dir: &Path, name: &str) -> object_store::Result<Self> {
+        let (unfinished, path) = (dir.join(format!("{name}#0")), dir.join(name));
+        blocking(move || {
+            path.parent().map(fs::create_dir_all).transpose()?;
+            Ok(Self { file: File::create(&unfinished)?, unfinished, path })
+        })
+        .await
+    }
+
+    pub async fn add(mut self, part: Bytes) -> object_store::Result<Self> {
+        blocking(move || {
+            for piece in part.chunks(SYNC_BYTES) {
+                self.file.write_all(piece)?;
+                self.file.sync_data()?;
+            }
+            Ok(self)
+        })
+        .await
+    }
+
+    pub async fn finish(self) -> object_store::Result<()> {
+        blocking(move || {
+            fs::rename(&self.unfinished, &self.path)?;
+            // Its folder may be new too.
+            self.path.ancestors().skip(1).take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+        })
+        .await
+    }
+}
 
 pub(crate) async fn list(
     dir: &Path,
@@ -12,7 +57,7 @@ pub(crate) async fn list(
 ) -> object_store::Result<Vec<String>> {
     let (path, folder, after) = (dir.join(folder), folder.to_owned(), after.to_owned());
     blocking(move || {
-        let entries = match std::fs::read_dir(path) {
+        let entries = match fs::read_dir(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
         };
@@ -28,7 +73,7 @@ pub(crate) async fn list(
 
 pub(crate) async fn delete(dir: &Path, names: Vec<String>) -> object_store::Result<()> {
     let dir = dir.to_owned();
-    let remove = move |name| match std::fs::remove_file(dir.join(name)) {
+    let remove = move |name| match fs::remove_file(dir.join(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     };

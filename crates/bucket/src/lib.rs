@@ -86,6 +86,17 @@ impl Store {
         self.counters.uploaded_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
     }
+
+    async fn write_file(&self, dir: &std::path::Path, name: &str, parts: Parts<'_>) -> Result<(), Error> {
+        let mut upload = self.request(name, 0, folder::Upload::begin(dir, name)).await?;
+        for part in parts {
+            let part = part?;
+            let bytes = part.len() as u64;
+            upload = self.request(name, bytes, upload.add(part)).await?;
+            self.counters.uploaded_bytes.fetch_add(bytes, Ordering::Relaxed);
+        }
+        self.request(name, 0, upload.finish()).await
+    }
 }
 
 #[async_trait]
@@ -111,7 +122,11 @@ impl Bucket for Store {
     }
 
     async fn upload(&self, name: &str, parts: Parts<'_>) -> Result<(), Error> {
-        let writer = BufWriter::with_capacity(self.objects()?.clone(), name.into(), PART_BYTES);
+        let objects = self.objects()?;
+        if let Some(dir) = &self.dir {
+            return self.write_file(dir, name, parts).await;
+        }
+        let writer = BufWriter::with_capacity(objects.clone(), name.into(), PART_BYTES);
         let mut writer = writer.with_max_concurrency(1);
         let written = self.write(name, &mut writer, parts).await;
         if written.is_err() {

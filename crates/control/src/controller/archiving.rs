@@ -1,6 +1,7 @@
 //! Moving sealed partitions to the object store: who uploads each, and when nodes and the map let it go.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidelog_protocol::{FastMap, NodeId, PartitionId, Retention};
 
@@ -12,6 +13,10 @@ use crate::{Archival, Attempt, Change, Object, Report};
 
 /// The most partitions that one tick begins to upload, or releases for one reason.
 const PARTITIONS_PER_TICK: usize = 4096;
+/// The uploads of partitions that were sealed together are spread over this many catalogues. A drain waits for them.
+const SPREAD_OVER_CATALOGUES: u32 = 3;
+/// Or over a second for each this much of their size, if that is less.
+const BYTES_A_SECOND_OF_SPREAD: f64 = 1e6;
 /// Archiving is late once a sealed partition has waited for this many catalogues.
 const LATE_AFTER_CATALOGUES: u32 = 24;
 
@@ -94,7 +99,7 @@ fn uploads(survey: &Survey) -> Option<Archival> {
     let mut begin = Vec::new();
     let unarchived = map.unarchived().filter_map(|(_, id)| map.entry(id));
     let waiting = unarchived.filter(|it| it.object.is_none() && map.upload(it.partition.id).is_none());
-    for entry in waiting.take(PARTITIONS_PER_TICK) {
+    for entry in waiting.take(PARTITIONS_PER_TICK).filter(|entry| is_due(survey, entry)) {
         let queue_of = |node: &NodeId| queued.get(node).copied().unwrap_or_default();
         let is_able = |node: &NodeId| {
             let (files, bytes) = queue_of(node);
@@ -111,6 +116,18 @@ fn uploads(survey: &Survey) -> Option<Archival> {
         }
     }
     (!end.is_empty() || !begin.is_empty()).then_some(Archival::Uploads { end, begin })
+}
+
+/// Merges and drains seal a hundred large partitions within a second, and uploading them all at once would take the
+/// disks from the writes. So each waits for some share of a few seconds, and a small one for less.
+fn is_due(survey: &Survey, entry: &Entry) -> bool {
+    let window = survey.policy.catalogue_every * SPREAD_OVER_CATALOGUES;
+    let window = window.min(Duration::from_secs_f64(entry.bytes() as f64 / BYTES_A_SECOND_OF_SPREAD));
+    // Multiples of the golden ratio fall evenly, where random shares would bunch.
+    let share = entry.partition.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
+    // One that a fast clock has dated does not wait for that date.
+    let (now, sealed_at) = (survey.time.latest, entry.sealed_at);
+    (now - sealed_at).max(sealed_at - now) >= window.mul_f64(share)
 }
 
 fn enqueue((files, bytes): &mut (usize, u64), entry: &Entry) {
