@@ -37,6 +37,25 @@ fn two_nodes_cannot_share_a_folder() {
 }
 
 #[test]
+#[allow(clippy::disallowed_methods, reason = "it waits for a real thread")]
+fn large_files_are_gone_at_once_and_freed_soon_and_their_other_links_are_left_whole() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), vec![1; 9 << 20]);
+    fs::write(folder.path().join("trash-1"), &bytes).unwrap();
+    let (disk, backup) = (RealDisk::open(folder.path()).unwrap(), folder.path().join("backup"));
+    let files = [FileName::Sealed(OPEN), FileName::Sealed(SEALED)];
+    files.iter().for_each(|file| disk.write(*file, 0, &bytes).unwrap());
+    fs::hard_link(folder.path().join(files[0].to_string()), &backup).unwrap();
+    files.iter().for_each(|file| disk.remove(*file).unwrap());
+    assert_eq!(disk.list().unwrap(), []);
+    let is_emptied = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        fs::read_dir(folder.path()).unwrap().count() == 1
+    };
+    assert!((0..6000).any(is_emptied));
+    assert!(fs::read(backup).unwrap() == bytes);
+}
+
+#[test]
 fn a_restart_finds_everything() {
     let parent = tempfile::tempdir().unwrap();
     let (folder, entries) = (parent.path().join("not/yet/made"), entries(100, 3, 50, &mut seeded(0)));

@@ -138,13 +138,13 @@ impl Nodes {
         nodes.iter().try_for_each(|&node| cluster.kill(node))
     }
 
-    /// Stops the node at `address` gently, and takes its disk away.
+    /// Stops the node at `address` gently. Its folder stays until the end, since deleting it would hold up the
+    /// other nodes' writes, as taking a machine away would not.
     pub fn scrap(&self, address: &str) -> Result<()> {
         let mut cluster = self.cluster();
         let node = cluster.node_at(address).with_context(|| format!("{address} is not ours"))?;
         self.accounts.close(&[node]);
-        cluster.stop(node)?;
-        Ok(std::fs::remove_dir_all(&cluster.nodes()[node].dir)?)
+        cluster.stop(node)
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) -> Result<()> {

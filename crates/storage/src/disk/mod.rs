@@ -9,6 +9,7 @@ mod name;
 mod quota;
 mod real;
 mod stamp;
+mod trash;
 
 use std::ops::Range;
 

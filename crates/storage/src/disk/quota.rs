@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use super::Space;
 use super::real::unless_missing;
+use super::trash::is_trash;
 
 pub const FILE: &str = "quota";
 
@@ -27,7 +28,8 @@ impl Quota {
         let text = unless_missing(fs::read_to_string(folder.join(FILE)))?.unwrap_or_default();
         let limit_bytes = text.trim().parse().ok();
         if limit_bytes.is_some() && limit_bytes != self.limit_bytes {
-            let files = fs::read_dir(folder)?.filter_map(|file| file.ok()?.metadata().ok());
+            let files = fs::read_dir(folder)?.flatten().filter(|file| !is_trash(file));
+            let files = files.filter_map(|file| file.metadata().ok());
             self.used_bytes = files.map(|file| used_by(&file)).sum();
         }
         self.limit_bytes = limit_bytes;

@@ -12,6 +12,7 @@ use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
 use super::quota::{self, Quota};
+use super::trash::Trash;
 use super::{Disk, FileName, Space, stamp};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError, WriteError};
@@ -27,6 +28,7 @@ pub struct RealDisk {
     files: Mutex<Files>,
     quota: Mutex<Quota>,
     drag: Drag,
+    trash: Trash,
 }
 
 struct Files {
@@ -52,7 +54,15 @@ impl RealDisk {
             Err(TryLockError::Error(error)) => return Err(refused(error).into()),
         }
         let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default(), forgotten: 0 };
-        Ok(Self { path, folder, files: Mutex::new(files), quota: Mutex::default(), drag: Drag::default() })
+        let trash = Trash::open(&path).map_err(refused)?;
+        Ok(Self {
+            path,
+            folder,
+            files: Mutex::new(files),
+            quota: Mutex::default(),
+            drag: Drag::default(),
+            trash,
+        })
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
@@ -254,7 +264,10 @@ impl Disk for RealDisk {
 
     fn remove(&self, name: FileName) -> Result<(), WriteError> {
         self.change("remove", name, || {
-            let result = self.charge(name, |_, _| 0, || fs::remove_file(self.path_of(name)));
+            // A quota leaves no room for trash.
+            let (path, is_urgent) = (self.path_of(name), lock(&self.quota).is_set());
+            let remove = || if is_urgent { fs::remove_file(&path) } else { self.trash.remove(&path) };
+            let result = self.charge(name, |_, _| 0, remove);
             self.forget(name);
             unless_missing(result).map(drop)
         })
