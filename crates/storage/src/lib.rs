@@ -45,7 +45,7 @@ pub use segment::{Part, Progress, Repair};
 pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Step, Store, Upkeep};
 
 /// The version of everything that this crate writes.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// A disk whose syncs take this long has nothing to spare, and elections and writes are waiting for it.
 pub const SLOW_SYNC: std::time::Duration = std::time::Duration::from_millis(50);

@@ -11,7 +11,7 @@ use tidelog_protocol::codec;
 
 use crate::{Bucket, Error, Name};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 pub(crate) fn encode(name: Name, value: &impl Serialize) -> Bytes {
     let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();

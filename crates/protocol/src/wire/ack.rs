@@ -115,6 +115,8 @@ pub enum AckStatus {
     StaleEpoch,
     /// The batch is for a slot, which has had later numbers of its producer, and does not remember these.
     Behind,
+    /// The batch is for a slot that has no row for its producer, and a replica has no memory for another.
+    NoRoomForProducer,
 }
 
 impl AckStatus {

@@ -8,7 +8,7 @@ use crate::codec;
 
 const MAGIC: [u8; 4] = *b"TIDE";
 /// The version of the wire protocol that this build speaks.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 /// How long a node waits for a new connection to say what it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(10);
 

@@ -76,7 +76,7 @@ impl Stamper {
         }
         if known.is_none() && refuses_new_rows {
             marks::reached("new producer of a slot refused for want of memory");
-            return Err(AckStatus::Busy);
+            return Err(AckStatus::NoRoomForProducer);
         }
         let (slot_offset, _) = *self.next_of(slot, table);
         let placed = Placed { epoch: sequence.epoch, first: sequence.first, next, slot_offset };

@@ -21,6 +21,8 @@ pub(crate) type BatchId = u32;
 #[derive(Clone, Default)]
 pub(crate) struct Topic {
     pub stream: Option<Stream>,
+    /// Otherwise it has too few producers for a node to refuse one.
+    pub may_be_short_of_memory: bool,
     batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,

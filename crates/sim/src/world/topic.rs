@@ -26,6 +26,7 @@ impl World {
         let nonce = Nonce(self.random.random());
         let answer = self.ask(Request::Admin(AdminRequest::Change(nonce, change, None)))?;
         self.run_until(secs(5), |world| world.map().stream_named(name).is_some())?;
+        self.checker.topic.may_be_short_of_memory = self.setup.config.tuning.max_key_table_bytes < 1 << 20;
         self.checker.topic.stream = self.map().stream_named(name).cloned();
         require!(Sanity, self.checker.topic.stream.is_some(), "topic {name} is not created: {answer:?}");
         Ok(())

@@ -77,6 +77,36 @@ fn a_batch_whose_answer_was_lost_is_sent_again_to_the_children() {
 }
 
 #[test]
+fn a_producer_writes_on_while_its_rows_are_being_copied() {
+    let scenario = Scenario::of(3, 1).with_slots(8).with_nodes(|node| node.tuning.piece_bytes = 512);
+    scenario.reaches("key table sent ahead of the seal").play(|s| {
+        s.add_idempotent_producer(Sending { pause: ms(2), ..LOSSY });
+        s.save_in_every_slot();
+        (0..4).fold(P1, |parent, _| s.rolled(parent));
+        s.save_in_every_slot();
+    });
+}
+
+#[test]
+fn a_new_producer_waits_for_memory_and_a_known_one_does_not() {
+    let scenario = Scenario::of(3, 1).with_slots(1).with_stream(|it| it.key_expiry = Some(secs(2)));
+    let scenario = scenario.with_nodes(|node| node.tuning.max_key_table_bytes = 1);
+    scenario.reaches("new producer of a slot refused for want of memory").play(|s| {
+        s.let_keys_expire(secs(2));
+        let sending = Sending { pause: ms(20), loss: 0.0, ..LOSSY };
+        s.add_idempotent_producer(sending);
+        s.save_in_every_slot();
+        // It gets its row at the end, once the first has finished and expired.
+        s.add_idempotent_producer(sending);
+        for _ in 0..5 {
+            let since = s.now();
+            s.wait(ms(100));
+            s.expect(Promise::Overload, s.has_every_slot_saved(since), "a known producer is held up");
+        }
+    });
+}
+
+#[test]
 fn a_topic_is_cut_only_between_slots() {
     let scale =
         Autoscale { min: 8, max: 8, records_per_s: Some(10.0), bytes_per_s: None, merge_delay: secs(4) };

@@ -130,7 +130,7 @@ impl<T> Pool<T> {
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
             AckStatus::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
-            AckStatus::StaleEpoch | AckStatus::Behind => {
+            AckStatus::StaleEpoch | AckStatus::Behind | AckStatus::NoRoomForProducer => {
                 self.refuse(owner, Refusal::Invalid(crate::Error::Protocol.to_string()))
             }
             AckStatus::Denied(why) => self.refuse(owner, Refusal::Denied(why)),

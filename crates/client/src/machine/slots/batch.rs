@@ -33,6 +33,9 @@ pub enum AppendError {
     /// The slot has had a later epoch of its producer.
     #[error("the slot has had a later epoch of this producer")]
     StaleEpoch,
+    /// The producer is new to the slot, and a node has no memory to remember another. Known producers go on.
+    #[error("no room for another producer: raise --memory, add nodes, or shorten the topic's --key-expiry")]
+    NoRoom,
     /// It may or may not be stored. With a sequence, it is safe to send again.
     #[error("no answer came in time")]
     TimedOut,

@@ -200,6 +200,7 @@ impl<T> SlotWriter<T> {
             (AckStatus::Gap { .. }, _) => queue.doubt(now),
             (AckStatus::Behind, Some(serial)) => settle(queue, serial, Err(AppendError::Behind)),
             (AckStatus::StaleEpoch, Some(serial)) => settle(queue, serial, Err(AppendError::StaleEpoch)),
+            (AckStatus::NoRoomForProducer, Some(serial)) => settle(queue, serial, Err(AppendError::NoRoom)),
             (AckStatus::Pending, _) => queue.on_pending(now),
             (AckStatus::Referral(address), _) => {
                 if self.endpoints.on_referral(now, conn, partition, &address, net) {
@@ -221,9 +222,10 @@ impl<T> SlotWriter<T> {
                 queue.pause(now, is_probe, self.endpoints.random());
                 self.endpoints.complain(now, queue.stalled_since().unwrap_or(now), net);
             }
-            (AckStatus::Busy | AckStatus::Behind | AckStatus::StaleEpoch, _) => {
-                queue.pause(now, is_probe, self.endpoints.random())
-            }
+            (
+                AckStatus::Busy | AckStatus::Behind | AckStatus::StaleEpoch | AckStatus::NoRoomForProducer,
+                _,
+            ) => queue.pause(now, is_probe, self.endpoints.random()),
             (AckStatus::StreamDeleted, _) => return self.abandon(stream, &AppendError::StreamDeleted),
             (AckStatus::Invalid(why), _) => return self.abandon(stream, &AppendError::Invalid(why)),
             (AckStatus::Denied(why), _) => return self.abandon(stream, &AppendError::Denied(why)),

@@ -133,6 +133,9 @@ impl SlotProducer {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
             }
             (Err(AppendError::TimedOut), sequence) => sequence.is_none(),
+            (Err(AppendError::NoRoom), sequence) if checker.topic.may_be_short_of_memory => {
+                sequence.is_none()
+            }
             (Err(AppendError::Gap), Some(_)) => {
                 open.first_gap_at = open.first_gap_at.or(Some(now)).filter(|_| place == 0);
                 false

@@ -97,6 +97,8 @@ struct RecordLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     key_seq: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    slot_offset: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     key_base64: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
@@ -122,6 +124,7 @@ impl<'a> RecordLine<'a> {
             offset,
             saved_at_ms: saved_at,
             key_seq: record.key_seq,
+            slot_offset: record.slot_offset,
             key_base64,
             value_base64,
             headers: record.headers.iter().map(HeaderFields::from).collect(),

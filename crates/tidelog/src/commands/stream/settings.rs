@@ -48,7 +48,8 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", value_parser = units::age_or_zero)]
     local_retention: Option<Duration>,
     /// Forget the key_seq of a key that has been silent this long, or `off`. A later resend
-    /// is then stored again [default: off]
+    /// is then stored again. A topic forgets an idle Kafka producer after this long too, or else after a day
+    /// [default: off]
     #[arg(long, value_name = "TIME", value_parser = or_off(units::age))]
     key_expiry: Option<OrOff<Duration>>,
 }

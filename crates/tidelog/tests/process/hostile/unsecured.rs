@@ -8,7 +8,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tidelog_protocol::wire::{Batch, ClientFrame, Greeting, Role, Tag};
 use tidelog_protocol::{
-    HashFunction, KeyHash, PartitionId, ProducerId, Random, Record, StreamId, codec, frame,
+    HashFunction, KeyHash, PartitionId, Partitioner, ProducerId, Random, Record, Slots, StreamId, codec,
+    frame,
 };
 
 use crate::support::TestCluster;
@@ -55,18 +56,25 @@ fn kind_of(frame: &ClientFrame) -> Vec<String> {
     names.take(7).map(String::from).collect()
 }
 
-fn any_batch(random: &mut Random) -> ClientFrame {
+fn any_batch(function: HashFunction, random: &mut Random) -> ClientFrame {
     let edge = |random: &mut Random| *EDGES.choose(random).unwrap();
     let mut records = Vec::new();
     for _ in 0..random.random_range(0..4) {
         let key = [random.random_range(0..50)];
-        let hash =
-            if random.random_bool(0.9) { HashFunction::Xxh3.hash(&key) } else { KeyHash(edge(random)) };
+        let hash = if random.random_bool(0.9) { function.hash(&key) } else { KeyHash(edge(random)) };
         let key_seq = random.random_bool(0.5).then(|| edge(random));
         let (explicit_hash, filler) = (random.random_bool(0.1), random.random_bool(0.1));
         let may_be_stored = random.random_bool(0.1);
-        Record { key_seq, explicit_hash, filler, may_be_stored, ..Record::new(hash, &key, b"v") }
-            .encode_into(&mut records);
+        let slot_offset = random.random_bool(0.05).then(|| edge(random));
+        Record {
+            key_seq,
+            explicit_hash,
+            filler,
+            may_be_stored,
+            slot_offset,
+            ..Record::new(hash, &key, b"v")
+        }
+        .encode_into(&mut records);
     }
     records.truncate(records.len().saturating_sub(random.random_bool(0.05).into()));
     let (partition, producer) =
@@ -88,12 +96,22 @@ fn any_batch(random: &mut Random) -> ClientFrame {
 
 #[test]
 fn no_frame_that_decodes_can_bring_a_node_down() {
-    let mut cluster = TestCluster::with_stream(3, 2);
+    bombard("", HashFunction::Xxh3);
+}
+
+#[test]
+fn nor_can_one_for_a_topic() {
+    bombard("--slots 4", HashFunction::Slots(Slots::new(4, Partitioner::Murmur2).unwrap()));
+}
+
+fn bombard(flags: &str, function: HashFunction) {
+    let mut cluster = TestCluster::running(3);
+    cluster.tidelog(&format!("stream create s --partitions 2 {flags}")).succeeds();
     cluster.tidelog("produce s").input("a 1\nb 2\nc 3\nd 4\n").succeeds();
     cluster.reshard("split s 1");
     let mut random = Random::seed_from_u64(1);
     let mut frames = any_frames(&mut random);
-    frames.extend((0..3000).map(|_| any_batch(&mut random)));
+    frames.extend((0..3000).map(|_| any_batch(function, &mut random)));
     frames.shuffle(&mut random);
 
     let mut connections = Vec::new();
