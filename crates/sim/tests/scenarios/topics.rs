@@ -107,6 +107,17 @@ fn a_new_producer_waits_for_memory_and_a_known_one_does_not() {
 }
 
 #[test]
+fn a_gateway_leaves_a_dead_node_however_soon_its_requests_time_out() {
+    Scenario::of(5, 1).with_slots(1).play(|s| {
+        let producer = s.add_idempotent_producer(Sending { timeout: ms(100), loss: 0.0, ..LOSSY });
+        s.save_in_every_slot();
+        let entry_node = s.cast_one(s.connected_to(producer));
+        s.cut_power(entry_node);
+        s.save_in_every_slot();
+    });
+}
+
+#[test]
 fn a_topic_is_cut_only_between_slots() {
     let scale =
         Autoscale { min: 8, max: 8, records_per_s: Some(10.0), bytes_per_s: None, merge_delay: secs(4) };

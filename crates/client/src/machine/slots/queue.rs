@@ -191,14 +191,22 @@ impl<T> Queue<T> {
             self.backoff.reset();
             self.trouble = self.trouble.map(|(since, probe_at)| (since.max(batch.sent_at), probe_at));
         }
+        let is_answered = answer != Err(AppendError::TimedOut);
         outcomes.give(batch, answer);
         while self.pending.pop_front_if(|batch| batch.is_none()).is_some() {
             (self.front, self.sent) = (self.front.wrapping_add(1), self.sent.saturating_sub(1));
         }
-        if self.is_empty() {
-            self.trouble = None;
+        if is_answered {
+            self.rest();
         }
         true
+    }
+
+    /// Stops probing, if it has nothing to send.
+    pub fn rest(&mut self) {
+        if self.pending.is_empty() && self.unnumbered.is_empty() {
+            self.trouble = None;
+        }
     }
 
     /// Whether a caller gave this batch its sequence, and so must hear what is wrong with that.
@@ -273,6 +281,9 @@ impl<T> Queue<T> {
         let serials = (0..self.pending.len()).map(|place| self.serial_of(place));
         let overdue: Vec<_> =
             serials.filter(|it| self.get(*it).is_some_and(|it| it.deadline <= now)).collect();
+        if !overdue.is_empty() && self.sent > 0 {
+            self.doubt(now);
+        }
         overdue.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
         let left = self.pending.iter().flatten().chain(self.unnumbered.front());
         left.map(|batch| batch.deadline).min().unwrap_or(Instant::NEVER)
@@ -281,10 +292,6 @@ impl<T> Queue<T> {
     pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
         let all = self.pending.into_iter().flatten().chain(self.unnumbered);
         all.for_each(|batch| outcomes.give(batch, Err(why.clone())));
-    }
-
-    fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.unnumbered.is_empty()
     }
 
     fn follows_another(&self, batch: &Pending<T>) -> bool {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::timing::{ACK_TIMEOUT, POLL};
+use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, Batch, Batches, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
 };
@@ -42,6 +42,9 @@ pub struct SlotWriter<T> {
     expire_at: Instant,
     /// Finding those takes a look at every queue, so it is not done before this.
     may_sweep_at: Instant,
+    /// A batch has timed out, so it watches the entry node and the partitions until then, even with nothing to send.
+    /// Or else callers whose timeouts are shorter than it takes to find a dead node would keep it there for ever.
+    wary_until: Instant,
 }
 
 type QueueId = u32;
@@ -112,6 +115,7 @@ impl<T> SlotWriter<T> {
             probe_at: Instant::NEVER,
             expire_at: Instant::NEVER,
             may_sweep_at: Instant(0),
+            wary_until: Instant(0),
         }
     }
 
@@ -260,10 +264,14 @@ impl<T> SlotWriter<T> {
     }
 
     fn expire(&mut self, now: Instant) {
+        let held_bytes = self.outcomes.held_bytes;
         self.expire_at = Instant::NEVER;
         for (id, queue) in &mut self.queues {
             self.expire_at = self.expire_at.min(queue.expire(now, &mut self.outcomes));
             list(&mut self.listed, *id, queue);
+        }
+        if self.outcomes.held_bytes < held_bytes {
+            (self.wary_until, self.probe_at) = (now + RECENT, now);
         }
     }
 
@@ -272,6 +280,9 @@ impl<T> SlotWriter<T> {
         let slack = self.endpoints.slack(now, entry);
         self.probe_at = Instant::NEVER;
         for (&id, queue) in &mut self.queues {
+            if now >= self.wary_until {
+                queue.rest();
+            }
             if queue.probe_at(slack) <= now {
                 let routing = &self.topics[&queue.stream].routing;
                 queue.on_probe_sent(now, slack, self.endpoints.random());
@@ -372,8 +383,8 @@ impl<T> Endpoint for SlotWriter<T> {
             self.may_sweep_at = now + POLL;
             self.expire(now);
         }
-        let (wake, mut sweep_at) =
-            (self.endpoints.tend(now, self.outcomes.held_bytes > 0, net), self.expire_at);
+        let is_waiting = self.outcomes.held_bytes > 0 || now < self.wary_until;
+        let (wake, mut sweep_at) = (self.endpoints.tend(now, is_waiting, net), self.expire_at);
         let Some(entry) = self.endpoints.entry_conn() else {
             return wake.min(sweep_at.max(self.may_sweep_at));
         };
