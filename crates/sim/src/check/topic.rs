@@ -78,10 +78,12 @@ impl Topic {
         acked.filter_map(|it| Some(it.base? + u64::from(it.count))).max().unwrap_or(0)
     }
 
-    /// Whether a batch that was made for `slot` since then has been acknowledged.
-    pub fn has_saved(&self, slot: u32, since: Instant) -> bool {
+    /// Whether a batch that was made for `slot` since then, by that `sender` or by any, has been acknowledged.
+    pub fn has_saved(&self, slot: u32, sender: Option<Host>, since: Instant) -> bool {
         let mut recent = self.batches.iter().rev().take_while(|batch| batch.made_at >= since);
-        recent.any(|batch| batch.slot == slot && batch.acked_at.is_some())
+        recent.any(|batch| {
+            batch.slot == slot && batch.acked_at.is_some() && sender.is_none_or(|it| it == batch.sender)
+        })
     }
 
     /// A batch that its sender was told is saved, and that nobody has found.

@@ -20,10 +20,11 @@ const RESUME_WITHIN: Duration = secs(5);
 /// A write waits behind its producer's earlier ones, and the slowest link takes seconds to carry more than this.
 const MAX_BACKLOG_BYTES: usize = 256 << 10;
 
-/// The `spoilt` nodes have disks that lied, and count towards no majority.
+/// The `spoilt` nodes have disks that lied, and count towards no majority. The topic, if there is one, has a `steady`
+/// producer.
 pub(super) fn demand_writes(
     world: &mut World,
-    workload: &Workload,
+    (workload, steady): (&Workload, Option<Host>),
     spoilt: &[usize],
     random: &mut Random,
 ) -> Checked {
@@ -39,15 +40,28 @@ pub(super) fn demand_writes(
             break_node(world, node, random);
         }
     }
-    for late in late_writes(world, workload, random)? {
-        // A partition that was being made just now may have come to rest on nodes outside the core.
-        let hash = world.checker.history[late].reading.van.hash();
-        let is_excused = world.checker.lineage.iter().skip(known_before).any(|known| {
+    // A partition that was being made just now may have come to rest on nodes outside the core.
+    let is_excused = |world: &World, hash| {
+        world.checker.lineage.iter().skip(known_before).any(|known| {
             known.fate == Fate::Opened
                 && known.partition.range.contains(hash)
                 && !holds_majority(&core, &known.group, world)
-        });
+        })
+    };
+    let healed_at = world.now();
+    for late in late_writes(world, workload, random)? {
+        let is_excused = is_excused(world, world.checker.history[late].reading.van.hash());
         require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
+    }
+    for slot in steady.map_or(0..0, |_| 0..world.checker.topic.slots().count()) {
+        let has_saved = |world: &World| world.checker.topic.has_saved(slot, steady, healed_at);
+        let has_saved = world.run_until((healed_at + RESUME_WITHIN) - world.now(), has_saved)?;
+        let is_excused = is_excused(world, world.checker.topic.slots().range(slot).first());
+        require!(
+            Majority,
+            has_saved || is_excused,
+            "slot {slot} takes nothing 5 s after {core:?} were healed"
+        );
     }
     Ok(())
 }

@@ -96,7 +96,12 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     }
     // The strict setting gives up P4 on purpose.
     if !setup.config.strict_recovery {
-        majorities::demand_writes(&mut world, &workload, &nemesis.bad_disks.spoilt, &mut random)?;
+        majorities::demand_writes(
+            &mut world,
+            (&workload, topic.steady),
+            &nemesis.bad_disks.spoilt,
+            &mut random,
+        )?;
     }
     world.heal()?;
     workload::end_drains(&mut world)?;

@@ -15,6 +15,8 @@ pub(super) struct Topic {
     clients: Vec<Host>,
     /// The call for the next producer's id.
     id_call: Option<CallId>,
+    /// A producer that loses nothing itself, so that it can be held to a time limit.
+    pub steady: Option<Host>,
     pub next_at: Instant,
 }
 
@@ -26,12 +28,15 @@ impl Topic {
         mut random: Random,
     ) -> Checked<Self> {
         let next_at = if random.chance(0.25) { world.now() } else { Instant::NEVER };
-        let mut topic = Self { random, clients: Vec::new(), id_call: None, next_at };
+        let mut topic = Self { random, clients: Vec::new(), id_call: None, steady: None, next_at };
         if next_at != Instant::NEVER {
             let slots = topic.random.random_range(1..=9);
             world.create_topic(TOPIC, (slots, topic.random.random_range(1..=slots.min(3))), settings())?;
             topic.id_call = Some(world.change(AdminChange::IssueProducerIds(1)));
             topic.add_consumer(world);
+            let (pause, timeout) = (ms(400) / slots, topic.random.span(ms(500), secs(30)));
+            let sending = Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 0 };
+            topic.steady = Some(world.add_slot_producer(sending));
         }
         Ok(topic)
     }

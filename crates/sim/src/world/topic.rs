@@ -86,7 +86,7 @@ impl World {
 
     /// Whether every slot has a batch that was made `since` then, and is acknowledged.
     pub fn has_every_slot_saved(&self, since: Instant) -> bool {
-        (0..self.checker.topic.slots().count()).all(|slot| self.checker.topic.has_saved(slot, since))
+        (0..self.checker.topic.slots().count()).all(|slot| self.checker.topic.has_saved(slot, None, since))
     }
 
     /// Demands that the producers are answered, and that the consumers and a new one read all that there is.
