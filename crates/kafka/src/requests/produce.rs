@@ -100,6 +100,7 @@ impl Queued {
                 AppendError::Gap => {
                     producer.map_or(ResponseError::NotEnoughReplicas, |it| gaps.error_for(it))
                 }
+                AppendError::NoRoom => ResponseError::KafkaStorageError,
                 AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
                 AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
                 AppendError::TimedOut => ResponseError::RequestTimedOut,
