@@ -148,6 +148,11 @@ impl Node {
         self.partitions.commit_waits()
     }
 
+    /// The size of the records that it has sent to readers who were behind.
+    pub fn catch_up_bytes(&self) -> u64 {
+        self.partitions.feeds().catch_up_bytes()
+    }
+
     /// Whether it leads `partition`, and has proposed a step of a reshard that is not yet applied.
     pub fn is_in_mid_step(&self, partition: PartitionId) -> bool {
         self.partitions.replica(partition).is_some_and(|replica| replica.is_in_mid_step())

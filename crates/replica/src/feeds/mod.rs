@@ -69,6 +69,7 @@ pub struct Feeds {
     reads: Reads,
     /// A subscription has ended since the last turn, while a read for it was under way.
     has_lost_subscribers: bool,
+    catch_up_bytes: u64,
 }
 
 impl Feeds {
@@ -138,7 +139,7 @@ impl Feeds {
         match page {
             // Thousands of its connection's reads may have waited for the object store together.
             Ok(_) if subscriber.is_clogged(net) => subscriber.reading = false,
-            Ok(page) => subscriber.on_read(now, page, net),
+            Ok(page) => self.catch_up_bytes += subscriber.on_read(now, page, net) as u64,
             Err(farewell) => {
                 subscriber.push(farewell, net);
                 self.unsubscribe(key.0, key.1);
@@ -179,6 +180,11 @@ impl Feeds {
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));
         self.due.first().map_or(Instant::NEVER, |(at, _)| *at)
+    }
+
+    /// The records that it has ever sent to readers who were behind. Each byte has used up a byte of credit.
+    pub fn catch_up_bytes(&self) -> u64 {
+        self.catch_up_bytes
     }
 
     /// How many subscriptions there are.

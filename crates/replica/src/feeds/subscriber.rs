@@ -72,10 +72,13 @@ impl Subscriber {
         (self.range, self.next, self.allowance())
     }
 
-    pub fn on_read(&mut self, now: Instant, page: Page, net: &mut dyn Network) {
+    /// Returns how much it has sent.
+    pub fn on_read(&mut self, now: Instant, page: Page, net: &mut dyn Network) -> usize {
+        let credit = self.credit;
         if std::mem::take(&mut self.reading) && page.from == self.next {
             self.send(now, page, net);
         }
+        (credit - self.credit) as usize
     }
 
     pub fn begin_page(&self, mut scratch: Vec<u8>) -> PageWriter {

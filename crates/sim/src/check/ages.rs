@@ -14,6 +14,8 @@ use crate::require;
 
 /// What a message may take when nothing holds it up, a fresh connection included.
 const USUAL_DELAY: Duration = secs(1);
+/// How long a slot must remember an idle producer, where keys do not expire.
+const PRODUCER_LIFE: Duration = Duration::from_hours(24);
 
 /// The true time, and all that may have misled the nodes about it.
 #[derive(Default)]
@@ -44,6 +46,11 @@ impl Clocks {
 
     pub fn do_keys_expire(&self) -> bool {
         self.key_life.is_some()
+    }
+
+    /// The same as [`may_have_forgotten`](Self::may_have_forgotten), for a slot's producer, which always expires.
+    pub fn may_have_forgotten_producer(&self, since: Instant) -> bool {
+        self.apparent_age(since, self.now) >= self.key_life.unwrap_or(PRODUCER_LIFE)
     }
 
     /// Whether a key with a record that was sent `since` may have expired `by` then.

@@ -159,7 +159,7 @@ impl Checker {
             .filter(|it| (it.sender, it.slot) == (sender, slot));
         // Its row was last renewed by a batch that was no more than a window ahead.
         let since = earlier.take(6).last().unwrap_or(&self.topic.batches[id as usize]).made_at;
-        self.clocks.may_have_forgotten(since, self.clocks.now) || self.was_cut_short(slot)
+        self.clocks.may_have_forgotten_producer(since) || self.was_cut_short(slot)
     }
 
     fn chain_of(&self, slot: u32) -> impl Iterator<Item = &super::lineage::Known> {

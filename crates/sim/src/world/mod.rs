@@ -20,6 +20,7 @@ mod workers;
 use std::time::Duration;
 
 use rand::SeedableRng;
+use tidelog_node::Node;
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::{Instant, Now, Random, frame};
 
@@ -201,7 +202,12 @@ impl World {
         let had_arrivals = self.net.has_arrivals(host);
         let client: &mut dyn Client = match host {
             Host::Node(node) => {
-                let wake_at = self.turn_node(node, moment)?;
+                let sent = |world: &Self| world.node(node).map(Node::catch_up_bytes);
+                let (before, wake_at) = (sent(self), self.turn_node(node, moment)?);
+                // It sends history a page in each turn, until the reader's credit is used up.
+                if sent(self) > before {
+                    self.cpu(host).idle_spins = 0;
+                }
                 return self.end_turn(host, had_arrivals, wake_at);
             }
             Host::Gateway(index) => &mut self.gateways[index],
