@@ -1,6 +1,6 @@
 //! A value for each lane, where only the stretches that are used take memory.
 
-use tidelog_protocol::FastMap;
+use tidelog_protocol::{FastMap, prefetch};
 
 use crate::fleet::Lane;
 
@@ -17,6 +17,12 @@ impl<T: Copy + Default> Lanes<T> {
         self.pages
             .get(&(lane / PAGE_LANES))
             .map_or_else(T::default, |page| page[(lane % PAGE_LANES) as usize])
+    }
+
+    #[inline]
+    pub fn prefetch(&self, lane: Lane) {
+        let page = self.pages.get(&(lane / PAGE_LANES));
+        page.into_iter().for_each(|page| prefetch(&page[(lane % PAGE_LANES) as usize]));
     }
 
     #[inline]

@@ -1,7 +1,5 @@
 //! What one reader has delivered.
 
-use std::hint::black_box;
-
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, RangeMap, SavedRecord};
 use twox_hash::XxHash3_64;
@@ -101,11 +99,13 @@ impl Trail {
             match self.stamp.read(record.key, record.value) {
                 None => self.findings.errors.corrupt += 1,
                 Some(_) if !self.range.contains(record.hash) => self.findings.errors.phantom += 1,
-                Some(reading) => genuine.push(Genuine { reading, hash: record.hash, offset }),
+                Some(reading) => {
+                    // Nearly every lane is out of the cache. It comes while the other records are read.
+                    self.runs.prefetch(reading.lane);
+                    genuine.push(Genuine { reading, hash: record.hash, offset });
+                }
             }
         });
-        // Nearly every lane is out of the cache. In a loop that does nothing else, the misses overlap.
-        black_box(genuine.iter().fold(0, |sum, it| sum ^ self.runs.get(it.reading.lane).next));
         genuine.iter().zip(now_ns..).for_each(|(record, now_ns)| self.follow(record, now_ns));
     }
 

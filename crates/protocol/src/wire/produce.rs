@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, put_varint, take_field, take_varint};
 use crate::net::ConnId;
-use crate::{PartitionId, ProducerId, StreamId};
+use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
 
 /// Comes back with a batch's ack, so that its client can tell what that is for. It means nothing to nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Decodes the batch at the front of `bytes`, and steps past it.
-    #[inline]
+    #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let (producer, mut rest) = bytes.split_first_chunk().ok_or(Malformed)?;
         let narrow = |number| u32::try_from(number).map_err(|_| Malformed);
@@ -153,6 +153,8 @@ impl Writes {
     pub fn append(conn: ConnId, batch: &[u8], encoded: &mut Vec<u8>) {
         put_varint(conn.0, encoded);
         encoded.extend_from_slice(batch);
+        // An entry node fills hundreds of these by turns, which is more than the processor can follow.
+        prefetch_room(encoded.as_ptr_range().end, batch.len());
     }
 
     /// Each batch, with its client's connection. The entry node has checked that they decode.

@@ -12,6 +12,8 @@ use super::breakers::Breakers;
 use super::pending::Pending;
 use super::queue::{Queue, Slot};
 
+const PLACES_A_STAGE: usize = 4;
+
 #[derive(Debug)]
 pub(super) struct Queues<T> {
     entries: Vec<Entry<T>>,
@@ -161,12 +163,23 @@ impl<T> Queues<T> {
         }
         while self.flowing_bytes < window_bytes {
             let slot = self.ready.pop_front()?;
+            self.prefetch_line();
             self.entries[slot as usize].is_ready = false;
             if self.may_send(slot) {
                 return Some(slot);
             }
         }
         None
+    }
+
+    /// A backlog waits in line for so long that it leaves the cache. It must not cost more for that, or it would grow.
+    /// A queue's place, its list and its first record each show where the next is, so they are fetched in stages.
+    fn prefetch_line(&self) {
+        let entry = |stage| self.ready.get(stage * PLACES_A_STAGE).map(|slot| &self.entries[*slot as usize]);
+        let record = |stage| entry(stage)?.queue.as_ref()?.records().next();
+        entry(3).into_iter().for_each(prefetch);
+        record(2).into_iter().for_each(prefetch);
+        record(1).into_iter().for_each(|record| prefetch(record.encoded()));
     }
 
     /// While it stood in line, the queue may have gone, been answered, or had its partition's breaker open.
