@@ -15,7 +15,14 @@ from typing import NamedTuple
 
 HERE = Path(__file__).parent
 TOOLS = HERE.parents[1] / ".tools/kafka-clients"
-JAVA = ["java", "-Xmx400m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", f"{TOOLS}/jars/*:{TOOLS}"]
+JAVA = [
+    "java",
+    "-Xmx400m",
+    "-XX:TieredStopAtLevel=1",
+    "-XX:+UseSerialGC",
+    "-cp",
+    f"{TOOLS}/jars/*:{TOOLS}:{HERE}",
+]
 JAVA += [f"-Dlog4j2.configurationFile={HERE}/log4j2.properties"]
 CLIENTS = {
     "java": [*JAVA, "JavaClient"],

@@ -1,0 +1,42 @@
+"""Each client's consumer group, on default settings, while members come and go and nodes are killed."""
+
+from programs import wait_for
+from upheaval import Traffic, check_exactly_once, kill_each_node
+
+# A group is named for its client. Java's and librdkafka's rebalances are eager, and franz-go's cooperative.
+CLIENTS, SLOTS = ["java", "confluent", "franz"], 32
+
+
+def lags(site):
+    """What `kafka-consumer-groups` shows for each group and slot."""
+    groups = [word for client in CLIENTS for word in ["--group", client]]
+    rows = [line.split() for line in site.tool("consumer.group.ConsumerGroupCommand", "--describe", *groups)]
+    return [row[5] for row in rows if row[1:2] == ["shared"]]
+
+
+def test_groups_read_each_record_once(site):
+    topic = site.create("shared", SLOTS, partitions=2)
+    traffic, members = Traffic(site, topic), {client: [] for client in CLIENTS}
+
+    def add_members():
+        new = [site.client(client, "read", topic, {"group.id": client}) for client in CLIENTS]
+        for client, member in zip(CLIENTS, new, strict=True):
+            wait_for(member.lines, member.complaint)
+            members[client].append(member)
+
+    def have_read(count):
+        return all(sum(len(it.lines()) for it in group) >= count for group in members.values())
+
+    add_members()
+    add_members()
+    kill_each_node(site.nodes, topic)
+    add_members()
+    for first, *_ in members.values():
+        first.stop()
+    sent = traffic.finish()
+    wait_for(lambda: have_read(len(sent)), lambda: "".join(it.complaint() for it in site.programs))
+    wait_for(lambda: lags(site) == ["0"] * SLOTS * len(CLIENTS), lambda: lags(site))
+    for client, group in members.items():
+        print(client, len(sent), [len(member.lines()) for member in group])
+    for group in members.values():
+        check_exactly_once([record for member in group for record in member.records()], sent)
