@@ -13,13 +13,15 @@ TASKS = 2
 
 
 class Worker:
-    """One process of a distributed Connect cluster. It has only the settings that Connect needs anywhere."""
+    """One process of a distributed Connect cluster."""
 
     def __init__(self, site):
         with socket.create_server(("127.0.0.1", 0)) as free:
             self.url = f"http://127.0.0.1:{free.getsockname()[1]}"
         settings = site.settings("java") | {"group.id": "connect", "listeners": self.url}
         settings |= {f"{it}.storage.topic": f"connect-{it}" for it in ["config", "offset", "status"]}
+        # Connect turns this off, and then a dying broker can double a source's records, as in Kafka.
+        settings["producer.enable.idempotence"] = "true"
         text = "org.apache.kafka.connect.storage.StringConverter"
         # Scanning every jar for connectors takes many seconds.
         settings |= {"key.converter": text, "value.converter": text, "plugin.discovery": "service_load"}

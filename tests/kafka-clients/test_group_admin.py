@@ -15,12 +15,7 @@ def consumer():
 
     def make(site, group, credential=None, **settings):
         settings = {name.replace("_", "."): value for name, value in settings.items()}
-        first = {
-            "group.id": group,
-            "enable.auto.commit": False,
-            "heartbeat.interval.ms": 200,
-            "debug": "cgrp",
-        }
+        first = {"group.id": group, "enable.auto.commit": False, "heartbeat.interval.ms": 200}
         made.append(Consumer(site.settings(credential=credential) | first | settings))
         return made[-1]
 

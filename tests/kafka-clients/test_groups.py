@@ -36,7 +36,5 @@ def test_groups_read_each_record_once(site):
     sent = traffic.finish()
     wait_for(lambda: have_read(len(sent)), lambda: "".join(it.complaint() for it in site.programs))
     wait_for(lambda: lags(site) == ["0"] * SLOTS * len(CLIENTS), lambda: lags(site))
-    for client, group in members.items():
-        print(client, len(sent), [len(member.lines()) for member in group])
     for group in members.values():
         check_exactly_once([record for member in group for record in member.records()], sent)

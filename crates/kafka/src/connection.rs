@@ -14,7 +14,7 @@ use futures_util::future::BoxFuture;
 use kafka_protocol::protocol::Request;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::context::Context;
@@ -114,6 +114,16 @@ impl Arrival {
         let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![space, more_space]));
         Ok((Context { version: label.version, client_id, connection, session, spaces }, request))
     }
+}
+
+/// The same request, but it is carried out even if its client hangs up.
+pub(crate) fn despite_hang_up(pending: Pending) -> Pending {
+    let (turn, turn_or_hang_up) = oneshot::channel::<()>();
+    let task = tokio::spawn(turn_or_hang_up.then(|_| pending));
+    Box::pin(async move {
+        drop(turn);
+        task.await?
+    })
 }
 
 async fn answer(mut pending: mpsc::Receiver<Pending>, mut output: impl AsyncWrite + Unpin) -> Result<()> {

@@ -16,12 +16,13 @@ use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
-use crate::connection::{Answer, Arrival, Pending};
+use crate::connection::{Answer, Arrival, Pending, despite_hang_up};
 use crate::wire::Label;
 use crate::{groups, sasl};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
+const LEAVE_GROUP: i16 = ApiKey::LeaveGroup as i16;
 const API_VERSIONS: i16 = ApiKey::ApiVersions as i16;
 const LATEST_API_VERSIONS: i16 = 5;
 
@@ -85,6 +86,8 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
         PRODUCE if is_listed => produce::begin(arrival).await,
         API_VERSIONS => Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) })),
         OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
+        // Connect hangs up without waiting for the answer, and its tasks would stand still for a session timeout.
+        LEAVE_GROUP => Box::pin(in_turn(arrival)).await.map(despite_hang_up),
         _ => Box::pin(in_turn(arrival)).await,
     }
 }
