@@ -1,5 +1,7 @@
 """Groups' offsets, rights and administration. No record is read here."""
 
+import socket
+import struct
 import time
 from urllib.request import urlopen
 
@@ -144,6 +146,17 @@ def test_a_static_member_restarts_without_a_rebalance(site, consumer):
     time.sleep(1)
     stayer.poll(0)
     assert (second_run.assignment(), revoked) == (slots, [])
+
+
+def test_a_member_may_hang_up_as_soon_as_it_has_asked_to_leave(site, consumer):
+    topic, admin, member = site.create("hasty", 1), AdminClient(site.settings()), consumer(site, "hasty")
+    member.subscribe([topic])
+    share([member], 1)
+    texts = [it.encode() for it in ["client", "hasty", member.memberid()]]
+    leave = struct.pack(">hhi", 13, 0, 1) + b"".join(struct.pack(">h", len(it)) + it for it in texts)
+    with socket.create_connection(site.nodes.nodes[0]["kafka"].split(":")) as connection:
+        connection.sendall(struct.pack(">i", len(leave)) + leave, socket.MSG_MORE)
+    wait_for(lambda: "hasty" not in groups(admin), lambda: "it is still a member")
 
 
 def test_a_group_is_closed_to_a_credential_that_cannot_read_its_topic(secured_site, consumer):

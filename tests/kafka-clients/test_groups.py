@@ -1,10 +1,10 @@
-"""Each client's consumer group, on default settings, while members come and go and nodes are killed."""
+"""Each client's consumer group, while members come and go and nodes are killed."""
 
 from programs import wait_for
 from upheaval import Traffic, check_exactly_once, kill_each_node
 
 # A group is named for its client. Java's and librdkafka's rebalances are eager, and franz-go's cooperative.
-CLIENTS, SLOTS = ["java", "confluent", "franz"], 32
+CLIENTS, SLOTS = {"java": {}, "confluent": {}, "franz": {"finish.before.rebalance": True}}, 32
 
 
 def lags(site):
@@ -19,7 +19,9 @@ def test_groups_read_each_record_once(site):
     traffic, members = Traffic(site, topic), {client: [] for client in CLIENTS}
 
     def add_members():
-        new = [site.client(client, "read", topic, {"group.id": client}) for client in CLIENTS]
+        new = [
+            site.client(client, "read", topic, {"group.id": client} | CLIENTS[client]) for client in CLIENTS
+        ]
         for client, member in zip(CLIENTS, new, strict=True):
             wait_for(member.lines, member.complaint)
             members[client].append(member)

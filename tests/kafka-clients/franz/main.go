@@ -35,6 +35,10 @@ func main() {
 	if group, ok := settings["group.id"]; ok {
 		options = append(options, kgo.ConsumerGroup(group))
 	}
+	// By default, a rebalance that comes while a poll's records are being handled has them read again.
+	if settings["finish.before.rebalance"] != "" {
+		options = append(options, kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(commit))
+	}
 	if mode == "write" {
 		write(dial(append(options, kgo.DefaultProduceTopic(topic))))
 	} else {
@@ -59,7 +63,7 @@ func write(client *kgo.Client) {
 }
 
 func read(client *kgo.Client) {
-	defer client.Close()
+	defer client.CloseAllowingRebalance()
 	running, _ := signal.NotifyContext(ctx, syscall.SIGTERM)
 	for {
 		fetches := client.PollFetches(running)
@@ -68,6 +72,13 @@ func read(client *kgo.Client) {
 		}
 		fetches.EachError(func(_ string, _ int32, err error) { show(nil, err) })
 		fetches.EachRecord(func(record *kgo.Record) { show(record, nil) })
+		client.AllowRebalance()
+	}
+}
+
+func commit(_ context.Context, client *kgo.Client, _ map[string][]int32) {
+	if err := client.CommitUncommittedOffsets(ctx); err != nil {
+		show(nil, err)
 	}
 }
 
