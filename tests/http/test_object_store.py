@@ -85,7 +85,8 @@ def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_pat
         assert read(nodes) == [*large, *small, ("van-1", "after the restore")]
 
         kinesis = nodes.kinesis()
-        start = dict(StreamName="s", ShardId="shardId-000000000002", ShardIteratorType="TRIM_HORIZON")
+        second = kinesis.list_shards(StreamName="s")["Shards"][1]
+        start = dict(StreamName="s", ShardId=second["ShardId"], ShardIteratorType="TRIM_HORIZON")
         got = kinesis.get_records(ShardIterator=kinesis.get_shard_iterator(**start)["ShardIterator"])
         assert [(each["PartitionKey"], each["Data"].decode()) for each in got["Records"]] == small
 
