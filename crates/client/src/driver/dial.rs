@@ -53,5 +53,15 @@ async fn shake_hands(address: &Address, credentials: &Credentials) -> io::Result
 async fn connect(address: &Address) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(address.as_str()).await?;
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    avoid_bbr(&(&socket).into());
     Ok(socket)
+}
+
+/// As nodes do. BBR stalls for ten seconds when a path gets longer, and its pacing is dear for many small packets.
+#[cfg(target_os = "linux")]
+fn avoid_bbr(socket: &socket2::SockRef<'_>) {
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        let _ = [&b"cubic"[..], b"reno"].into_iter().any(|name| socket.set_tcp_congestion(name).is_ok());
+    }
 }
