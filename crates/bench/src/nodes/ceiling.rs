@@ -6,12 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use memmap2::{Advice, MmapMut};
 use rand::{RngCore, SeedableRng};
 use rustix::fs::{FallocateFlags, OFlags};
 use tidelog_protocol::Random;
 
 const WRITE_BYTES: usize = 4 << 20;
-const PAGE_BYTES: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Each copy has two writers, so that the disk has work while one syncs.
 const WRITERS_A_COPY: usize = 2;
 /// Enough to outlast a disk's own buffer, in a few seconds.
@@ -38,9 +39,11 @@ fn fill(file: &File, seed: u64) -> io::Result<Duration> {
     // A file system that refuses these is measured as it is, and is no kinder to the nodes.
     _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
     _ = rustix::fs::fallocate(file, FallocateFlags::empty(), 0, BYTES_A_WRITER as u64);
-    let mut buffer = vec![0; WRITE_BYTES + PAGE_BYTES];
+    // From ordinary pages, the same disk may take only half as much.
+    let mut buffer = MmapMut::map_anon(WRITE_BYTES + HUGE_PAGE_BYTES)?;
+    _ = buffer.advise(Advice::HugePage);
     Random::seed_from_u64(seed).fill_bytes(&mut buffer);
-    let aligned = &buffer[buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES..][..WRITE_BYTES];
+    let aligned = &buffer[buffer.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES..][..WRITE_BYTES];
     let began = Instant::now();
     for at in (0..BYTES_A_WRITER).step_by(WRITE_BYTES) {
         file.write_all_at(aligned, at as u64)?;

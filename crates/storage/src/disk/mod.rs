@@ -8,6 +8,7 @@ mod memory;
 mod name;
 mod quota;
 mod real;
+mod staging;
 mod stamp;
 mod trash;
 

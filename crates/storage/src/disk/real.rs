@@ -12,6 +12,7 @@ use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
 use super::quota::{self, Quota};
+use super::staging::Staging;
 use super::trash::Trash;
 use super::{Disk, FileName, Space, stamp};
 use crate::cache::Cache;
@@ -19,7 +20,7 @@ use crate::{Fatal, OpenError, WriteError};
 
 const CACHED_FILES: usize = 256;
 const MAX_UNSYNCED_FILES: usize = 256;
-const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 
 /// A data folder, locked against other processes for as long as this lives.
 pub struct RealDisk {
@@ -29,6 +30,7 @@ pub struct RealDisk {
     quota: Mutex<Quota>,
     drag: Drag,
     trash: Trash,
+    staging: Staging,
 }
 
 struct Files {
@@ -62,6 +64,7 @@ impl RealDisk {
             quota: Mutex::default(),
             drag: Drag::default(),
             trash,
+            staging: Staging::new(),
         })
     }
 
@@ -134,14 +137,7 @@ impl RealDisk {
     fn write_past_cache(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
         let file = OpenOptions::new().write(true).open(self.path_of(name))?;
         system::bypass_cache(&file);
-        if bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
-            return file.write_all_at(bytes, at);
-        }
-        let mut aligned = Vec::<u8>::with_capacity(PAGE_BYTES + bytes.len());
-        let start = aligned.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        aligned.resize(start, 0);
-        aligned.extend_from_slice(bytes);
-        file.write_all_at(&aligned[start..], at)
+        self.staging.aligned(bytes, |bytes| file.write_all_at(bytes, at))
     }
 
     /// Makes a change to a file, and counts it against the quota if there is one. `growth` is given the file's length
@@ -353,7 +349,7 @@ fn set_len_with_room(file: &File, bytes: u64) -> io::Result<()> {
     file.set_len(bytes)
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
