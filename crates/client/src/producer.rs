@@ -57,9 +57,7 @@ pub struct Delivery {
 impl Client {
     /// A producer with a connection of its own. It fails if there is no such stream.
     pub async fn producer(&self, stream: &str) -> Result<Producer, Error> {
-        let driver = Driver::spawn(self, Dispatcher(Pool::new(self.endpoints(), self.options().pool)));
-        let shared = Shared { driver, line: Mutex::new(()), call_timeout: self.options().call_timeout };
-        Producer::open(Arc::new(shared), stream).await
+        Producer::open(Shared::connect(self), stream).await
     }
 }
 
@@ -144,6 +142,11 @@ impl Producer {
 }
 
 impl Shared {
+    fn connect(client: &Client) -> Arc<Self> {
+        let driver = Driver::spawn(client, Dispatcher(Pool::new(client.endpoints(), client.options().pool)));
+        Arc::new(Self { driver, line: Mutex::new(()), call_timeout: client.options().call_timeout })
+    }
+
     /// Takes a place at the first poll. If tokio could make it yield first, a later caller would get ahead.
     async fn wait_in_line(&self) -> MutexGuard<'_, ()> {
         unconstrained(self.line.lock()).await
@@ -162,8 +165,9 @@ impl Future for Delivery {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Outcome> {
-        let outcome =
-            ready!(Pin::new(&mut self.outcome).poll(cx)).unwrap_or(Outcome::Unknown(Reason::Stopped));
+        // Under tokio's budget, a task that awaits thousands of these together would poll them all to get a hundred.
+        let outcome = ready!(Pin::new(&mut unconstrained(&mut self.outcome)).poll(cx));
+        let outcome = outcome.unwrap_or(Outcome::Unknown(Reason::Stopped));
         if !outcome.is_saved() {
             self.ticket.on_failure_seen();
         }
@@ -211,5 +215,28 @@ impl Endpoint for Dispatcher {
             }
         }
         wake
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_poll_of_a_task_takes_every_outcome_that_has_come() {
+        let client = Client::new("127.0.0.1:1").unwrap();
+        let shared = Shared::connect(&client);
+        let handle = shared.driver.with(|Dispatcher(pool), _| pool.open("readings"));
+        let producer = Producer { shared, handle, tally: Tally::default() };
+        // These need no cluster to be refused.
+        let key = [0; tidelog_protocol::MAX_KEY_BYTES + 1];
+        let mut deliveries = producer.send_all(&[Write::new(&key, ""); 1000]).await;
+        producer.flush().await.unwrap_err();
+
+        let mut are_ready =
+            |cx: &mut Context<'_>| deliveries.iter_mut().all(|it| Pin::new(it).poll(cx).is_ready());
+        assert!(poll_fn(|cx| Poll::Ready(are_ready(cx))).await);
     }
 }

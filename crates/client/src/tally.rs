@@ -16,8 +16,10 @@ pub(crate) struct Tally(Arc<Mutex<Counts>>);
 struct Counts {
     sent: u64,
     generation: u64,
-    /// How many records of each generation have no outcome.
-    unanswered: BTreeMap<u64, usize>,
+    /// How many records of this generation have no outcome. Nearly every record is counted here and nowhere else.
+    unanswered: usize,
+    /// The same for the earlier generations that have any.
+    flushing: BTreeMap<u64, usize>,
     /// Failures that nobody has been told of, by generation and record. Those whose deliveries are gone share
     /// the entry of record `None`, so they take no memory.
     unreported: BTreeMap<(u64, Option<u64>), Failures>,
@@ -48,19 +50,22 @@ impl Tally {
     pub fn on_sent(&self) -> Ticket {
         let counts = &mut *self.counts();
         counts.sent += 1;
-        *counts.unanswered.entry(counts.generation).or_default() += 1;
+        counts.unanswered += 1;
         Ticket { tally: self.clone(), generation: counts.generation, record: counts.sent }
     }
 
     pub fn begin_flush(&self) -> Flush {
-        let mut counts = self.counts();
+        let counts = &mut *self.counts();
+        if counts.unanswered > 0 {
+            counts.flushing.insert(counts.generation, std::mem::take(&mut counts.unanswered));
+        }
         counts.generation += 1;
         Flush(counts.generation - 1)
     }
 
     pub fn poll_flush(&self, Flush(generation): Flush) -> Poll<Result<(), Error>> {
         let counts = &mut *self.counts();
-        if counts.unanswered.range(..=generation).next().is_some() {
+        if counts.flushing.range(..=generation).next().is_some() {
             return Poll::Pending;
         }
         let later = counts.unreported.split_off(&(generation + 1, None));
@@ -79,10 +84,11 @@ impl Tally {
 
 impl Ticket {
     pub fn on_outcome(&self, outcome: &Outcome) {
-        let mut counts = self.tally.counts();
-        match counts.unanswered.get_mut(&self.generation) {
-            Some(unanswered @ 2..) => *unanswered -= 1,
-            _ => _ = counts.unanswered.remove(&self.generation),
+        let counts = &mut *self.tally.counts();
+        match counts.flushing.get_mut(&self.generation) {
+            None => counts.unanswered -= 1,
+            Some(1) => _ = counts.flushing.remove(&self.generation),
+            Some(unanswered) => *unanswered -= 1,
         }
         let failure = match outcome {
             Outcome::Saved { .. } => return,
