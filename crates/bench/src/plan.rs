@@ -31,6 +31,9 @@ pub struct Plan {
     /// Search for the highest rate scale at which delivery p99 stays under MS in every phase
     #[arg(long, value_name = "MS", value_parser = positive)]
     pub find_max_rate: Option<f64>,
+    /// Begin each of the search's trials with a ramp of so many seconds, whose waits do not count
+    #[arg(long, value_name = "SECONDS", value_parser = positive, requires = "find_max_rate")]
+    pub warm_up: Option<f64>,
     /// Give each node so many cores of its own, and keep the generator off them
     #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
     pub pin: Option<u16>,
@@ -102,7 +105,7 @@ impl Plan {
             let options = Options { program, hosting, workers: self.workers, listener, show_progress };
             let scale = self.rate_scale.unwrap_or(1.0);
             let report = match self.find_max_rate {
-                Some(limit_ms) => run::find_max_rate(workload, &options, scale, limit_ms).await,
+                Some(limit_ms) => run::find_max_rate(workload, &options, scale, limit_ms, self.warm_up).await,
                 None => run::run(workload, &options, scale).await,
             };
             report.map(|report| report.beside_ceiling(ceiling))

@@ -151,9 +151,12 @@ impl Report {
         Self { disk_ceiling: bytes_per_s.map(|bytes| ceiling(bytes / 1e6)), ..self }
     }
 
-    /// The delivery p99 of the worst phase, or its acknowledgement p99 if nobody was reading.
-    pub(crate) fn worst_p99_ms(&self) -> Option<f64> {
-        self.phases.iter().filter_map(|phase| phase.delivery_ms.p99.or(phase.ack_ms.p99)).reduce(f64::max)
+    /// The delivery p99 of the worst phase `from` this one on, or its acknowledgement p99 if nobody was reading.
+    pub(crate) fn worst_p99_ms(&self, from: usize) -> Option<f64> {
+        self.phases[from..]
+            .iter()
+            .filter_map(|phase| phase.delivery_ms.p99.or(phase.ack_ms.p99))
+            .reduce(f64::max)
     }
 }
 

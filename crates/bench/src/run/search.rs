@@ -19,12 +19,15 @@ pub async fn find_max_rate(
     options: &Options,
     first: f64,
     limit_ms: f64,
+    warm_up_s: Option<f64>,
 ) -> Result<Report> {
+    let unjudged_phases = usize::from(warm_up_s.is_some());
+    let workload = &warm_up_s.map_or_else(|| workload.clone(), |seconds| workload.after_warm_up(seconds));
     let (mut best, mut missed, mut scale) = (None::<Report>, None, first);
     let mut trials = Vec::new();
     loop {
         let report = run(workload, options, scale).await?;
-        let (p99, is_wrong) = (report.worst_p99_ms(), report.errors.wrong_answers() > 0);
+        let (p99, is_wrong) = (report.worst_p99_ms(unjudged_phases), report.errors.wrong_answers() > 0);
         let held =
             report.errors.total() == 0 && report.failures.is_empty() && p99.is_some_and(|p99| p99 < limit_ms);
         trials.push(Trial { rate_scale: scale, p99_ms: p99, held });

@@ -242,6 +242,16 @@ impl Workload {
         scaled
     }
 
+    /// The same workload, put off by a phase that ramps up to its first rate.
+    pub(crate) fn after_warm_up(&self, seconds: f64) -> Self {
+        let (mut later, first) = (self.clone(), &self.phases[0]);
+        let rate = Between(first.rate.0 / 2.0, first.rate.0);
+        later.phases.insert(0, Phase { name: "warm-up".into(), seconds, rate, ..first.clone() });
+        later.events.iter_mut().for_each(|event| event.at += seconds);
+        later.readers.iter_mut().filter(|it| !it.start_early()).for_each(|it| it.start_at += seconds);
+        later
+    }
+
     /// The most records a second that any phase offers.
     pub(crate) fn peak_rate(&self) -> f64 {
         self.phases.iter().map(|phase| phase.rate.0.max(phase.rate.1)).fold(0.0, f64::max)
