@@ -1,5 +1,7 @@
 //! Bootstrapping, inspecting and changing a cluster.
 
+use std::time::Duration;
+
 use rand::Rng;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, End, HistoryPage, Identity,
@@ -7,7 +9,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
-    StreamSettings,
+    StreamSettings, Version,
 };
 use tidelog_security::{Proof, Secret};
 
@@ -217,6 +219,29 @@ impl Admin {
     /// Takes a node that has been drained and stopped out of the cluster.
     pub async fn remove_node(&self, node: Address) -> Result<(), Error> {
         self.change(AdminChange::RemoveNode(node)).await.map(drop)
+    }
+
+    /// Why stopping `node` now would halt writes or reads. If there are no reasons, it is safe to stop, until some other
+    /// node is stopped. This `wait`s up to so long for that to be so.
+    pub async fn obstacles_to_stopping(&self, node: &Address, wait: Duration) -> Result<Vec<String>, Error> {
+        let began = tokio::time::Instant::now();
+        loop {
+            // The controller holds back a bad answer for a while, which paces this loop.
+            match self.ask(AdminRequest::SafeToStop(node.clone())).await {
+                Ok(AdminResponse::Obstacles(all)) if all.is_empty() || began.elapsed() >= wait => {
+                    return Ok(all);
+                }
+                Ok(AdminResponse::Obstacles(_)) => {}
+                Err(Error::TimedOut { .. }) if began.elapsed() < wait => {}
+                Ok(_) => return Err(Error::Protocol),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Raises the cluster version. Every node must be up and speak it. **No node can then go back to a build that does not.**
+    pub async fn upgrade(&self, version: Version) -> Result<(), Error> {
+        self.change(AdminChange::Upgrade(version)).await.map(drop)
     }
 
     /// Issues a credential, and gives its proof. The cluster will never tell the secret to anyone else.

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
     Address, BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId,
-    KinesisChange, LogId, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
+    KinesisChange, LogId, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp, Version,
+    Versions,
 };
 
 use crate::{Attempt, Map, Object, Remains};
@@ -103,6 +104,8 @@ pub struct Registration {
     pub zone: String,
     /// Where Kafka clients can dial it, if it listens for them.
     pub kafka: Option<Address>,
+    /// The cluster versions that its build speaks.
+    pub versions: Versions,
     /// The run.
     pub boot: BootId,
     /// How much of the map it had seen, which proves that it was running at least that late.
@@ -136,6 +139,8 @@ pub enum Edit {
     RemoveNode(NodeId),
     /// Takes so many ids for Kafka's idempotent producers.
     IssueProducerIds(u16),
+    /// Raises the cluster version, if every node speaks the new one.
+    Upgrade(Version),
 }
 
 /// A stream that is about to be made.

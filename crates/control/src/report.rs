@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{
-    Address, BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp,
+    Address, BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp, Versions,
 };
 
 use crate::{Attempt, Object};
@@ -26,6 +26,8 @@ pub struct Report {
     pub zone: String,
     /// Where Kafka clients can dial it, if it listens for them.
     pub kafka: Option<Address>,
+    /// The cluster versions that its build speaks.
+    pub versions: Versions,
     /// This run of its process.
     pub boot: BootId,
     /// Its wall clock. Retention goes by all the nodes' clocks, so one wrong clock deletes nothing.
@@ -60,6 +62,8 @@ pub struct Report {
     pub unchecked: usize,
     /// Its replicas that are demoted or catching up.
     pub recovering: Vec<LogId>,
+    /// The followers that do not keep up, in the groups that it leads.
+    pub lagging: Vec<(LogId, NodeId)>,
     /// Peers that answer, but much too slowly.
     pub slow_peers: Vec<NodeId>,
     /// The other peers that it has timed.

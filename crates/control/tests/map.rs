@@ -8,6 +8,7 @@ use proptest::sample::Index;
 use tidelog_control::*;
 use tidelog_protocol::wire::{Bootstrap, Nonce, Reshard};
 use tidelog_protocol::*;
+use tidelog_protocol::{Version, Versions};
 
 const NODES: u64 = 5;
 
@@ -21,6 +22,7 @@ fn claim(id: u64, boot: u64, map_index: u64) -> Change {
         member: member(id),
         zone: String::new(),
         kafka: None,
+        versions: Versions::OF_THIS_BUILD,
         boot: BootId(boot),
         map_index,
     })
@@ -34,6 +36,7 @@ fn bootstrapped() -> Map {
             cluster: ClusterId(1),
             voters: (1..=3).map(member).collect(),
             restore_from: None,
+            version: Version::FIRST,
         }),
     );
     map

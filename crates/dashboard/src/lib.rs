@@ -12,6 +12,7 @@ mod cluster;
 mod files;
 mod metrics;
 mod recent;
+mod safe_to_stop;
 mod stream;
 
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
         .route("/dashboard/history", get(stream::history))
         .route("/dashboard/groups", get(stream::groups))
         .route("/dashboard/hash", get(stream::hash))
+        .route("/safe-to-stop", get(safe_to_stop::serve))
         .with_state(Arc::new(Deputy::new(client, identity.cloned())))
 }
 
@@ -92,7 +94,7 @@ impl IntoResponse for Trouble {
     fn into_response(self) -> Response {
         let status = match self.0 {
             Error::Refused(Refusal::Denied(_)) => StatusCode::FORBIDDEN,
-            Error::Refused(Refusal::UnknownStream(_)) => StatusCode::NOT_FOUND,
+            Error::Refused(Refusal::UnknownStream(_) | Refusal::NotFound(_)) => StatusCode::NOT_FOUND,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, self.0.to_string()).into_response()

@@ -31,7 +31,13 @@ pub(crate) fn on_request(bootstrap: Bootstrap, map: &Map, cx: &mut Context) -> R
         Some(ours) => {
             return Err(Refusal::Invalid(format!("this node already belongs to cluster {}", ours.cluster)));
         }
-        None if is_sound => join(bootstrap, map, cx),
+        None if let Err(why) = cx.version.build.check(bootstrap.version) => {
+            return Err(Refusal::Invalid(why.to_string()));
+        }
+        None if is_sound => {
+            cx.learn_version(bootstrap.version);
+            join(bootstrap, map, cx)
+        }
         None => {
             return Err(Refusal::Invalid(format!(
                 "a cluster is bootstrapped by 1 to {MAX_BOOTSTRAP_NODES} different nodes"

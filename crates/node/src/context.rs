@@ -7,7 +7,7 @@ use tidelog_control::Map;
 use tidelog_protocol::wire::{
     AckStatus, Call, Caller, GroupRequest, NodeFrame, Refusal, Response, WriteAcks,
 };
-use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, Random, TimeOfDay, codec};
+use tidelog_protocol::{Address, Instant, LogId, NodeId, Now, Random, TimeOfDay, Version, codec};
 use tidelog_replica::{Answer, PartitionRequest, Task};
 use tidelog_storage::Store;
 use tidelog_tiering::Tiering;
@@ -18,6 +18,7 @@ use crate::peers::Peers;
 use crate::routing::Router;
 use crate::signals::Forwarding;
 use crate::suspicion::Suspicion;
+use crate::version::VersionCheck;
 
 /// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
 const BULKY_BYTES: usize = 8 << 10;
@@ -50,6 +51,7 @@ pub(crate) struct Context {
     pub tiering: Tiering,
     pub forwarding: Forwarding,
     pub suspicion: Suspicion,
+    pub version: VersionCheck,
     pub peers: Peers,
     pub router: Router,
     pub random: Random,
@@ -58,6 +60,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// The cluster has reached `version`. Returns whether this node can go on.
+    pub fn learn_version(&mut self, version: Version) -> bool {
+        self.version.learn(version, &mut self.store, &mut self.peers)
+    }
+
     /// The cluster's time, run on by the monotonic clock.
     pub fn time_of_day(&self) -> Option<TimeOfDay> {
         self.heard_time.map(|(at, time)| time + (self.now.instant - at))

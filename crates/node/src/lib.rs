@@ -43,6 +43,7 @@ mod suspicion;
 #[cfg(test)]
 mod testing;
 mod transport;
+mod version;
 mod wiretap;
 
 use std::time::Duration;

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
 use tidelog_protocol::wire::{Bootstrap, Call, Caller, Commits, GroupRequest, Request};
-use tidelog_protocol::{Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay};
+use tidelog_protocol::{
+    Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay, Version,
+};
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
 
@@ -21,8 +23,11 @@ pub(crate) const MAX_HOPS: u8 = 4;
 /// Two nodes that are each partly cut off may have no neighbour in common.
 pub(crate) const MAX_DETOURS: u8 = 2;
 
+/// This is how any two builds find out whether they can talk, so it is the same in all versions.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
+    /// The cluster version, as far as the sender knows it.
+    pub version: Version,
     pub member: Member,
     pub boot: BootId,
     pub bootstrap: Option<Bootstrap>,
@@ -45,6 +50,8 @@ pub(crate) struct Sighting {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
+    /// The cluster version that the frame is written at. It stays first, so that any build can read it.
+    pub version: Version,
     /// The sender's boot, and how far its disk had got when it last promised anything.
     pub watermark: Watermark,
     /// What is meant for one boot must not reach another, which may have forgotten what it rests on.

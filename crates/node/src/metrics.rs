@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_consensus::Group;
 
-use tidelog_protocol::{Block, Digest, Offset};
+use tidelog_protocol::{Block, Digest, Offset, Version};
 use tidelog_replica::Phase;
 
 /// Counts since the node started.
@@ -56,6 +56,8 @@ pub struct Metrics {
     pub batch_interval: Duration,
     /// How far its map has got.
     pub map_index: u64,
+    /// The cluster version that it runs at.
+    pub version: Version,
     /// How many nodes the load calls for, by that map.
     pub wanted_nodes: usize,
     /// The open partitions in its map.

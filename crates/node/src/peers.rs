@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::Bootstrap;
-use tidelog_protocol::{Address, Instant, LogId, Member, NodeId, codec};
+use tidelog_protocol::{Address, Instant, LogId, Member, NodeId, Version, codec};
 use tidelog_replica::Answer;
 use tidelog_storage::{Step, Store};
 
@@ -127,6 +127,7 @@ impl Peers {
     ) -> Self {
         let (id, mut transport) = (me.id, Transport::new(me, now, store.watermark()));
         (transport.bootstrap, transport.peer_watermarks) = (bootstrap, suspicion::load_watermarks(store));
+        transport.version = store.version();
         let (disk, to_self, restarted, spoke_raft, had_backlog) = Default::default();
         let (transfers, detector) = (Transfers::new(fragment_bytes), Detector::new(id, now));
         Self {
@@ -162,6 +163,10 @@ impl Peers {
 
     pub fn join(&mut self, bootstrap: Bootstrap) {
         self.transport.bootstrap = Some(bootstrap);
+    }
+
+    pub fn set_version(&mut self, version: Version) {
+        self.transport.version = version;
     }
 
     pub fn dial_seed(&mut self, address: &Address, net: &mut dyn Network) {

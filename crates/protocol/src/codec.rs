@@ -1,7 +1,7 @@
 //! How values become bytes, on the wire and on disk alike.
 //!
 //! Structured values are [postcard](https://postcard.jamesmunns.com/wire-format), which is positional:
-//! enums may gain variants at the end, and any other change needs a new version number.
+//! a type's bytes never change. Enums may gain variants at the end, for use from a new [`Version`](crate::Version) on.
 
 use serde::{Deserialize, Serialize};
 

@@ -29,6 +29,7 @@ mod record;
 mod slots;
 mod stream;
 mod time;
+mod version;
 
 pub use access::{Credential, CredentialId, Grant, Hidden, Right};
 pub use block::{Block, BlockWriter};
@@ -52,6 +53,7 @@ pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
 pub use slots::{Partitioner, Slots};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
+pub use version::{UnsupportedVersion, Version, Versions};
 
 /// The only source of randomness in a state machine. Whoever runs the machine seeds it.
 pub type Random = rand::rngs::SmallRng;

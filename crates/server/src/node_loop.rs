@@ -67,6 +67,9 @@ impl NodeLoop {
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());
             }
+            if let Some(unsupported) = self.node().unsupported_version() {
+                return Err(unsupported.into());
+            }
             if self.is_stopping() && (self.node().may_stop() || now.instant >= self.stop_by) {
                 tracing::info!(handed_over = self.node().may_stop(), "stopped");
                 return Ok(());

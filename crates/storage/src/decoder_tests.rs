@@ -136,7 +136,8 @@ proptest! {
     fn a_forged_manifest_or_batch_is_harmless(body in bytes(80)) {
         let mut manifest = [b"tidelog\n", &body[..]].concat();
         piece::close(&mut manifest, 0, 0);
-        let _ = (Manifest::decode(&manifest), Manifest::decode(&body), codec::decode::<Batch>(&body));
+        let _ = [&manifest[..], &body].map(|bytes| Manifest::decode(bytes, Options::TINY.versions));
+        let _ = codec::decode::<Batch>(&body);
     }
 
     #[test]
@@ -162,5 +163,8 @@ proptest! {
 fn a_folder_of_another_version_is_refused() {
     let mut manifest = b"tidelog\n\x63".to_vec();
     piece::close(&mut manifest, 0, 0);
-    assert!(matches!(Manifest::decode(&manifest), Err(crate::OpenError::Version(99))));
+    assert!(matches!(
+        Manifest::decode(&manifest, Options::TINY.versions),
+        Err(crate::OpenError::Version(99))
+    ));
 }

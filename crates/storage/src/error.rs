@@ -43,6 +43,9 @@ pub enum OpenError {
     /// The folder was written in a format that this build does not know.
     #[error("the data folder has format version {0}. Run the version of tidelog that wrote it")]
     Version(u32),
+    /// The folder has been used at a cluster version that this build does not speak.
+    #[error(transparent)]
+    ClusterVersion(#[from] tidelog_protocol::UnsupportedVersion),
     /// There is no room even to record the start.
     #[error("the disk is full. Make some room, then start the node again")]
     Full,

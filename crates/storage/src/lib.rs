@@ -44,7 +44,7 @@ pub use options::Options;
 pub use segment::{Part, Progress, Repair};
 pub use store::{Counters, Done, Event, Glance, Job, Scrubbed, Step, Store, Upkeep};
 
-/// The version of everything that this crate writes.
+/// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.
 const FORMAT_VERSION: u32 = 3;
 
 /// A disk whose syncs take this long has nothing to spare, and elections and writes are waiting for it.

@@ -1,5 +1,7 @@
 //! The sizes that shape a store.
 
+use tidelog_protocol::Versions;
+
 use crate::{Entry, Space};
 
 /// The defaults suit a real node. Tests shrink them so that every path runs with little data.
@@ -32,6 +34,8 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// A step of a scrub checks at least this much, however small the chunks are. Each waits once for the disk.
     pub least_scrub_bytes: usize,
+    /// The cluster versions that the build speaks. A folder at any other is refused. Tests play older builds with it.
+    pub versions: Versions,
 }
 
 impl Default for Options {
@@ -49,6 +53,7 @@ impl Default for Options {
             kept_entries: 1024,
             reserve_bytes: 512 << 20,
             least_scrub_bytes: 8 << 10,
+            versions: Versions::OF_THIS_BUILD,
         }
     }
 }
@@ -68,6 +73,7 @@ impl Options {
         kept_entries: 4,
         reserve_bytes: 128 << 10,
         least_scrub_bytes: 0,
+        versions: Versions::OF_THIS_BUILD,
     };
 
     /// How much of the disk is kept for votes, seals and the map.

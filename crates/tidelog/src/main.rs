@@ -20,7 +20,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
     bench, certs, cluster, completions, consume, credential, demo, group, init, node, partition, produce,
-    salvage, status, stream,
+    salvage, status, stream, upgrade,
 };
 use usage::Usage;
 
@@ -51,6 +51,8 @@ enum Command {
     Node(Box<node::Args>),
     /// Bootstrap a cluster of running nodes, once
     Init(init::Args),
+    /// Switch on a new cluster version, once every node runs a build that speaks it
+    Upgrade(upgrade::Args),
     /// Put what a stopped node holds into the object store, before a restore
     Salvage(salvage::Args),
     /// Make the certificates and keys of a secured cluster
@@ -76,6 +78,7 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(*args),
             Self::Init(args) => session::block_on(init::run(args)),
+            Self::Upgrade(args) => session::block_on(upgrade::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Salvage(args) => salvage::run(args),
             Self::Credential(args) => session::block_on(credential::run(args)),

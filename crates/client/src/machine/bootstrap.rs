@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{Bootstrap, Identity, Refusal};
-use tidelog_protocol::{ClusterId, Digest, codec};
+use tidelog_protocol::{ClusterId, Digest, Versions, codec};
 
 /// The most voters that a metadata group starts with.
 const MAX_VOTERS: usize = 5;
@@ -27,7 +27,10 @@ pub fn bootstrap_for(nodes: &[Identity]) -> Result<Bootstrap, Refusal> {
     }
     let voters: Vec<_> = bootstrap_nodes(nodes).into_iter().map(|node| node.member.clone()).collect();
     let cluster = ClusterId(Digest::default().then(&codec::encode(&voters)).0.max(1));
-    Ok(Bootstrap { cluster, voters, restore_from: None })
+    let version = Versions::newest_in_common(nodes.iter().map(|node| node.versions));
+    let version = version
+        .ok_or_else(|| Refusal::Invalid("these nodes' builds have no cluster version in common".into()))?;
+    Ok(Bootstrap { cluster, voters, restore_from: None, version })
 }
 
 /// As many of `nodes` as can vote without one zone or machine being needed for a majority.
@@ -73,6 +76,7 @@ mod tests {
             member: Member { id: NodeId(id), address: format!("{word}:{id}").as_str().into() },
             zone: word[..1].into(),
             bootstrap: None,
+            versions: Versions::OF_THIS_BUILD,
         };
         let mut nodes: Vec<_> = (1..).zip(layout.split(' ')).map(identity).collect();
         let bootstrap = bootstrap_for(&nodes).unwrap();

@@ -90,6 +90,12 @@ impl Group {
         }
     }
 
+    /// If it leads, the voters that it could not count on to take the next entry at once.
+    pub fn lagging_voters(&self, peers: &dyn Peers) -> impl Iterator<Item = NodeId> {
+        let followers = self.members.voters.iter().copied().filter(|voter| *voter != self.me);
+        followers.filter(|follower| self.is_leader() && !self.keeps_up(*follower, peers))
+    }
+
     fn lag(&self, follower: NodeId) -> Option<u64> {
         let (progress, log) = (self.raw.raft.prs().get(follower.0)?, &self.raw.raft.raft_log);
         // After a snapshot it is probed until the next entry, and in a quiet group that never comes.

@@ -1,7 +1,7 @@
 //! Checking what an administrator asks for, and turning it into an [`Edit`] of the map.
 
 use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
-use tidelog_protocol::{Address, Autoscale, KinesisChange, Stream, StreamSettings};
+use tidelog_protocol::{Address, Autoscale, KinesisChange, Stream, StreamSettings, Version};
 
 use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
@@ -65,10 +65,11 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::IssueProducerIds(count) => Ok(Edit::IssueProducerIds(count)),
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
+        AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }
 
-fn node_at<'a>(map: &'a Map, address: &Address) -> Result<&'a NodeInfo, Refusal> {
+pub(super) fn node_at<'a>(map: &'a Map, address: &Address) -> Result<&'a NodeInfo, Refusal> {
     map.node_at(address).ok_or_else(|| {
         Refusal::NotFound(format!("no node advertises {address}: `tidelog status` shows those there are"))
     })
@@ -83,6 +84,17 @@ fn remove_node(&Survey { now, map, liveness, .. }: &Survey, address: &Address) -
         format!("{address} is running, and would join again: stop it first")
     })?;
     Ok(Edit::RemoveNode(id))
+}
+
+/// A node that is down may be on its way back to an old build, and would then be locked out.
+fn upgrade(survey: &Survey, version: Version) -> Result<Edit, Refusal> {
+    let is_away = |node: &&NodeInfo| version > survey.map.version() && !survey.is_up(node.member.id);
+    match survey.map.present().find(is_away).map(|node| &node.member.address) {
+        Some(address) => Err(Refusal::Invalid(format!(
+            "{address} is down, so its build is not known: start it, or remove it"
+        ))),
+        None => Ok(Edit::Upgrade(version)),
+    }
 }
 
 fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Refusal> {

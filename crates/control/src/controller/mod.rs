@@ -38,6 +38,7 @@ mod retention;
 mod rolls;
 mod sizing;
 mod status;
+mod stopping;
 mod survey;
 mod voters;
 
@@ -118,12 +119,13 @@ impl Controller {
 
     /// Takes a node's report, and registers the node if it is new or has restarted.
     pub fn on_report(&mut self, now: Now, map: &Map, mut report: Report, orders: &mut Vec<Order>) {
-        let Report { member, zone, kafka, boot, map_index, .. } = &report;
+        let Report { member, zone, kafka, versions, boot, map_index, .. } = &report;
         if !map.node(member.id).is_some_and(|node| node.boot == *boot && !node.superseded) {
             let claim = Registration {
                 member: member.clone(),
                 zone: zone.clone(),
                 kafka: kafka.clone(),
+                versions: *versions,
                 boot: *boot,
                 map_index: *map_index,
             };

@@ -23,7 +23,9 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
         AdminRequest::Claim(_) => Err(not_secured()),
         AdminRequest::ListStreams => Ok(streams(map)),
         AdminRequest::Describe { stream, lineage } => describe(map, None, stream, *lineage),
-        AdminRequest::Change(..) | AdminRequest::AssessForceSeal(..) => return None,
+        AdminRequest::Change(..) | AdminRequest::AssessForceSeal(..) | AdminRequest::SafeToStop(_) => {
+            return None;
+        }
     };
     Some(answer.map(Response::Admin))
 }

@@ -12,11 +12,11 @@ use tidelog_protocol::{Instant, Now};
 
 use super::placement::Placer;
 use super::survey::Survey;
-use super::{Controller, Order, edits, force_seal, questions, status};
+use super::{Controller, Order, edits, force_seal, questions, status, stopping};
 use crate::map::Answer;
 use crate::{Change, Map};
 
-/// The longest that a question is held.
+/// The longest that a status or a description is held.
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
 const MAX_HELD: usize = 4096;
 const MAX_WAITING: usize = 16_384;
@@ -105,6 +105,8 @@ impl Controller {
             AdminRequest::AssessForceSeal(stream, id) => {
                 Some(force_seal::assess(&survey, stream, *id).map(AdminResponse::Risks))
             }
+            AdminRequest::SafeToStop(address) => stopping::obstacles(&survey, address, held.asked_at)
+                .map(|it| it.map(AdminResponse::Obstacles)),
             AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
             AdminRequest::Change(nonce, change, by) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
@@ -139,7 +141,7 @@ fn is_ready_for(
             has_listened && has_enough && liveness.is_complete(now, map)
                 || liveness.age(now) >= liveness.patience(map)
         }
-        AdminChange::Reshard(..) => liveness.is_warm(now, map),
+        AdminChange::Reshard(..) | AdminChange::Upgrade(_) => liveness.is_warm(now, map),
         // A node that has just been stopped still counts as up. Its next report, or the lack of one, settles it.
         AdminChange::RemoveNode(address) => {
             let heard = map.node_at(address).and_then(|node| liveness.latest(now, map, node.member.id));

@@ -28,13 +28,9 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
             return None;
         }
     }
-    if problems.len() > MAX_PROBLEMS {
-        let rest = problems.split_off(MAX_PROBLEMS).len();
-        problems.push(format!("and {rest} more"));
-    }
 
     let (warnings, leader) = (archiving::warnings(survey), address(map, liveness.me));
-    let mut status = ClusterStatus { problems, warnings, leader, ..outline(map) };
+    let mut status = ClusterStatus { problems: abridged(problems), warnings, leader, ..outline(map) };
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
@@ -53,6 +49,22 @@ pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatu
     Some(status)
 }
 
+pub(super) fn abridged(mut problems: Vec<String>) -> Vec<String> {
+    if problems.len() > MAX_PROBLEMS {
+        let rest = problems.split_off(MAX_PROBLEMS).len();
+        problems.push(format!("and {rest} more"));
+    }
+    problems
+}
+
+/// The metadata group or a coordinator shard, in words.
+pub(super) fn name_of(group: LogId) -> String {
+    match group {
+        LogId::CoordinatorShard(shard) => format!("coordinator shard {shard} of the consumer groups"),
+        _ => "the metadata group".into(),
+    }
+}
+
 /// As much of a status as the map alone can tell.
 pub(super) fn outline(map: &Map) -> ClusterStatus {
     let open = tally(map.all_open().flat_map(|entry| entry.partition.replicas.iter().copied()));
@@ -63,6 +75,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
         NodeStatus {
             member: node.member.clone(),
             zone: node.zone.clone(),
+            versions: node.versions,
             up: false,
             draining: node.draining,
             drained: false,
@@ -74,7 +87,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
             commit_waits: Vec::new(),
         }
     };
-    let mut nodes: Vec<_> = map.nodes().filter(|node| !node.superseded).map(status).collect();
+    let mut nodes: Vec<_> = map.present().map(status).collect();
     nodes.sort_by(|a, b| a.member.address.cmp(&b.member.address));
     ClusterStatus {
         cluster: map.bootstrap().map_or(ClusterId(0), |bootstrap| bootstrap.cluster),
@@ -85,6 +98,7 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
         wanted_nodes: map.wanted_nodes(),
         nodes,
         store: map.store_url().map(|url| StoreStatus { url: url.into(), unarchived: map.unarchived().len() }),
+        version: map.version(),
     }
 }
 
@@ -95,10 +109,7 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
     let mut problems: Vec<_> = needed.filter_map(|node| node_problem(survey, node)).collect();
     problems.extend(archiving::problems(survey));
     for (group, wanted) in map.groups() {
-        let name = match group {
-            LogId::CoordinatorShard(shard) => format!("coordinator shard {shard} of the consumer groups"),
-            _ => "the metadata group".into(),
-        };
+        let name = name_of(group);
         match liveness.voters(now, map, group) {
             Some(actual) if wanted.iter().all(|node| actual.contains(node)) => {}
             Some(_) => problems.push(format!("{name} is taking on a new voter")),

@@ -16,6 +16,7 @@ impl Map {
         let mut applied = Applied::default();
         match change {
             Change::Bootstrap(bootstrap) => self.apply_bootstrap(bootstrap),
+            Change::Register(claim) if claim.versions.check(self.version).is_err() => {}
             Change::Register(claim) => self.roster.register(index, claim),
             Change::Forget(node) if self.needs(*node) => {}
             Change::Forget(node) => self.roster.forget(index, *node),
@@ -55,6 +56,7 @@ impl Map {
             return;
         }
         self.bootstrap = Some(bootstrap.clone());
+        self.version = self.version.max(bootstrap.version);
         self.voters = bootstrap
             .voters
             .iter()
@@ -104,6 +106,7 @@ impl Map {
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
+            Ok(Edit::Upgrade(version)) => self.upgrade(*version),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
             Ok(Edit::IssueProducerIds(count)) => {

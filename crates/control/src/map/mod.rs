@@ -4,7 +4,8 @@
 //! - each stream's open partitions tile the hash space, and none has children;
 //! - a partition is in at most one intent;
 //! - a partition's [`Standing`] only moves forward, and no id is used twice;
-//! - every node that a partition or a group names is in the map.
+//! - every node that a partition or a group names is in the map;
+//! - the cluster version never falls, and no node registers a build that does not speak it.
 
 mod answers;
 mod apply;
@@ -22,6 +23,7 @@ mod reshard;
 mod restore;
 mod roster;
 mod salvage;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce};
 use tidelog_protocol::{
     Address, Child, Intent, IntentId, KeyHash, LogId, Member, NodeId, Partition, PartitionId, Stream,
-    StreamId, Timestamp,
+    StreamId, Timestamp, Version,
 };
 
 pub(crate) use answers::Answer;
@@ -50,6 +52,7 @@ pub use salvage::{Folder, Salvaged};
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Map {
+    version: Version,
     index: u64,
     bootstrap: Option<Bootstrap>,
     roster: Roster,

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Address, BootId, Member, NodeId, PartitionId, marks};
+use tidelog_protocol::{Address, BootId, Member, NodeId, PartitionId, Versions, marks};
 
 use crate::Registration;
 
@@ -24,6 +24,8 @@ pub struct NodeInfo {
     pub zone: String,
     /// Where Kafka clients can dial it, if it listens for them.
     pub kafka: Option<Address>,
+    /// The cluster versions that its build speaks.
+    pub versions: Versions,
     /// Its latest known run. It is zero, which no run is, for a bootstrap node that has yet to report.
     pub boot: BootId,
     /// The index that registered that run.
@@ -68,6 +70,7 @@ impl Roster {
             member: member.clone(),
             zone: String::new(),
             kafka: None,
+            versions: Versions::default(),
             boot: BootId(0),
             boot_since: 0,
             draining: false,
@@ -109,6 +112,7 @@ impl Roster {
         }
         (node.member, node.zone, node.kafka) =
             (claim.member.clone(), claim.zone.clone(), claim.kafka.clone());
+        node.versions = claim.versions;
         (node.boot, node.boot_since, node.superseded) = (claim.boot, index, false);
     }
 

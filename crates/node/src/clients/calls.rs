@@ -22,8 +22,8 @@ impl Clients {
         match request {
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
-                let bootstrap = cx.peers.transport().bootstrap.clone();
-                cx.reply(call, Ok(Response::Identify(Identity { member, zone, bootstrap })));
+                let (bootstrap, versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);
+                cx.reply(call, Ok(Response::Identify(Identity { member, zone, bootstrap, versions })));
             }
             Request::Bootstrap(bootstrap) => {
                 let reply = bootstrap::on_request(bootstrap, map, cx);

@@ -98,12 +98,19 @@ impl Node {
             self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));
         }
         bootstrap::on_hello(conn, hello, &self.config.seeds, self.map.map(), &mut self.cx);
+        let clusters = hello.bootstrap.as_ref().zip(self.cx.peers.transport().bootstrap.as_ref());
+        if clusters.is_some_and(|(theirs, ours)| theirs.cluster == ours.cluster) {
+            self.cx.learn_version(hello.version);
+        }
         self.cx.peers.on_hello(conn, hello, net);
         // Groups must forget the peer's last boot before they hear a word from this one.
         self.spread_peer_events();
     }
 
     fn on_envelope(&mut self, from: NodeId, mut body: &[u8]) -> Result<(), codec::Malformed> {
+        if !self.cx.learn_version(codec::take(&mut { body })?) {
+            return Ok(());
+        }
         let envelope: Envelope = codec::take(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             while !body.is_empty() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_consensus::{Group, Peers};
 use tidelog_control::{Capacity, MAX_LACKING, Map, Report};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::{BootId, Member, NodeId, PartitionId};
+use tidelog_protocol::{BootId, Member, NodeId, PartitionId, UnsupportedVersion, Version};
 
 use super::Node;
 use crate::{DuplicateNode, Metrics, ReplicaView, clients};
@@ -36,6 +36,16 @@ impl Node {
         self.identity.duplicate()
     }
 
+    /// The cluster version that it runs at.
+    pub fn version(&self) -> Version {
+        self.cx.store.version()
+    }
+
+    /// Look after each turn. If there is one, the process must stop.
+    pub fn unsupported_version(&self) -> Option<UnsupportedVersion> {
+        self.cx.version.unsupported()
+    }
+
     /// Whether stopping now would cost no election.
     pub fn may_stop(&self) -> bool {
         !self.groups().any(|group| group.could_transfer_leadership(&self.cx.peers))
@@ -63,10 +73,13 @@ impl Node {
         let (slow_peers, quick_peers) = self.cx.peers.take_outliers(self.map.map());
         let (cx, files) = (&self.cx, self.partitions.files());
         let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
+        let lagging =
+            self.groups().flat_map(|group| group.lagging_voters(&cx.peers).map(|node| (group.id(), node)));
         Report {
             member: Member { id: cx.me, address: self.config.advertise.clone() },
             zone: self.config.zone.clone(),
             kafka: self.config.kafka.clone(),
+            versions: cx.version.build,
             boot: cx.store.boot(),
             clock: cx.now.wall,
             map_index: self.map().index(),
@@ -89,6 +102,7 @@ impl Node {
             no_room_for: files.archive().no_room_for().take(MAX_LACKING).collect(),
             unchecked: files.unchecked(self.map(), &cx.store),
             recovering: self.groups().filter(|group| group.is_recovering()).map(Group::id).collect(),
+            lagging: lagging.collect(),
             slow_peers,
             quick_peers,
             commit_waits,
@@ -114,6 +128,7 @@ impl Node {
             is_overloaded: self.load.is_overloaded(cx.now.instant),
             batch_interval: self.batcher.interval(),
             map_index: map.index(),
+            version: self.version(),
             wanted_nodes: map.wanted_nodes(),
             open_partitions: map.count_open(),
             reshards_begun: map.intents_begun(),

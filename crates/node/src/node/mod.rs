@@ -31,6 +31,7 @@ use crate::reporting::Reporter;
 use crate::routing::{Cells, Parking, Router};
 use crate::signals::Forwarding;
 use crate::suspicion::Suspicion;
+use crate::version::VersionCheck;
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap};
 
 /// The map and group state change slowly, and are replayed in one go.
@@ -101,6 +102,7 @@ impl Node {
                 store,
                 tiering: config.tiering(),
                 suspicion,
+                version: VersionCheck::new(config.storage.versions),
                 random,
                 counters: Default::default(),
                 effects: Default::default(),
@@ -217,6 +219,9 @@ impl Node {
     /// Has every part act on whatever has changed in the map.
     fn follow_map(&mut self) {
         let Some(touched) = self.map.take_touched() else { return };
+        if !self.cx.learn_version(self.map.map().version()) {
+            return;
+        }
         if self.cx.suspicion.on_map(self.map.map(), &mut self.cx.store) {
             self.demote_groups(|_| true);
         }
@@ -296,7 +301,10 @@ impl Node {
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
-        if self.identity.has_passed() && self.cx.suspicion.may_speak(&self.cx.store) {
+        if self.identity.has_passed()
+            && self.unsupported_version().is_none()
+            && self.cx.suspicion.may_speak(&self.cx.store)
+        {
             self.cx.peers.flush(&self.cx.store, self.map.map(), net);
         }
         self.admission.on_turn_ended((&self.cx.store).into(), self.cx.peers.waiting_bytes());

@@ -61,6 +61,7 @@ impl Transport {
 
     pub fn hello(&self, to: Option<NodeId>) -> Hello {
         Hello {
+            version: self.version,
             member: self.me.clone(),
             boot: self.watermark.boot,
             bootstrap: self.bootstrap.clone(),

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::Bootstrap;
-use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, marks};
+use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, Version, marks};
 use tidelog_storage::Watermark;
 
 pub(crate) use self::fragments::{Fragment, Transfers};
@@ -55,6 +55,8 @@ pub(crate) struct Transport {
     pub has_unsaved_boots: bool,
     /// How far this node's map has got.
     pub map_index: u64,
+    /// The cluster version that it writes at.
+    pub version: Version,
     links: FastMap<NodeId, Link>,
     conns: FastMap<ConnId, Conn>,
     seed_dial: Option<ConnId>,
@@ -77,6 +79,7 @@ impl Transport {
             peer_watermarks,
             has_unsaved_boots: false,
             map_index: 0,
+            version: Version::NONE,
             links,
             conns,
             seed_dial,
@@ -154,11 +157,8 @@ impl Transport {
         let Some(link) = self.links.get_mut(&node) else { return };
         let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
         self.waiting_bytes -= link.waiting_bytes();
-        link.outbox.send(
-            Envelope { watermark: self.watermark, to, map_index: self.map_index, heartbeat },
-            conn,
-            net,
-        );
+        let Self { version, watermark, map_index, .. } = *self;
+        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat }, conn, net);
         (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
         link.owes_envelope = false;
         self.waiting_bytes += link.backlog;

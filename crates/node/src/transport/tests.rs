@@ -1,4 +1,4 @@
-use tidelog_protocol::{BootId, ClusterId, codec};
+use tidelog_protocol::{BootId, ClusterId, Version, codec};
 
 use super::*;
 use crate::message::Hello;
@@ -12,7 +12,12 @@ fn member(id: NodeId) -> Member {
 }
 
 fn bootstrap(cluster: u64) -> Option<Bootstrap> {
-    Some(Bootstrap { cluster: ClusterId(cluster), voters: vec![member(PEER)], restore_from: None })
+    Some(Bootstrap {
+        cluster: ClusterId(cluster),
+        voters: vec![member(PEER)],
+        restore_from: None,
+        version: Version::FIRST,
+    })
 }
 
 fn transport() -> (Transport, Recorder) {
@@ -23,9 +28,17 @@ fn transport() -> (Transport, Recorder) {
 
 fn accept(transport: &mut Transport, cluster: u64, boot: u64, net: &mut Recorder) -> ConnId {
     let (conn, boot, bootstrap) = (net.accept(), BootId(boot), bootstrap(cluster));
-    let (to, watermark, map_index, is_checking_identity) = Default::default();
-    let hello =
-        Hello { member: member(PEER), boot, bootstrap, to, watermark, map_index, is_checking_identity };
+    let (version, to, watermark, map_index, is_checking_identity) = Default::default();
+    let hello = Hello {
+        version,
+        member: member(PEER),
+        boot,
+        bootstrap,
+        to,
+        watermark,
+        map_index,
+        is_checking_identity,
+    };
     transport.on_greeted(conn);
     transport.on_hello(conn, &hello, net);
     conn
@@ -54,7 +67,8 @@ fn nothing_passes_between_boots_and_the_next_is_shown_the_watermark_of_the_last(
     let (mut transport, mut net) = transport();
     let first = accept(&mut transport, 1, 7, &mut net);
     let watermark = Watermark { boot: BootId(7), write: 40 };
-    let envelope = Envelope { watermark, to: BootId(1), map_index: 0, heartbeat: QUIET };
+    let envelope =
+        Envelope { version: Version::FIRST, watermark, to: BootId(1), map_index: 0, heartbeat: QUIET };
     assert!(transport.on_envelope(PEER, &envelope));
     transport.enqueue(PEER, &PeerMessage::WantMap(0), usize::MAX);
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Offset, Partition, PartitionId};
-use crate::{Credential, CredentialId, Hidden, KinesisChange, Stream, StreamSettings};
+use crate::{Credential, CredentialId, Hidden, KinesisChange, Stream, StreamSettings, Version, Versions};
 
 /// Drawn at random for each change that a client wants, and repeated when it asks again. It lets the
 /// controller give a retry the first attempt's answer.
@@ -34,6 +34,8 @@ pub enum AdminRequest {
     /// Trades a ticket for the secret of the credential that it claims. The node that is asked answers,
     /// with [`AdminResponse::Secret`].
     Claim(Hidden),
+    /// What stopping the node at this address would halt. Answered with [`AdminResponse::Obstacles`].
+    SafeToStop(Address),
 }
 
 /// A change to the cluster.
@@ -75,6 +77,8 @@ pub enum AdminChange {
     RemoveNode(Address),
     /// Takes so many ids for Kafka's idempotent producers. Answered with [`AdminResponse::ProducerIds`].
     IssueProducerIds(u16),
+    /// Raises the cluster version, for good. Every node must be up, and speak the new one.
+    Upgrade(Version),
 }
 
 /// A way to seal partitions and open others.
@@ -109,6 +113,8 @@ pub enum AdminResponse {
     Secret(Hidden),
     /// Ids that are above all earlier ones.
     ProducerIds(std::ops::Range<u64>),
+    /// Why a node should not be stopped now. There are none if that is safe.
+    Obstacles(Vec<String>),
 }
 
 /// What forcing a seal would mean for one partition.
@@ -154,6 +160,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// Its object store, if it has one.
     pub store: Option<super::StoreStatus>,
+    /// Which formats and features its nodes may use.
+    pub version: Version,
 }
 
 /// How one node is.
@@ -163,6 +171,8 @@ pub struct NodeStatus {
     pub member: Member,
     /// The nodes that may fail together with it.
     pub zone: String,
+    /// The cluster versions that its build speaks.
+    pub versions: Versions,
     /// Whether it has been heard from lately.
     pub up: bool,
     /// Whether it has been told to give up its load.

@@ -8,7 +8,7 @@ use super::{
     PartitionStatus, Probe, Restored, Routes, SlotEnds, StorePlan,
 };
 use crate::net::ConnId;
-use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream};
+use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, Stream, Version, Versions};
 
 /// Chosen by the client. It repeats only when the same question is asked again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -164,6 +164,8 @@ pub struct Identity {
     pub zone: String,
     /// How its cluster was bootstrapped, if it has one.
     pub bootstrap: Option<Bootstrap>,
+    /// The cluster versions that its build speaks.
+    pub versions: Versions,
 }
 
 /// The birth certificate of a cluster. It names incarnations, so a wiped bootstrap node cannot bootstrap it again.
@@ -175,6 +177,8 @@ pub struct Bootstrap {
     pub voters: Vec<Member>,
     /// The object store that has its first map, if it takes over from a cluster that is gone.
     pub restore_from: Option<String>,
+    /// The cluster version that it begins at.
+    pub version: Version,
 }
 
 /// Why a question was not answered.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec;
 
 const MAGIC: [u8; 4] = *b"TIDE";
-/// The version of the wire protocol that this build speaks.
+/// The version of the protocol. It changes only if the builds on either side cannot talk at all: anything less is a matter
+/// for the [cluster version](crate::Version).
 pub const VERSION: u16 = 2;
 /// How long a node waits for a new connection to say what it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(10);

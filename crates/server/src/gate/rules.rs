@@ -115,7 +115,7 @@ impl<'a> Bearer<'a> {
     fn may_ask(&self, request: &Request) -> Result<(), Refusal> {
         match request {
             Request::Members | Request::Identify => Ok(()),
-            Request::Admin(AdminRequest::Status) => self.credential().map(drop),
+            Request::Admin(AdminRequest::Status | AdminRequest::SafeToStop(_)) => self.credential().map(drop),
             Request::LastKeySeq { stream, .. }
             | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)

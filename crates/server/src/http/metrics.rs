@@ -118,6 +118,7 @@ impl Figures {
             ("controller", "Whether it leads the metadata group", metrics.is_controller.into()),
             ("disk_full", "Whether its disk has no room for records", metrics.is_disk_full.into()),
             ("overloaded", "Whether it is short of processor time", metrics.is_overloaded.into()),
+            ("cluster_version", "The cluster version that it runs at", metrics.version.0.into()),
             ("map_index", "How far its copy of the cluster map has got", metrics.map_index as usize),
             ("open_partitions", "The whole cluster's open partitions, by that map", metrics.open_partitions),
             ("wanted_nodes", "How many nodes the whole cluster should have", metrics.wanted_nodes),

@@ -245,7 +245,7 @@ fn a_close_that_arrives_with_the_last_bytes_is_noticed() {
 #[test]
 fn bad_first_frames_are_told_why() {
     let (address, _) = serve(ROOMY);
-    let mut damaged = framed(b"TIDE\x01\x00");
+    let mut damaged = framed(b"TIDE\x02\x00");
     damaged[5] ^= 1;
     for (bytes, reason) in [
         (vec![0xff; 4], "over the limit"),

@@ -237,6 +237,10 @@ impl World {
             );
             tracing::info!("stops: {duplicate}");
             self.kill(index);
+        } else if let Some(unsupported) = process.node.unsupported_version() {
+            require!(Sanity, unsupported.cluster <= self.map().version(), "n{index} stopped: {unsupported}");
+            tracing::info!("stops: {unsupported}");
+            self.kill(index);
         } else if process.is_stopping && process.node.may_stop() {
             self.kill(index);
         }

@@ -36,6 +36,7 @@ mod sides;
 mod slowness;
 mod starving;
 mod topics;
+mod upgrades;
 mod votes_and_zones;
 mod writes;
 mod zones;

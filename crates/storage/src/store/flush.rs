@@ -44,9 +44,9 @@ impl Store {
         };
         let write = self.durable() + 1;
         self.syncs_of_write = writer.syncs_for(&batch);
-        let may_share = self.may_share();
+        let (may_share, version) = (self.may_share(), self.version);
         let work = move || {
-            let result = writer.write(write, &batch, may_share);
+            let result = writer.files.require(version).and_then(|()| writer.write(write, &batch, may_share));
             // Otherwise the batch is freed here, off the loop.
             let unwritten = result.is_err().then_some(batch);
             (writer, result, unwritten)

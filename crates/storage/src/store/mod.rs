@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId};
+use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId, Version};
 
 use self::compaction::Compaction;
 pub use self::flush::Step;
@@ -93,6 +93,7 @@ pub struct Store {
     wal_capacity_bytes: u64,
     basics: Basics,
     boot: Boot,
+    version: Version,
     logs: BTreeMap<LogId, Log>,
     /// By the log's serial, removals that wait for its last job, which could otherwise write to the segment
     /// after that was deleted.
@@ -175,6 +176,17 @@ impl Store {
     /// Totals for metrics.
     pub fn counters(&self) -> Counters {
         self.counters
+    }
+
+    /// The cluster version that the folder may be written at.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// The manifest will say so before any later change is in the write-ahead log. A build that does not speak `version`
+    /// then refuses the folder, where it would otherwise take what it cannot read for damage.
+    pub fn raise_version(&mut self, version: Version) {
+        self.version = self.version.max(version);
     }
 
     /// A small value that was set in this run or an earlier one.

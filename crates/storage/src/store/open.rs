@@ -41,6 +41,7 @@ impl Store {
             logs: logs.collect(),
             held_removals: Default::default(),
             sealed: salvage.sealed,
+            version: salvage.manifest.version,
             shelf: Shelf::new(&options),
             recent: Default::default(),
             syncs_of_write: 1,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidelog_protocol::{LogId, NodeId, PartitionId, marks};
+use tidelog_protocol::{LogId, NodeId, PartitionId, Version, marks};
 
 use super::refill::refill;
 use super::replay::Replay;
@@ -36,7 +36,7 @@ pub struct Salvage {
 impl Salvage {
     pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
         let files = disk.list()?;
-        let loaded = Manifest::load(&**disk)?;
+        let loaded = Manifest::load(&**disk, options.versions)?;
         let wal_files = match &loaded {
             Some((manifest, _)) => manifest.files.clone(),
             None => Scan::unlisted(&**disk, &files, options)?,
@@ -55,8 +55,8 @@ impl Salvage {
             set_aside(&**disk, std::mem::take(&mut sealed), std::mem::take(&mut shared))?;
         }
         let node = named_in_wal.unwrap_or(new_node);
-        let (mut manifest, manifests_agree) =
-            loaded.unwrap_or((Manifest { revision: 0, node, files: wal_files, next_shared: 0 }, false));
+        let blank = Manifest { version: Version::NONE, revision: 0, node, files: wal_files, next_shared: 0 };
+        let (mut manifest, manifests_agree) = loaded.unwrap_or((blank, false));
         manifest.next_shared = manifest.next_shared.max(shared.last().map_or(0, |last| last + 1));
 
         let is_sealed = |id: &LogId| matches!(id, LogId::Partition(partition) if sealed.contains(partition));

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidelog_protocol::{FastMap, marks};
+use tidelog_protocol::{FastMap, Version, marks};
 
 use super::Manifest;
 use super::growth::{Change, Growth, NewFile};
@@ -23,6 +23,8 @@ pub struct Head {
 
 pub struct Files {
     growth: Growth,
+    /// The cluster version in the manifest.
+    version: Version,
     /// Those that it has taken up, in the order in which they were added.
     files: Vec<WalFile>,
     /// How many of them came from `growth`.
@@ -47,11 +49,21 @@ impl Files {
         newest_writes: FastMap<FileName, u64>,
         oldest_needed: u64,
     ) -> Self {
-        let files = manifest.files.clone();
+        let (version, files) = (manifest.version, manifest.files.clone());
         let begun = files.iter().filter(|file| file.is_shared && newest_writes.contains_key(&file.name()));
         let next_shared = begun.map(|file| file.number + 1).max().unwrap_or(0);
         let growth = Growth::new(disk, options.wal_bytes, manifest);
-        Self { growth, files, known: 0, head, is_tended: false, newest_writes, oldest_needed, next_shared }
+        Self {
+            growth,
+            version,
+            files,
+            known: 0,
+            head,
+            is_tended: false,
+            newest_writes,
+            oldest_needed,
+            next_shared,
+        }
     }
 
     /// What the log can go round in without adding a file.
@@ -61,6 +73,15 @@ impl Files {
 
     pub fn has(&self, name: FileName) -> bool {
         self.files.iter().any(|file| file.name() == name)
+    }
+
+    /// Sees that the manifest turns away builds that do not speak `version`.
+    pub fn require(&mut self, version: Version) -> Result<(), WriteError> {
+        if version > self.version {
+            self.growth.save_version(version)?;
+            self.version = version;
+        }
+        Ok(())
     }
 
     /// Whether a write of this size can be made without adding a file.

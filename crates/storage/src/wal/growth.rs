@@ -5,6 +5,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use tidelog_protocol::Version;
+
 use super::Manifest;
 use super::manifest::WalFile;
 use crate::error::WriteError;
@@ -72,6 +74,13 @@ impl Growth {
         lock(&self.ready).extend(added);
         // The writer asks for none, and would not know what to do with them.
         Ok(if change.retire_below > 0 { std::mem::take(&mut listing.retiring) } else { Vec::new() })
+    }
+
+    /// Puts `version` in both copies of the manifest. It blocks too.
+    pub fn save_version(&self, version: Version) -> Result<(), WriteError> {
+        let manifest = &mut lock(&self.listing).manifest;
+        (manifest.version, manifest.revision) = (version, manifest.revision + 1);
+        manifest.save(&*self.disk)
     }
 
     /// Files double in size with the load. Shared ones go further, because they pile up.

@@ -4,7 +4,7 @@
 //! copies, written one after the other, so that neither a crash nor damage takes both.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{NodeId, codec};
+use tidelog_protocol::{NodeId, Version, Versions, codec};
 
 use crate::error::WriteError;
 use crate::{Disk, FORMAT_VERSION, FileName, OpenError, piece};
@@ -15,6 +15,8 @@ const MAX_BYTES: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The cluster version that the folder may have been written at. It stays first, so that any build can read it.
+    pub version: Version,
     /// Counts the changes, to tell which copy is newer.
     pub revision: u64,
     pub node: NodeId,
@@ -50,8 +52,8 @@ impl Manifest {
     }
 
     /// The newest intact copy, and whether the other is the same.
-    pub fn load(disk: &dyn Disk) -> Result<Option<(Self, bool)>, OpenError> {
-        let [first, second] = COPIES.map(|copy| Self::decode(&disk.read(copy, 0, MAX_BYTES)?));
+    pub fn load(disk: &dyn Disk, versions: Versions) -> Result<Option<(Self, bool)>, OpenError> {
+        let [first, second] = COPIES.map(|copy| Self::decode(&disk.read(copy, 0, MAX_BYTES)?, versions));
         let (first, second) = (first?, second?);
         let agree = first == second;
         Ok(first.into_iter().chain(second).max_by_key(|copy| copy.revision).map(|newest| (newest, agree)))
@@ -63,9 +65,9 @@ impl Manifest {
         bytes.resize((bytes.len() + piece::CHECKSUM_BYTES).next_multiple_of(512) - piece::CHECKSUM_BYTES, 0);
         piece::close(&mut bytes, 0, 0);
         // If only one copy is good, it must not be the one that a crash can tear.
-        let mut copies = Vec::new();
+        let (mut copies, so_far) = (Vec::new(), Versions { oldest: Version::NONE, newest: self.version });
         for copy in COPIES {
-            let held = Self::decode(&disk.read(copy, 0, MAX_BYTES)?).ok().flatten();
+            let held = Self::decode(&disk.read(copy, 0, MAX_BYTES)?, so_far).ok().flatten();
             copies.push((held.map(|manifest| manifest.revision), copy));
         }
         copies.sort_unstable();
@@ -77,12 +79,15 @@ impl Manifest {
         Ok(disk.sync_folder()?)
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Option<Self>, OpenError> {
+    pub(crate) fn decode(bytes: &[u8], versions: Versions) -> Result<Option<Self>, OpenError> {
         let Some(mut body) = piece::open(bytes, 0).ok().and_then(|body| body.strip_prefix(&MAGIC)) else {
             return Ok(None);
         };
         match codec::take(&mut body) {
-            Ok(FORMAT_VERSION) => Ok(codec::take(&mut body).ok()),
+            Ok(FORMAT_VERSION) => {
+                versions.check(codec::take(&mut { body }).unwrap_or_default())?;
+                Ok(codec::take(&mut body).ok())
+            }
             Ok(version) => Err(OpenError::Version(version)),
             Err(_) => Ok(None),
         }

@@ -15,3 +15,4 @@ pub mod produce;
 pub mod salvage;
 pub mod status;
 pub mod stream;
+pub mod upgrade;

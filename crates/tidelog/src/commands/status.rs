@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tidelog_protocol::Versions;
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
 
 use crate::output;
@@ -26,6 +27,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
             "up": node.up,
             "id": node.member.id.to_string(),
             "zone": node.zone,
+            "versions": node.versions,
             "draining": node.draining,
             "drained": node.drained,
             "surplus": node.surplus,
@@ -40,6 +42,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
         "problems": status.problems,
         "warnings": status.warnings,
         "id": status.cluster.to_string(),
+        "version": status.version,
         "metadata": {"leader": status.leader, "voters": status.voters},
         "object_store": status.store,
         "wanted_nodes": status.wanted_nodes,
@@ -52,12 +55,19 @@ fn print_for_people(status: &ClusterStatus) -> Result<()> {
     output::line(format_args!("Cluster {} {verdict}", status.cluster))?;
     status.problems.iter().try_for_each(|problem| output::line(format_args!("  - {problem}")))?;
     status.warnings.iter().try_for_each(|warning| output::line(format_args!("Warning: {warning}")))?;
+    output::line(format_args!("It runs at cluster version {}.", status.version))?;
+    let available = Versions::newest_in_common(status.nodes.iter().map(|node| node.versions));
+    if let Some(version) = available.filter(|version| *version > status.version) {
+        output::line(format_args!(
+            "Every node speaks version {version}: `tidelog upgrade --to {version}` switches it on."
+        ))?;
+    }
     if let Some(StoreStatus { url, unarchived }) = &status.store {
         output::line(format_args!(
             "It archives to {url}, and {unarchived} sealed partition(s) are on their way."
         ))?;
     }
-    let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING";
+    let header = "\nNODE\tSTATE\tZONE\tMETADATA\tLEADS\tOPEN\tSEALED\tREPAIRING\tVERSIONS";
     output::table(header, status.nodes.iter().map(|node| row(status, node)))
 }
 
@@ -77,5 +87,8 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> String {
         _ if status.voters.contains(address) => "voter",
         _ => "-",
     };
-    format!("{address}\t{state}\t{zone}\t{role}\t{leads}\t{open_replicas}\t{sealed_replicas}\t{repairing}")
+    let Versions { oldest, newest } = node.versions;
+    format!(
+        "{address}\t{state}\t{zone}\t{role}\t{leads}\t{open_replicas}\t{sealed_replicas}\t{repairing}\t{oldest}-{newest}"
+    )
 }

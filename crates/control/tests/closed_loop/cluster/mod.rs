@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use tidelog_control::{Change, Controller, Map, Order, Policy, Report};
+use tidelog_protocol::Version;
 use tidelog_protocol::wire::*;
 use tidelog_protocol::*;
 
@@ -90,9 +91,15 @@ impl Cluster {
         };
         (0..nodes).for_each(|_| cluster.add_node());
         let voters = cluster.nodes.iter().take(3).map(|node| node.member.clone()).collect();
-        cluster
-            .map
-            .apply(1, &Change::Bootstrap(Bootstrap { cluster: ClusterId(1), voters, restore_from: None }));
+        cluster.map.apply(
+            1,
+            &Change::Bootstrap(Bootstrap {
+                cluster: ClusterId(1),
+                voters,
+                restore_from: None,
+                version: Version::FIRST,
+            }),
+        );
         cluster
     }
 

@@ -1,6 +1,7 @@
 //! Nodes that do what the map says, one step later, whenever a majority of them is up.
 
 use tidelog_control::{Capacity, Change, MAX_LACKING, Order, PartitionReport, Report, Standing};
+use tidelog_protocol::Versions;
 use tidelog_protocol::*;
 
 use super::{Cluster, Group, Node};
@@ -128,6 +129,8 @@ impl Cluster {
             member: node.member.clone(),
             zone: node.zone.clone(),
             kafka: None,
+            versions: Versions::OF_THIS_BUILD,
+            lagging: Vec::new(),
             boot: node.boot,
             clock: Timestamp(self.now.wall.0 + node.clock_ahead_ms),
             map_index: self.map.index(),

@@ -29,7 +29,9 @@ impl World {
                 self.checker.uptime.on_started(process.id);
             }
             Err(error) => {
-                let has_cause = server.is_disk_failing || server.is_disk_full;
+                let is_outdated =
+                    server.config.storage.versions.check(self.checker.lineage.map.version()).is_err();
+                let has_cause = server.is_disk_failing || server.is_disk_full || is_outdated;
                 require!(Sanity, has_cause, "{host} does not start: {error}");
                 self.net.process_ended(host);
             }

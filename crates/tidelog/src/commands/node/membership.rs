@@ -1,4 +1,4 @@
-//! `tidelog node drain | undrain | remove | surplus`
+//! `tidelog node safe-to-stop | drain | undrain | remove | surplus`
 
 use std::time::Duration;
 
@@ -14,6 +14,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Action {
+    /// Succeed if a node can be restarted now: every group would keep a majority of replicas that are caught up
+    SafeToStop {
+        #[command(flatten)]
+        target: Target,
+        /// Wait up to this long for it to become safe
+        #[arg(long, value_name = "TIME", value_parser = units::duration)]
+        wait: Option<Duration>,
+    },
     /// Move everything off a node, and return when it is safe to stop
     Drain {
         #[command(flatten)]
@@ -44,6 +52,16 @@ pub struct Target {
 
 pub async fn run(action: Action) -> Result<()> {
     match action {
+        Action::SafeToStop { target: Target { address, session }, wait } => {
+            let obstacles =
+                session.admin()?.obstacles_to_stopping(&address, wait.unwrap_or_default()).await?;
+            let lines = obstacles.iter().map(|obstacle| format!("  - {obstacle}")).collect::<Vec<_>>();
+            let text =
+                if lines.is_empty() { format!("{address} is safe to stop.") } else { lines.join("\n") };
+            session.answer(json!({"safe": obstacles.is_empty(), "obstacles": obstacles}), text)?;
+            anyhow::ensure!(obstacles.is_empty(), "{address} is not safe to stop");
+            Ok(())
+        }
         Action::Drain { target: Target { address, session }, no_wait } => {
             let admin = session.admin()?;
             admin.drain(address.clone()).await?;

@@ -1,0 +1,108 @@
+//! Whether a node can be stopped without halting anything.
+//!
+//! Only reports that arrived after the question count. Otherwise a node that was stopped a moment before would seem to be up.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{Address, Instant, LogId, NodeId};
+
+use super::survey::Survey;
+use super::{edits, status};
+use crate::{Report, Standing};
+
+/// What would be lost without the node at `address`, or `None` if it is worth waiting for more reports.
+pub(super) fn obstacles(
+    survey: &Survey,
+    address: &Address,
+    asked_at: Instant,
+) -> Option<Result<Vec<String>, Refusal>> {
+    let node = match edits::node_at(survey.map, address) {
+        Ok(node) => node.member.id,
+        Err(refusal) => return Some(Err(refusal)),
+    };
+    let mut outlook = Outlook { survey, node, asked_at, consulted: BTreeSet::new() };
+    let obstacles = outlook.obstacles();
+    // A follower may only seem to keep up because its leader has yet to report.
+    let is_awaited = |id: &NodeId| survey.is_up(*id) && outlook.report(*id).is_none();
+    let is_settled = obstacles.is_empty() && !outlook.consulted.iter().any(is_awaited);
+    let is_overdue = survey.now - asked_at >= survey.map.report_interval() * 2;
+    (is_settled || is_overdue).then(|| Ok(status::abridged(obstacles)))
+}
+
+/// The cluster as it would be without `node`.
+struct Outlook<'a> {
+    survey: &'a Survey<'a>,
+    node: NodeId,
+    asked_at: Instant,
+    /// The members of its groups.
+    consulted: BTreeSet<NodeId>,
+}
+
+impl<'a> Outlook<'a> {
+    fn obstacles(&mut self) -> Vec<String> {
+        let Survey { now, map, liveness, .. } = *self.survey;
+        let mut obstacles = Vec::new();
+        for (group, wanted) in map.groups() {
+            let actual = liveness.voters(now, map, group);
+            let why = match actual.unwrap_or(wanted) {
+                voters if !voters.contains(&self.node) => None,
+                _ if actual.is_none() => Some("has no leader".into()),
+                voters => self.lost_majority(group, voters),
+            };
+            obstacles.extend(why.map(|why| format!("{} {why}", status::name_of(group))));
+        }
+        for id in map.placed_on(self.node) {
+            let why = match map.standing(id) {
+                Standing::Open(_) if self.survey.fresh_load(id).is_none() => Some("has no leader".into()),
+                Standing::Open(partition) => self.lost_majority(id.into(), &partition.replicas),
+                Standing::Reserved(_, child) => self.lost_majority(id.into(), &child.replicas),
+                _ => map.entry(id).and_then(|sealed| {
+                    let has_file =
+                        |it: &NodeId| self.stays(*it).is_some() && liveness.has_file(now, map, *it, sealed);
+                    (!sealed.partition.replicas.iter().any(has_file)).then(|| "has no other good copy".into())
+                }),
+            };
+            obstacles.extend(why.map(|why| format!("partition {id} {why}")));
+        }
+        obstacles
+    }
+
+    /// Why the others are no majority of `members`, if they are not.
+    fn lost_majority(&mut self, group: LogId, members: &[NodeId]) -> Option<String> {
+        self.consulted.extend(members);
+        let others = members.iter().filter(|member| **member != self.node);
+        let flaws: Vec<_> = others.filter_map(|id| Some((*id, self.flaw(*id, group, members)?))).collect();
+        if 2 * (members.len() - 1 - flaws.len()) > members.len() {
+            return None;
+        }
+        let describe = |(id, flaw)| Some(format!("{} {flaw}", self.survey.map.member(id)?.address));
+        let reasons = match flaws.is_empty() {
+            true => format!("it has only {} replica(s)", members.len()),
+            false => flaws.into_iter().filter_map(describe).collect::<Vec<_>>().join(", and "),
+        };
+        Some(format!("would lose its majority: {reasons}"))
+    }
+
+    /// What keeps a member from committing its group's next entry at once.
+    fn flaw(&self, id: NodeId, group: LogId, members: &[NodeId]) -> Option<&'static str> {
+        let finds_it_lagging =
+            |leader: &NodeId| self.report(*leader).is_some_and(|it| it.lagging.contains(&(group, id)));
+        match self.stays(id) {
+            None => Some("is down or stopping"),
+            Some(report) if report.disk_full => Some("has a full disk"),
+            Some(report) if report.recovering.contains(&group) => Some("is catching up"),
+            Some(_) => members.iter().any(finds_it_lagging).then_some("is behind its leader"),
+        }
+    }
+
+    /// The report of a node that will still be running.
+    fn stays(&self, id: NodeId) -> Option<&'a Report> {
+        self.report(id).filter(|report| id != self.node && !report.stopping)
+    }
+
+    fn report(&self, id: NodeId) -> Option<&'a Report> {
+        let Survey { now, map, liveness, .. } = *self.survey;
+        liveness.latest(now, map, id).filter(|heard| heard.at > self.asked_at).map(|heard| &heard.report)
+    }
+}

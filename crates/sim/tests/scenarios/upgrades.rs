@@ -1,0 +1,232 @@
+//! Two builds in one cluster, switching a new version on, and knowing when a node may be stopped.
+
+use tidelog_node::Purpose;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Request, Response};
+use tidelog_protocol::{Version, Versions};
+
+use crate::script::*;
+
+const NEXT: Version = Version(2);
+const OLD: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
+const NEW: Versions = Versions { oldest: Version::FIRST, newest: NEXT };
+const UNSUPPORTED: &str = "cluster is at a version that this build does not speak";
+
+fn old_cluster(nodes: usize) -> Scenario {
+    Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = OLD)
+}
+
+#[track_caller]
+fn start_with(s: &mut Stage, node: usize, build: Versions) {
+    s.reconfigure(node, |config| config.storage.versions = build);
+    s.start(node);
+}
+
+/// As an operator would.
+#[track_caller]
+fn restart_with(s: &mut Stage, node: usize, build: Versions) {
+    let is_safe = (0..20).any(|_| obstacles(s, node).is_empty());
+    s.expect(Promise::Recovery, is_safe, format_args!("n{node} is never safe to stop"));
+    s.shut_down(node);
+    s.until("it stops", |world| !world.is_running(node));
+    start_with(s, node, build);
+}
+
+#[track_caller]
+fn restart_all_with(s: &mut Stage, build: Versions) {
+    s.nodes().for_each(|node| restart_with(s, node, build));
+    s.until_healthy();
+}
+
+#[track_caller]
+fn answer(s: &mut Stage, call: CallId) -> Option<Response> {
+    s.until("the operator is answered", |world| world.reply(call).is_some());
+    s.reply(call).cloned()?.ok()
+}
+
+#[track_caller]
+fn obstacles(s: &mut Stage, node: usize) -> Vec<String> {
+    let call = s.call(Request::Admin(AdminRequest::SafeToStop(Host::Node(node).address())));
+    let Some(Response::Admin(AdminResponse::Obstacles(all))) = answer(s, call) else {
+        panic!("no such node")
+    };
+    all
+}
+
+#[track_caller]
+fn upgrades(s: &mut Stage, version: Version) -> bool {
+    let call = s.change(AdminChange::Upgrade(version));
+    answer(s, call).is_some()
+}
+
+#[track_caller]
+fn expect_all_at(s: &mut Stage, version: Version) {
+    let are_there =
+        |world: &World| world.nodes().all(|n| world.node(n).is_some_and(|it| it.version() == version));
+    let holds = s.comes_true(secs(2), are_there);
+    s.expect(Promise::Agreement, holds, format_args!("some node does not run at version {version}"));
+}
+
+#[track_caller]
+fn expect_to_stop(s: &mut Stage, node: usize) {
+    let has_stopped = s.comes_true(secs(3), |world| !world.is_running(node));
+    s.expect(Promise::Agreement, has_stopped, format_args!("n{node} runs a build that is too old"));
+}
+
+#[track_caller]
+fn expect_unsafe(s: &mut Stage, node: usize, why: &str) {
+    let found = obstacles(s, node);
+    let is_told = found.iter().any(|obstacle| obstacle.contains(why));
+    s.expect(
+        Promise::Majority,
+        is_told,
+        format_args!("nothing `{why}` in the way of stopping n{node}: {found:?}"),
+    );
+}
+
+#[test]
+fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
+    old_cluster(3).on_seeds(1).play(|s| {
+        s.start_traffic();
+        for build in [NEW, OLD, NEW] {
+            restart_all_with(s, build);
+            expect_all_at(s, Version::FIRST);
+        }
+        assert!(upgrades(s, NEXT));
+        expect_all_at(s, NEXT);
+        restart_with(s, 0, NEW);
+        let goes_back = upgrades(s, Version::FIRST);
+        s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
+    });
+}
+
+#[test]
+fn a_version_is_not_switched_on_while_one_node_runs_an_old_build() {
+    old_cluster(4).play(|s| {
+        (0..3).for_each(|node| restart_with(s, node, NEW));
+        s.until_healthy();
+        let is_upgraded = upgrades(s, NEXT);
+        s.expect(Promise::Agreement, !is_upgraded, "n3 was left behind");
+    });
+}
+
+#[test]
+fn a_version_is_not_switched_on_while_a_node_is_down() {
+    old_cluster(3).play(|s| {
+        restart_all_with(s, NEW);
+        s.kill(2);
+        s.wait(secs(4));
+        let is_upgraded = upgrades(s, NEXT);
+        s.expect(Promise::Agreement, !is_upgraded, "n2 was left behind");
+        start_with(s, 2, OLD);
+    });
+}
+
+#[test]
+fn an_old_build_refuses_a_folder_that_has_run_at_the_new_version() {
+    old_cluster(3).play(|s| {
+        restart_all_with(s, NEW);
+        assert!(upgrades(s, NEXT));
+        s.wait(secs(1));
+        s.cut_power(2);
+        start_with(s, 2, OLD);
+        s.expect(Promise::Agreement, !s.is_running(2), "the old build opened the folder");
+        start_with(s, 2, NEW);
+    });
+}
+
+#[test]
+fn a_node_that_missed_the_switch_follows_it_or_stops() {
+    old_cluster(3).reaches(UNSUPPORTED).play(|s| {
+        restart_all_with(s, NEW);
+        let [_, missing, _] = s.members(METADATA);
+        s.start_traffic();
+        s.kill(missing);
+        assert!(upgrades(s, NEXT));
+        s.wait(secs(1));
+        // Neither the map nor the metadata group's log tells it.
+        let trap = s.hold(Mail::about(|_| true).to(missing));
+        start_with(s, missing, OLD);
+        expect_to_stop(s, missing);
+        s.lift(trap);
+        start_with(s, missing, NEW);
+        expect_all_at(s, NEXT);
+    });
+}
+
+#[test]
+fn a_node_whose_rollback_is_overtaken_by_the_switch_stops_before_it_reads_a_new_format() {
+    old_cluster(4).reaches(UNSUPPORTED).play(|s| {
+        restart_all_with(s, NEW);
+        let late = s.outsider(METADATA);
+        s.start_traffic();
+        // Its links are made before the switch, and neither its report nor the map gets through.
+        let traps = [s.hold(Mail::about(|_| true).from(late)), s.hold(map_news().to(late))];
+        s.kill(late);
+        start_with(s, late, OLD);
+        s.wait(ms(300));
+        s.assume(s.map().nodes().all(|node| node.versions == NEW));
+        assert!(upgrades(s, NEXT));
+        let has_stopped = s.comes_true(ms(200), |world| !world.is_running(late));
+        s.expect(Promise::Agreement, has_stopped, "the old build reads on");
+        traps.into_iter().for_each(|trap| s.lift(trap));
+        start_with(s, late, NEW);
+    });
+}
+
+#[test]
+fn an_empty_node_with_an_old_build_does_not_join() {
+    Scenario::of(3, 1).with_nodes(|config| config.storage.versions = NEW).reaches(UNSUPPORTED).play(|s| {
+        expect_all_at(s, NEXT);
+        s.kill(2);
+        s.wipe(2);
+        start_with(s, 2, OLD);
+        expect_to_stop(s, 2);
+        start_with(s, 2, NEW);
+    });
+}
+
+#[test]
+fn a_node_is_not_safe_to_stop_just_after_another_has_died() {
+    Scenario::of(3, 1).play(|s| {
+        let [_, dead, next] = s.members(METADATA);
+        s.connect_operator(Some(next));
+        assert_eq!(obstacles(s, next), [""; 0]);
+        s.cut_power(dead);
+        s.wait(ms(10));
+        expect_unsafe(s, next, "is down");
+    });
+}
+
+#[test]
+fn a_node_is_not_safe_to_stop_while_another_is_behind() {
+    Scenario::of(3, 1).play(|s| {
+        let [_, behind, next] = s.members(P1);
+        s.start_traffic();
+        s.hold(raft(P1).to(behind));
+        s.wait(secs(1));
+        expect_unsafe(s, next, "is behind its leader");
+        assert_eq!(obstacles(s, behind), [""; 0]);
+    });
+}
+
+#[test]
+fn a_node_is_not_safe_to_stop_until_the_last_one_may_vote_again() {
+    Scenario::of(3, 1).play(|s| {
+        let [_, restarted, next] = s.members(P1);
+        s.hold(raft_to(Purpose::Inquiry, P1).to(restarted));
+        restart_with(s, restarted, Versions::OF_THIS_BUILD);
+        s.wait(secs(2));
+        expect_unsafe(s, next, "is catching up");
+    });
+}
+
+#[test]
+fn the_only_holder_of_a_sealed_partition_is_not_safe_to_stop() {
+    Scenario::of(3, 1).with_stream(|settings| settings.replicas = 1).play(|s| {
+        let [holder] = s.members(P1);
+        expect_unsafe(s, holder, "has only 1 replica");
+        s.rolled(P1);
+        s.wait(secs(2));
+        expect_unsafe(s, holder, "partition 1 has no other good copy");
+    });
+}
