@@ -35,7 +35,10 @@ impl Admin {
 
     /// Where each of a topic's slots ends.
     pub async fn slot_ends(&self, topic: &Stream) -> Result<Vec<u64>, Error> {
-        let (reader, waited) = (self.client.slot_reader(topic, 0)?, self.client.options().call_timeout);
+        let (reader, waited) = (
+            self.client.slot_reader(topic, crate::ReaderMemory::new(0))?,
+            self.client.options().call_timeout,
+        );
         let ends: Vec<_> =
             (0..topic.hash.slots().map_or(0, |it| it.count())).map(|it| (it, Mark::Latest)).collect();
         let timed_out = |_| Error::TimedOut { waited, trouble: "some slot's leader has not answered".into() };

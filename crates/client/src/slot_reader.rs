@@ -7,30 +7,30 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{Now, Stream};
 
 use crate::machine::{self, Fetch, FetchError, Fetched, Found, Mark, SearchId};
-use crate::{Client, Driver, Error};
+use crate::reader_memory::Metered;
+use crate::{Client, Driver, Error, ReaderMemory};
 
 /// Fetches from the slots of one topic. It reads ahead of each, so give every consumer one of its own.
 ///
 /// Only the offsets that are asked for move it on. So cancelling a call loses nothing, and a fetch can be repeated.
 #[derive(Clone, Debug)]
 pub struct SlotReader {
-    driver: Driver<machine::SlotReader>,
+    driver: Driver<Metered>,
 }
 
 /// Ends the searches of a call that is cancelled.
-struct OpenSearches<'a>(&'a Driver<machine::SlotReader>, Vec<SearchId>);
+struct OpenSearches<'a>(&'a Driver<Metered>, Vec<SearchId>);
 
 impl Client {
-    /// A reader of a topic, with connections of its own. It holds about `buffer_bytes` at most, unless its consumer
-    /// leaves some slots out of its fetches.
+    /// A reader of a topic, with connections of its own.
     ///
     /// # Panics
     /// Outside a tokio runtime.
-    pub fn slot_reader(&self, topic: &Stream, buffer_bytes: usize) -> Result<SlotReader, Error> {
+    pub fn slot_reader(&self, topic: &Stream, memory: ReaderMemory) -> Result<SlotReader, Error> {
         let not_a_topic = || Refusal::Invalid(format!("stream `{}` was made without --slots", topic.name));
         let reader =
-            machine::SlotReader::new(self.endpoints(), topic, buffer_bytes).ok_or_else(not_a_topic)?;
-        Ok(SlotReader { driver: Driver::spawn(self, reader) })
+            machine::SlotReader::new(self.endpoints(), topic, memory.own_bytes).ok_or_else(not_a_topic)?;
+        Ok(SlotReader { driver: Driver::spawn(self, Metered::new(reader, memory)) })
     }
 }
 
@@ -57,7 +57,7 @@ impl SlotReader {
 
     /// What is at each of these places. It waits out any outage. A slot's end is one that its leader has just confirmed.
     pub async fn offsets(&self, places: &[(u32, Mark)]) -> Vec<Result<Found, Error>> {
-        let begin = |reader: &mut machine::SlotReader| {
+        let begin = |Metered { reader, .. }: &mut Metered| {
             places.iter().map(|&(slot, it)| reader.search(slot, it)).collect()
         };
         let (mut searches, mut found) =
@@ -70,13 +70,14 @@ impl SlotReader {
     }
 
     async fn until<T>(&self, mut take: impl FnMut(&mut machine::SlotReader, Now) -> Option<T>) -> T {
-        let poll = |reader: &mut _, now| take(reader, now).map_or(Poll::Pending, Poll::Ready);
-        self.driver.poll(poll, |reader, _| reader.wants_turn()).await
+        let poll =
+            |Metered { reader, .. }: &mut Metered, now| take(reader, now).map_or(Poll::Pending, Poll::Ready);
+        self.driver.poll(poll, |it, _| it.reader.wants_turn()).await
     }
 }
 
 impl Drop for OpenSearches<'_> {
     fn drop(&mut self) {
-        self.0.with(|reader, _| self.1.iter().for_each(|id| reader.cancel(*id)));
+        self.0.with(|it, _| self.1.iter().for_each(|id| it.reader.cancel(*id)));
     }
 }

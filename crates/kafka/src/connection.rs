@@ -74,7 +74,8 @@ impl Connection {
         tokio::select! {
             biased;
             ending = answer(pending, output) => ending,
-            ending = self.read(session, input, begun) => ending,
+            ending = self.clone().read(session, input, begun) => ending,
+            never = self.readers.close_unused() => match never {},
         }
     }
 
@@ -111,8 +112,11 @@ impl Arrival {
                 space
             }
         };
-        let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![space, more_space]));
-        Ok((Context { version: label.version, client_id, connection, session, spaces }, request))
+        let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![more_space]));
+        Ok((
+            Context { version: label.version, client_id, connection, session, _frame: space, spaces },
+            request,
+        ))
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) struct Context {
     pub client_id: StrBytes,
     pub connection: Arc<Connection>,
     pub session: Arc<Session>,
+    pub _frame: Space,
+    /// For the decoded request, and for the answer.
     pub spaces: Mutex<Vec<Space>>,
 }
 
@@ -34,6 +36,15 @@ impl Context {
                 None => tokio::time::sleep(RETRY).await,
             }
         }
+    }
+
+    /// The decoded request has been dropped, so a long wait need keep no other out.
+    pub fn release(&self) {
+        lock(&self.spaces).clear();
+    }
+
+    pub fn try_reserve(&self, room: &Room, bytes: usize) -> bool {
+        room.try_reserve(bytes).map(|space| lock(&self.spaces).push(space)).is_some()
     }
 
     /// Waits for room for an answer that may be much larger than its request. Call it once, before making that.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
-use tidelog_client::{Client, SlotReader};
+use tidelog_client::{Client, ReaderMemory, SlotReader};
 use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::IDLE_TIMEOUT;
 
@@ -23,7 +24,10 @@ const LEAST_BYTES: usize = 64 << 10;
 /// Makes one caller's readers.
 pub(crate) struct ReaderSupply {
     client: Client,
+    /// What readers are meant to hold.
     room: Room,
+    /// What they do hold.
+    memory: ReaderMemory,
 }
 
 /// One connection's.
@@ -38,7 +42,7 @@ pub(crate) struct OpenReader {
 
 impl ReaderSupply {
     pub fn new(client: Client) -> Self {
-        Self { client, room: Room::of(READ_AHEAD_BYTES) }
+        Self { client, room: Room::of(READ_AHEAD_BYTES), memory: ReaderMemory::shared(READ_AHEAD_BYTES) }
     }
 
     /// One that is only to look for offsets.
@@ -49,7 +53,7 @@ impl ReaderSupply {
     fn reader(&self, topic: &Topic, bytes: usize) -> Result<OpenReader> {
         let space = self.room.try_reserve(bytes).ok_or(ResponseError::KafkaStorageError)?;
         Ok(OpenReader {
-            reader: self.client.slot_reader(&topic.stream, bytes)?,
+            reader: self.client.slot_reader(&topic.stream, self.memory.part(bytes))?,
             used_at: Instant::now(),
             _space: space,
         })
@@ -70,8 +74,11 @@ impl Readers {
         Ok(open.reader.clone())
     }
 
-    pub fn close_unused(&self) {
-        let now = Instant::now();
-        lock(&self.0).retain(|_, open| now - open.used_at < IDLE_TIMEOUT);
+    /// It never returns.
+    pub async fn close_unused(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            lock(&self.0).retain(|_, open| open.used_at.elapsed() < IDLE_TIMEOUT);
+        }
     }
 }

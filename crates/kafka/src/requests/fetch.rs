@@ -37,16 +37,21 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     for topic in request.topics {
         topics.push(Wanted::new(cx, topic, &mut seen).await);
     }
-    cx.connection.readers.close_unused();
+    drop((request.forgotten_topics_data, seen));
+    // Refusals take room, and are answered at once.
+    let is_all_served = topics.iter().all(|topic| topic.refused.is_empty() && !topic.fetches.is_empty());
+    if is_all_served {
+        cx.release();
+    }
 
     let max_bytes = size(request.max_bytes).clamp(1, MAX_ANSWER_BYTES);
     let min_bytes = size(request.min_bytes).min(max_bytes);
-    let may_wait = min_bytes > 0 && topics.iter().all(|topic| topic.refused.is_empty());
+    let may_wait = min_bytes > 0 && is_all_served;
     if may_wait {
         let mut waits: FuturesUnordered<_> = topics.iter().flat_map(Wanted::wait).collect();
         _ = timeout_at(deadline, waits.next()).await;
     }
-    let (found, bytes) = loop {
+    let (mut found, bytes) = loop {
         let (found, bytes) = take(&topics, max_bytes).await;
         let has_failed = found.iter().flatten().any(Result::is_err);
         if bytes >= min_bytes || has_failed || !may_wait || Instant::now() >= deadline {
@@ -55,8 +60,17 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         sleep_until(deadline.min(Instant::now() + RETRY)).await;
     };
 
-    // Once as batches, and once as the frame.
-    cx.reserve(&cx.session.fetches, 2 * bytes).await;
+    // Records are held once as batches, and once in the frame.
+    let slots: usize = topics.iter().map(|topic| topic.fetches.len()).sum();
+    let needed = 2 * bytes + slots * size_of::<PartitionData>();
+    if !cx.try_reserve(&cx.session.fetches, needed) {
+        // Meanwhile the readers keep the records, or shed them.
+        found.iter_mut().flatten().flatten().for_each(|it| *it = Fetched::default());
+        cx.reserve(&cx.session.fetches, needed).await;
+        if found.iter().flatten().all(Result::is_ok) {
+            found = take(&topics, bytes).await.0;
+        }
+    }
     let answer = |(Wanted { name, fetches, refused, .. }, found): (Wanted, Vec<_>)| {
         let slots = fetches.iter().zip(found).map(|(fetch, found)| describe(fetch.slot as i32, found));
         FetchableTopicResponse::default().with_topic(name).with_partitions(slots.chain(refused).collect())

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tidelog_client::{
-    AppendError, Client, Fetch, FetchError, Mark, Sequence, SlotBatch, SlotReader, SlotWriter, Write,
+    AppendError, Client, Fetch, FetchError, Mark, ReaderMemory, Sequence, SlotBatch, SlotReader, SlotWriter,
+    Write,
 };
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{KeyHash, Record, Stream};
+use tidelog_protocol::{KeyHash, MAX_VALUE_BYTES, Record, Stream};
 
 use crate::support::{PATIENCE, TestCluster};
 
@@ -60,7 +61,8 @@ async fn offsets_are_dense_and_repeats_are_known_through_reshards_and_a_kill() {
     }
     assert!(admin.describe("s", true).await.unwrap().partitions.len() > 2);
 
-    let (reader, end) = (client.slot_reader(&topic, 16 << 20).unwrap(), u64::from(ROUNDS * BATCH));
+    let (reader, end) =
+        (client.slot_reader(&topic, ReaderMemory::new(16 << 20)).unwrap(), u64::from(ROUNDS * BATCH));
     let mut fetches: Vec<_> = (0..SLOTS).map(|slot| Fetch { slot, offset: 0, max_bytes: 1 << 20 }).collect();
     while fetches.iter().any(|fetch| fetch.offset < end) {
         let answers = reader.fetch(&fetches, 1 << 20, PATIENCE).await;
@@ -90,4 +92,25 @@ async fn offsets_are_dense_and_repeats_are_known_through_reshards_and_a_kill() {
     assert_eq!(first_at(&reader, slot, end).await, Ok((Some(end), b"too".to_vec())));
     let found = reader.offsets(&[(slot, Mark::Earliest), (slot, Mark::Latest)]).await;
     assert_eq!(Vec::from_iter(found.into_iter().map(|it| it.unwrap().offset)), [0, end + 1]);
+}
+
+#[tokio::test]
+async fn readers_that_have_too_little_memory_between_them_miss_nothing() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create s --slots 1 --partitions 1 --replicas 1").succeeds();
+    let value = |offset: u64| offset.to_string().repeat(MAX_VALUE_BYTES);
+    cluster
+        .tidelog("produce s")
+        .input((0..4).map(|it| format!("van {}\n", value(it))).collect::<String>())
+        .succeeds();
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let (topic, memory) =
+        (client.admin().stream("s").await.unwrap(), ReaderMemory::shared(3 * MAX_VALUE_BYTES));
+    let read_all = async |_| {
+        let reader = client.slot_reader(&topic, memory.part(64 << 10)).unwrap();
+        for offset in 0..4 {
+            assert!(first_at(&reader, 0, offset).await == Ok((Some(offset), value(offset).into())));
+        }
+    };
+    futures_util::future::join_all((0..8).map(read_all)).await;
 }

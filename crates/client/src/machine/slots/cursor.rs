@@ -95,6 +95,11 @@ impl Cursor {
         true
     }
 
+    pub fn bytes(&self) -> usize {
+        let closed: usize = self.runs.iter().map(|(_, page)| page.bytes.len()).sum();
+        closed + self.open.as_ref().map_or(0, |(_, page, _)| page.bytes())
+    }
+
     pub fn has_records(&self) -> bool {
         !self.runs.is_empty() || self.open.is_some()
     }

@@ -5,7 +5,7 @@
 //! a partition, and its records are dealt out to the cursors.
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{FastMap, HashRange, Instant, Now, RangeMap, Slots, Stream, marks};
 
 use super::cursor::{Cursor, Source};
@@ -55,6 +55,8 @@ pub struct SlotReader {
     buffer_bytes: usize,
     /// A search has begun since the last turn.
     wants_turn: bool,
+    /// It has shed its records, and reads no more before this.
+    resting_until: Option<Instant>,
 }
 
 impl SlotReader {
@@ -63,7 +65,17 @@ impl SlotReader {
         let (slots, buffer_bytes) = (stream.hash.slots()?, buffer_bytes / 2);
         let (ends, searches) = (Ends::new(stream, slots), Searches::new(stream, slots));
         let (walk, cursors) = (Walk::new(stream, true, buffer_bytes), FastMap::default());
-        Some(Self { endpoints, slots, ends, searches, walk, cursors, buffer_bytes, wants_turn: false })
+        Some(Self {
+            endpoints,
+            slots,
+            ends,
+            searches,
+            walk,
+            cursors,
+            buffer_bytes,
+            wants_turn: false,
+            resting_until: None,
+        })
     }
 
     /// Begins to look for a place.
@@ -137,6 +149,17 @@ impl SlotReader {
         fetches.iter().map(fetch_one).collect()
     }
 
+    /// The size of the records that it holds.
+    pub fn held_bytes(&self) -> usize {
+        self.walk.buffered_bytes() + self.cursors.values().map(Cursor::bytes).sum::<usize>()
+    }
+
+    /// Drops all those, and leaves the memory to others for a moment. They are read again when they are next fetched.
+    pub fn shed(&mut self, now: Instant) {
+        self.park(|_| true);
+        self.resting_until = Some(now + BACKOFF);
+    }
+
     /// Whether a call has left work that should not wait for the next frame or timer.
     pub fn wants_turn(&self) -> bool {
         self.wants_turn || self.walk.wants_turn()
@@ -153,6 +176,7 @@ impl SlotReader {
             }
         }
         let from = match cursor.source {
+            _ if self.resting_until.is_some() => return,
             Source::Unknown if !cursor.has_records() => {
                 cursor.source =
                     Source::Searching(self.searches.begin(slot, Mark::Offset(offset), &mut self.ends));
@@ -245,6 +269,7 @@ impl Endpoint for SlotReader {
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
         self.wants_turn = false;
+        self.resting_until.take_if(|until| *until <= now);
         if self.endpoints.take_changed() {
             self.walk.on_connections_changed(&self.endpoints);
             self.searches.on_connections_changed(&self.endpoints);
@@ -258,6 +283,7 @@ impl Endpoint for SlotReader {
             self.on_walk_failed(error);
             now
         });
-        ends_due.min(searches_due).min(walk_due).min(self.endpoints.tend_reads(now, net))
+        let rest_due = self.resting_until.unwrap_or(Instant::NEVER);
+        rest_due.min(ends_due).min(searches_due).min(walk_due).min(self.endpoints.tend_reads(now, net))
     }
 }

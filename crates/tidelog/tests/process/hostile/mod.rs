@@ -6,6 +6,7 @@
 
 mod http;
 mod inventor;
+mod kafka;
 mod native;
 mod unsecured;
 
@@ -91,7 +92,6 @@ impl Kind<'_> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_request_brings_a_node_down_or_holds_up_another_stream() {
-    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let mut random = Random::seed_from_u64(setting("HOSTILE_SEED", 1));
     let mut cluster = secured_with(3, &format!("--memory={MEMORY_MIB}MiB"));
     let (ours, attackers) = issue_credentials(&mut cluster);
@@ -167,6 +167,10 @@ fn subscriptions_that_share_a_connection_and_never_read_take_little_memory() {
     std::thread::sleep(Duration::from_secs(3));
     let peaks = peaks_mib(&mut cluster);
     assert!(peaks[0] < 128, "the nodes have peaked at {peaks:?} MiB");
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 
 /// The test's own, and the attackers' by name. The first two of those are administrators.

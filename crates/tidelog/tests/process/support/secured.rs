@@ -30,6 +30,7 @@ pub fn secured_with(nodes: usize, flag: &str) -> TestCluster {
         node.flags = vec![format!("--identity={}", certs.join("node-127.0.0.1.toml").display()), flag.into()];
     }
     cluster.use_credentials(certs.join("admin.toml"));
+    cluster.listen_for_kafka().unwrap();
     cluster.up().unwrap();
     for stream in ["s", "other"] {
         cluster.tidelog(&format!("stream create {stream} --replicas {nodes}")).succeeds();
