@@ -63,6 +63,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Reading through lineage](reading-through-lineage.md)
 - [Offsets run on, so a checkpoint names no partition](offsets-run-on.md)
 - [Consumer groups](consumer-groups.md)
+- [Kafka's groups: in the log, with tickets](kafka-groups.md)
 - [A dead member's keys move in half a second](lifelines.md)
 - [Nine million deliveries a second](nine-million-deliveries.md)
 - Bugs:
