@@ -184,3 +184,7 @@ def test_the_new_group_protocol_is_refused_at_once(site):
     settings = {"group.id": "next", "group.protocol": "consumer"}
     reader = site.client("java", "read", site.create("next", 1), settings).finish()
     assert "Set group.protocol=classic" in reader.log.read_text()
+    member = Consumer(site.settings() | settings)
+    member.subscribe(["next"])
+    assert "not supported" in member.poll(60).error().str()
+    member.close()

@@ -1,7 +1,7 @@
 //! Consumer groups, under Kafka's classic protocol.
 //!
 //! A client's home is named as the coordinator of all its groups, and relays to the real one. So that one can fail or
-//! move without the client hearing of it. The requests of KIP-848 and of share groups are not served.
+//! move without the client hearing of it. KIP-848 and share groups are refused.
 
 pub(crate) mod admin;
 pub(crate) mod commits;
@@ -10,7 +10,10 @@ pub(crate) mod offsets;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
-use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
+use kafka_protocol::messages::{
+    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, FindCoordinatorRequest,
+    FindCoordinatorResponse,
+};
 use kafka_protocol::protocol::StrBytes;
 use tidelog_client::Error as ClientError;
 use tidelog_protocol::codec;
@@ -69,6 +72,18 @@ pub(crate) async fn find_coordinator(
         .with_port(found.port)
         .with_error_code(found.error_code)
         .with_error_message(found.error_message)
+}
+
+/// It is what Kafka says when KIP-848 is turned off. If the request were merely not listed, librdkafka would wait for ever.
+pub(crate) async fn refuse_new_protocol(
+    _: &Context,
+    _: ConsumerGroupHeartbeatRequest,
+) -> ConsumerGroupHeartbeatResponse {
+    ConsumerGroupHeartbeatResponse::default()
+        .with_error_code(ResponseError::UnsupportedVersion.code())
+        .with_error_message(Some(
+            "tidelog has only the classic group protocol: set group.protocol=classic".into(),
+        ))
 }
 
 /// Asks the group's coordinator. A large answer for which there is no room is dropped, to be asked for again.

@@ -68,6 +68,7 @@ handlers! {
     SyncGroupRequest 0..=5 => groups::members::sync,
     HeartbeatRequest 0..=4 => groups::members::heartbeat,
     LeaveGroupRequest 0..=5 => groups::members::leave,
+    ConsumerGroupHeartbeatRequest 0..=1 => groups::refuse_new_protocol,
     OffsetFetchRequest 1..=9 => groups::offsets::fetch,
     OffsetDeleteRequest 0..=0 => groups::offsets::delete,
     ListGroupsRequest 0..=5 => groups::admin::list,
