@@ -2,6 +2,7 @@
 //!
 //! A worker sees only its own acknowledgements, so it can overstate a stall but never understate one.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -78,7 +79,8 @@ impl StallLog {
         let timed = stalls.map(|stall| {
             let from = if stall.from < acted.start + ONSET { acted.start } else { stall.from };
             let sat_out = outages.iter().filter(|outage| (stall.from..stall.until).contains(&outage.end));
-            match sat_out.max_by_key(|outage| outage.end) {
+            // Each further fault during an outage is listed as the start of another, which ends with it.
+            match sat_out.max_by_key(|outage| (outage.end, Reverse(outage.start))) {
                 Some(outage) => outage.start.saturating_sub(from).max(stall.until - outage.end.max(from)),
                 None => stall.until - from,
             }
@@ -117,6 +119,8 @@ mod tests {
             |from, to| log.resumed_after(10 * SECOND..20 * SECOND, &[from * SECOND..to * SECOND, 0..1]);
         assert_eq!(with_outage(10, 15), Some(SECOND));
         assert_eq!(with_outage(13, 15), Some(3 * SECOND), "it had stalled for that long before");
+        let twice = [10 * SECOND..15 * SECOND, 13 * SECOND..15 * SECOND];
+        assert_eq!(log.resumed_after(10 * SECOND..20 * SECOND, &twice), Some(SECOND));
         assert_eq!(log.resumed_after(17 * SECOND..20 * SECOND, &[]), None);
     }
 }
