@@ -4,15 +4,20 @@
 //! replica asks the other members for their term and the end of their log. It then counts the highest
 //! term as one that it has voted in, and neither campaigns nor votes with a log behind the best answer.
 //!
+//! If a member stays silent, it may be the only one to know of later terms. Were one of those held again, two different
+//! logs would look alike to Raft, and that member would never find out that it has forked. So many terms are skipped.
+//!
 //! Damage may have cut every log short. So members also say how far theirs are known to have gone, and no
 //! log will do that lacks an entry which may have been committed. The group then has no leader.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
 use tidelog_storage::Lost;
 
 use crate::Membership;
@@ -20,6 +25,9 @@ use crate::Membership;
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A member that has not asked again by then has caught up, or has gone.
 pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
+
+/// More terms than a disk is likely to have forgotten. The number is drawn, since it may have forgotten a skip too.
+const SKIPPED_TERMS: Range<u64> = 1 << 12..1 << 16;
 
 /// The demand of a doubted replica that has yet to hear every member.
 pub(crate) const NOTHING_WILL_DO: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
@@ -43,6 +51,7 @@ pub(crate) struct InquiryId(u64);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LogReport {
     pub term: u64,
+    pub has_leader: bool,
     pub last: LogPosition,
     /// The last entry that it knows to be committed.
     pub committed: LogPosition,
@@ -117,13 +126,14 @@ impl Inquiry {
         self.answers.insert(from, report);
     }
 
-    /// The highest term in use, as soon as enough members have answered.
-    pub fn conclude(&mut self, now: Instant) -> Option<u64> {
+    /// The highest term that may have been used, as soon as enough members have answered.
+    pub fn conclude(&mut self, now: Instant, random: &mut Random) -> Option<u64> {
         let members = &self.members.1;
         let heard = |node| node == self.me || self.answers.contains_key(&node);
         if self.concluded || !members.has_majority(heard) {
             return None;
         }
+        let mut term = self.answers.values().map(|answer| answer.term).max().unwrap_or(0);
         // One that has no vote has no promises to forget.
         if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
             // A doubted replica must hear them all, however long that takes.
@@ -131,9 +141,13 @@ impl Inquiry {
                 return None;
             }
             marks::reached("inquiry settled for a majority");
+            // A skip would depose a leader that is at work.
+            if !self.answers.values().any(|answer| answer.has_leader) {
+                term += random.random_range(SKIPPED_TERMS);
+            }
         }
         self.concluded = true;
-        Some(self.answers.values().map(|answer| answer.term).max().unwrap_or(0))
+        Some(term)
     }
 
     /// The least log that this replica may campaign with or vote for.

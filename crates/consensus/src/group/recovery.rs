@@ -71,6 +71,7 @@ impl Group {
         let log = &self.raw.raft.raft_log;
         let report = LogReport {
             term: self.raw.raft.term,
+            has_leader: self.leader().is_some(),
             last: self.last(),
             committed: LogPosition { term: log.term(log.committed).unwrap_or(0), index: log.committed },
             lost: self.log.lost(),
@@ -117,7 +118,7 @@ impl Group {
 
     pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
-        if let Some(term) = inquiry.conclude(around.now.instant) {
+        if let Some(term) = inquiry.conclude(around.now.instant, around.random) {
             self.count_as_voted_in(term);
             if inquiry.is_hopeless(self.last()) {
                 marks::reached("every replica has lost committed entries");

@@ -36,7 +36,7 @@ pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
 pub(crate) use self::topic::{BatchId, value_of};
 use crate::objects::ObjectStore;
-use crate::{Checked, Glimpse, History, WriteId};
+use crate::{Checked, Glimpse, History, Violation, WriteId};
 
 /// Everything that has been observed, from above.
 #[derive(Default)]
@@ -51,6 +51,8 @@ pub(crate) struct Checker {
     pub inherited: Option<(WriteId, Restored)>,
     pub kafka: kafka_groups::KafkaCommits,
     pub topic: topic::Topic,
+    /// A scenario has gone beyond the promises on purpose, to see what the nodes make of that.
+    pub allows_forks: bool,
     seals: sealed::Seals,
     groups: FastMap<StreamId, groups::GroupRecord>,
 }
@@ -63,8 +65,12 @@ impl Checker {
 
     /// One of a node's replicas has changed.
     pub fn on_replica(&mut self, node: NodeId, replica: &Glimpse) -> Checked {
-        self.agreement.observe(node, replica)?;
+        self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
         if let LogId::Partition(id) = replica.log { self.check_seals(id, replica) } else { Ok(()) }
+    }
+
+    fn unless_forked(&self, broken: Violation) -> Checked {
+        if self.allows_forks { Ok(()) } else { Err(broken) }
     }
 
     /// The checks that need the whole history. They hold at any moment, but see most at the end.

@@ -9,7 +9,7 @@ impl Checker {
     /// A producer has answered a write.
     pub fn on_answer(&mut self, now: Instant, id: WriteId, answer: Answer) -> Checked {
         let saved_in = if let Answer::Saved(partition, Some(_)) = answer { Some(partition) } else { None };
-        self.history.on_answer(now, id, answer)?;
+        self.history.on_answer(now, id, answer).or_else(|broken| self.unless_forked(broken))?;
         saved_in.map_or(Ok(()), |partition| self.check_had_majority(id, partition))
     }
 

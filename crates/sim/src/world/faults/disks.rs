@@ -110,6 +110,11 @@ impl World {
         self.servers[node].config.suspect_disk |= how == Restoration::DeclaredBlocks;
     }
 
+    /// Stops checking that replicas agree and that an offset is given once, for a script that goes on after a rollback has lost records.
+    pub fn allow_forks(&mut self) {
+        self.checker.allows_forks = true;
+    }
+
     /// Makes a new machine from a backup of `node`, with the same settings but for its address. It is not started.
     pub fn clone_machine(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) -> usize {
         let clone = self.servers.len();

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::ops::{Deref, DerefMut};
+use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use tidelog_client::machine::PoolOptions;
@@ -77,6 +78,15 @@ impl Stage {
         }
     }
 
+    /// Demands that some node stops within five seconds, with these `words`. Nothing can be played after that.
+    #[track_caller]
+    pub fn a_node_stops_with(&mut self, words: &str) {
+        let stop = panic::catch_unwind(AssertUnwindSafe(|| self.wait(PATIENCE))).err();
+        let said = stop.as_ref().and_then(|it| it.downcast_ref::<String>());
+        let says_so = said.is_some_and(|said| said.contains(words));
+        self.expect(Promise::Agreement, says_so, format_args!("no node stops with `{words}`, but {said:?}"));
+    }
+
     /// Unless `holds`, the system has broken `promise` in this way.
     #[track_caller]
     pub fn expect(&self, promise: Promise, holds: bool, otherwise: impl Display) {
@@ -98,7 +108,7 @@ impl Stage {
 
     /// Some one of `candidates`. If there is none, the script starts again on the next seed.
     pub fn cast_one(&self, candidates: impl IntoIterator<Item = usize>) -> usize {
-        candidates.into_iter().next().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Exit::Miscast)))
+        candidates.into_iter().next().unwrap_or_else(|| panic::resume_unwind(Box::new(Exit::Miscast)))
     }
 
     /// Starts a node, unless it is running.
