@@ -20,7 +20,7 @@ pub struct MemberConnections {
 #[derive(Debug)]
 enum Purpose {
     Heartbeats(MemberId),
-    Lifeline { probe: Probe, probed_at: Instant },
+    Lifeline { probe: Probe, probed_at: Instant, has_hung_up: bool },
 }
 
 impl MemberConnections {
@@ -36,7 +36,7 @@ impl MemberConnections {
         probe.progress.truncate(MAX_KEPT_RUNS);
         probe.progress.shrink_to(MAX_KEPT_RUNS);
         self.on_time(now);
-        self.note(conn, key, Purpose::Lifeline { probe, probed_at: now });
+        self.note(conn, key, Purpose::Lifeline { probe, probed_at: now, has_hung_up: false });
         self.undated.push(conn);
     }
 
@@ -56,14 +56,24 @@ impl MemberConnections {
         self.by_conn.remove(&conn);
     }
 
-    /// The other side has closed `conn`. If it was a member's, this is what to tell the coordinator.
+    /// The other side has closed its end of `conn` in good order.
+    pub fn on_hangup(&mut self, conn: ConnId) {
+        if let Some((_, Purpose::Lifeline { has_hung_up, .. })) = self.by_conn.get_mut(&conn) {
+            *has_hung_up = true;
+        }
+    }
+
+    /// `conn` has ended. If it was a member's, this is what to tell the coordinator.
+    ///
+    /// A lifeline that was reset says nothing, since a firewall does that to live members. A dead process's kernel
+    /// resets only connections with unread bytes, and a lifeline hardly ever has any.
     pub fn on_closed(&mut self, now: Instant, conn: ConnId) -> Option<GroupRequest> {
         self.on_time(now);
         let (key, purpose) = self.by_conn.remove(&conn)?;
         let change = match purpose {
             Purpose::Heartbeats(member) => GroupChange::ConnectionClosed(member),
-            Purpose::Lifeline { probe, probed_at } => {
-                GroupChange::LifelineClosed { probe, since_probe: now - probed_at }
+            Purpose::Lifeline { probe, probed_at, has_hung_up } => {
+                has_hung_up.then(|| GroupChange::LifelineClosed { probe, since_probe: now - probed_at })?
             }
         };
         Some(GroupRequest::Change(key, change))

@@ -1,7 +1,7 @@
 //! Which members may be replaced: those whose lease has certainly run out.
 //!
-//! That takes [`LEASE`] after a member was last heard. If its lifeline has closed it takes only [`LIFELINE_LEASE`].
-//! But one closed connection may be a broken link, and replacing a live member repeats records. So the connection that
+//! That takes [`LEASE`] after a member was last heard. If it has hung up its lifeline it takes only [`LIFELINE_LEASE`].
+//! But a proxy may hang up one connection, and replacing a live member repeats records. So the connection that
 //! carried its last heartbeat must have closed too.
 
 use std::collections::BTreeMap;

@@ -65,6 +65,10 @@ pub trait Endpoint {
     /// The body of a frame has arrived, and matched its checksum.
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network);
 
+    /// The other side has closed its end in good order, with a FIN. The kernel does that for a process that has died,
+    /// and a link that breaks does not. [`on_closed`](Self::on_closed) follows.
+    fn on_hangup(&mut self, _conn: ConnId) {}
+
     /// A connection failed, was never made, or was closed by the other side.
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network);
 

@@ -22,7 +22,7 @@ pub use clients::{Application, KAFKA_GROUP, Progress, Sending};
 pub use dice::{ms, secs};
 pub use glimpse::Glimpse;
 pub use host::Host;
-pub use net::{Catch, Letter, Packets, Trap, Weather};
+pub use net::{Catch, Closing, Letter, Packets, Trap, Weather};
 pub use objects::Service;
 pub use run::{Marks, Run, watched};
 pub use tidelog_check::{Checked, Place, Promise, Reading, Van, Violation, WriteId, broken, require};

@@ -94,7 +94,9 @@ impl Cluster {
         self.served.values().map(|served| served.node)
     }
 
+    /// Every close here is a hang-up, which is the harder case for a member that lives.
     pub fn on_closed(&mut self, now: Instant, node: NodeId, conn: ConnId) {
+        self.connections.on_hangup(conn);
         if let Some(report) = self.connections.on_closed(now, conn)
             && self.ailing.get(&node) != Some(&Ailment::Dead)
         {

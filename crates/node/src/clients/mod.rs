@@ -52,8 +52,12 @@ impl Clients {
         self.greeted.insert(conn);
     }
 
-    /// The other side has closed `conn`. If that is a group's member, it may have died.
-    pub fn on_hangup(&mut self, conn: ConnId, cx: &mut Context) {
+    pub fn on_hangup(&mut self, conn: ConnId) {
+        self.members.on_hangup(conn);
+    }
+
+    /// `conn` has ended, and not by this node's wish. If it was a group member's, that may have died.
+    pub fn on_lost(&mut self, conn: ConnId, cx: &mut Context) {
         if let Some(report) = self.members.on_closed(cx.now.instant, conn) {
             let call = Call { caller: caller_on(conn, cx), id: CallId(0) };
             cx.effects.push_back(Effect::AskCoordinator(call, Box::new(report)));

@@ -326,9 +326,13 @@ impl Endpoint for Node {
         self.carry_out_effects();
     }
 
+    fn on_hangup(&mut self, conn: ConnId) {
+        self.clients.on_hangup(conn);
+    }
+
     fn on_closed(&mut self, now: Now, conn: ConnId, _: &mut dyn Network) {
         self.set_time(now);
-        self.clients.on_hangup(conn, &mut self.cx);
+        self.clients.on_lost(conn, &mut self.cx);
         self.forget_client(conn);
         self.identity.on_closed(conn);
         self.cx.peers.on_closed(conn);

@@ -106,7 +106,7 @@ pub enum GroupChange {
     Delete(Nonce),
     /// From a node: the member's end of the caller's connection, which has carried its heartbeats, has closed.
     ConnectionClosed(MemberId),
-    /// From a node: a member's end of its lifeline has closed.
+    /// From a node: a member's end of its lifeline has closed in good order. A reset is not reported.
     LifelineClosed {
         /// The last that came on it.
         probe: Probe,

@@ -98,6 +98,10 @@ impl Endpoint for Gate {
         }
     }
 
+    fn on_hangup(&mut self, conn: ConnId) {
+        self.node.on_hangup(conn);
+    }
+
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
         self.restricted.remove(&conn);
         self.node.on_closed(now, conn, net);

@@ -87,9 +87,10 @@ impl Connection {
         self.transport.as_ref().is_some_and(Transport::is_handshaking)
     }
 
+    /// Only the first call on a socket learns of a reset. If that is a writer thread's, a read would take it for a hang-up.
     pub fn wants_reading(&self) -> bool {
         let deaf = self.party != Party::Node && self.backlog() > MAX_CLIENT_BACKLOG_BYTES;
-        self.readable && (self.hung_up || !deaf)
+        self.readable && if self.hung_up { self.lent_bytes == 0 } else { !deaf }
     }
 
     /// Reads once, up to `limit` bytes.
@@ -121,7 +122,7 @@ impl Connection {
 
     /// Packs all that it has to send for a writer thread, if one could send it.
     pub fn lend(&mut self, conn: ConnId) -> io::Result<Option<WriteJob>> {
-        let is_free = self.writable && self.lent_bytes == 0;
+        let is_free = self.writable && self.lent_bytes == 0 && !self.hung_up;
         let Some(transport) = self.transport.as_mut().filter(|it| is_free && it.is_flushed()) else {
             return Ok(None);
         };

@@ -3,6 +3,8 @@
 //! Every node is heard in every turn. Clients share a budget in rotation, so a firehose delays a trickle by one
 //! slice, and under overload the queue forms in the clients' own sockets while replication and heartbeats go on.
 
+use std::io::ErrorKind;
+
 use tidelog_node::ReadBudget;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::NodeFrame;
@@ -77,6 +79,9 @@ impl Sockets {
         let bytes = match connection.read(now.instant, &mut self.buffers, slice_bytes) {
             Ok(bytes) => bytes,
             Err(error) => {
+                if error.kind() == ErrorKind::UnexpectedEof {
+                    service.on_hangup(conn);
+                }
                 self.table.fail(conn, &error);
                 return 0;
             }

@@ -72,6 +72,7 @@ impl Sockets {
             } else if connection.backlog() > 0 {
                 self.table.queue_write(conn);
             }
+            self.table.queue_read(conn);
         }
     }
 }

@@ -23,7 +23,9 @@ const ROOMY: Limits = Limits {
 
 /// Sends every frame back, the greeting included. A frame `dial ADDRESS` makes it dial and say hello.
 struct Echo {
-    closed: Sender<ConnId>,
+    hung_up: Option<ConnId>,
+    /// For each connection that ends, whether the other side hung up.
+    closed: Sender<bool>,
 }
 
 impl Endpoint for Echo {
@@ -35,8 +37,12 @@ impl Endpoint for Echo {
         net.outbox(conn).into_iter().for_each(|outbox| outbox.extend(framed(body)));
     }
 
+    fn on_hangup(&mut self, conn: ConnId) {
+        self.hung_up = Some(conn);
+    }
+
     fn on_closed(&mut self, _: Now, conn: ConnId, _: &mut dyn Network) {
-        let _ = self.closed.send(conn);
+        let _ = self.closed.send(self.hung_up == Some(conn));
     }
 
     fn turn(&mut self, _: Now, _: &mut dyn Network) -> Instant {
@@ -55,14 +61,14 @@ impl Service for Echo {
 }
 
 /// Serves until the tests end. Gives its address, and the connections that it is told have closed.
-fn serve(limits: Limits) -> (SocketAddr, Receiver<ConnId>) {
+fn serve(limits: Limits) -> (SocketAddr, Receiver<bool>) {
     serve_on(listen(([127, 0, 0, 1], 0).into()).unwrap(), limits)
 }
 
-fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<ConnId>) {
+fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<bool>) {
     let (address, (closed, closures)) = (listener.local_addr().unwrap(), channel());
     std::thread::spawn(move || {
-        let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { closed });
+        let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { hung_up: None, closed });
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (mailbox, _) = Mailbox::<()>::new(poll.registry()).unwrap();
         let (resolver, writer_threads) =
@@ -239,6 +245,17 @@ fn a_close_that_arrives_with_the_last_bytes_is_noticed() {
         stream.write_all(&framed(b"last")).unwrap();
         stream.shutdown(Shutdown::Write).unwrap();
         closures.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+}
+
+#[test]
+fn a_hangup_is_told_from_a_reset() {
+    let (address, closures) = serve(ROOMY);
+    for (linger, is_hangup) in [(None, true), (Some(Duration::ZERO), false)] {
+        let stream = greet(address, Role::Client).0;
+        socket2::SockRef::from(&stream).set_linger(linger).unwrap();
+        drop(stream);
+        assert_eq!(closures.recv_timeout(Duration::from_secs(60)), Ok(is_hangup));
     }
 }
 

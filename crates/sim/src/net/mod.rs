@@ -1,7 +1,7 @@
 //! The fake network: connections that behave like TCP, and worse between nodes.
 //!
 //! A blocked segment is tried again after ever longer waits, as TCP would, so a connection may stay
-//! silent for long after its link has healed. A killed process's connections are reset. Those of a
+//! silent for long after its link has healed. A killed process's connections are closed. Those of a
 //! machine that lost power say nothing until it is back and is sent something.
 //!
 //! Between nodes whole frames are also lost, repeated and reordered. TCP does none of that, but a node
@@ -20,6 +20,7 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame};
 use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
 
+pub use self::pipe::Closing;
 use self::pipe::{Pipe, PipeId, Segment};
 use self::transit::Transit;
 use self::traps::Snare;
@@ -35,7 +36,7 @@ pub(crate) enum Arrival {
     Accepted(ConnId),
     /// Header and body.
     Frame(ConnId, Vec<u8>),
-    Closed(ConnId),
+    Closed(ConnId, Closing),
 }
 
 /// One machine's side of the network.
@@ -153,10 +154,11 @@ impl Net {
         *self.port(host) = Port::default();
     }
 
-    /// The kernel outlives the process, and tells its peers.
+    /// The kernel outlives the process, and tells its peers. It resets a connection that has unread bytes.
     pub fn process_ended(&mut self, host: Host) {
+        let unread: Vec<_> = self.port(host).inbox.iter().map(|(pipe, _)| pipe.reverse()).collect();
         for pipe in self.abandon_conns(host, PortState::Refusing) {
-            self.hang_up(pipe);
+            self.end(pipe, if unread.contains(&pipe) { Closing::Reset } else { Closing::Hangup });
         }
     }
 
@@ -169,22 +171,22 @@ impl Net {
         }
     }
 
-    /// Resets one of `host`'s connections, as a middlebox might. Both ends are told.
-    pub fn reset_one(&mut self, host: Host) {
-        self.any_conn(host).into_iter().for_each(|pipe| self.reset(pipe));
+    /// Ends one of `host`'s connections, as a middlebox might. Both ends are told.
+    pub fn break_one(&mut self, host: Host, closing: Closing) {
+        self.any_conn(host).into_iter().for_each(|pipe| self.break_off(pipe, closing));
     }
 
-    /// Resets all of `host`'s connections.
-    pub fn reset_all(&mut self, host: Host) {
+    /// The same for all of them.
+    pub fn break_all(&mut self, host: Host, closing: Closing) {
         let mut open = self.port(host).conns.clone();
         open.retain(|pipe| self.pipes[pipe.0].conn.is_some());
-        open.into_iter().for_each(|pipe| self.reset(pipe));
+        open.into_iter().for_each(|pipe| self.break_off(pipe, closing));
     }
 
-    fn reset(&mut self, pipe: PipeId) {
+    fn break_off(&mut self, pipe: PipeId, closing: Closing) {
         for pipe in [pipe, pipe.reverse()] {
             self.lose_tail(pipe);
-            self.hang_up(pipe);
+            self.end(pipe, closing);
         }
     }
 
@@ -249,10 +251,10 @@ impl Sockets<'_> {
             return Some(match segment {
                 Segment::Connect => Arrival::Accepted(conn),
                 Segment::Frame(frame) => Arrival::Frame(conn, frame),
-                Segment::Hangup => {
+                Segment::End(closing) => {
                     own.conn = None;
                     own.outbox = Vec::new();
-                    Arrival::Closed(conn)
+                    Arrival::Closed(conn, closing)
                 }
             });
         }
@@ -303,7 +305,7 @@ impl Network for Sockets<'_> {
     fn close(&mut self, conn: ConnId) {
         let Some(pipe) = self.pipe(conn) else { return };
         self.net.flush(pipe);
-        self.net.hang_up(pipe);
+        self.net.end(pipe, Closing::Hangup);
         self.net.pipes[pipe.0].conn = None;
         self.net.pipes[pipe.0].outbox = Vec::new();
     }

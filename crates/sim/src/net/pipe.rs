@@ -28,7 +28,16 @@ pub(super) enum Segment {
     Connect,
     /// Header and body.
     Frame(Vec<u8>),
+    End(Closing),
+}
+
+/// How a connection ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// With a FIN.
     Hangup,
+    /// With a RST, or by timing out.
+    Reset,
 }
 
 pub(super) struct Pipe {

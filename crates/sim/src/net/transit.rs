@@ -6,7 +6,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{Instant, frame};
 use twox_hash::XxHash3_64;
 
-use super::pipe::{PipeId, Segment};
+use super::pipe::{Closing, PipeId, Segment};
 use super::{Net, PortState};
 use crate::dice::{Dice, ms, secs};
 
@@ -82,8 +82,8 @@ impl Net {
         }
     }
 
-    pub(super) fn hang_up(&mut self, id: PipeId) {
-        self.send(id, Segment::Hangup);
+    pub(super) fn end(&mut self, id: PipeId, closing: Closing) {
+        self.send(id, Segment::End(closing));
         self.pipes[id.0].has_hung_up = true;
     }
 
@@ -173,7 +173,7 @@ impl Net {
         pipe.in_flight.clear();
         pipe.has_hung_up = true;
         if pipe.conn.is_some() {
-            self.deliver(id.reverse(), Segment::Hangup);
+            self.deliver(id.reverse(), Segment::End(Closing::Reset));
         }
     }
 
@@ -186,7 +186,7 @@ impl Net {
         }
         match self.pipes[back.0].conn {
             Some(_) => self.deliver(id, segment),
-            None => self.hang_up(back),
+            None => self.end(back, Closing::Reset),
         }
     }
 

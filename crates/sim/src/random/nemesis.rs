@@ -12,7 +12,7 @@ use tidelog_protocol::{Instant, Random};
 use super::bad_disks::BadDisks;
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Host, Service, World};
+use crate::{Checked, Closing, Host, Service, World};
 
 const MAX_NODES: usize = 8;
 
@@ -183,8 +183,10 @@ impl Nemesis {
             Fault::Pause => world.pause(host),
             Fault::PauseClient => world.pause(client),
             Fault::Cut(cut) => undo = Some(self.cut(world, cut, host, client)),
-            Fault::ResetConnection => world.reset_connection(host),
-            Fault::ResetClient => world.reset_connections(client),
+            Fault::ResetConnection => world.break_connection(host, Closing::Reset),
+            Fault::ResetClient => {
+                world.break_connections(client, self.random.one_of([Closing::Reset, Closing::Hangup]))
+            }
             Fault::StallConnection => world.stall_connection(host, duration),
             Fault::JumpClock => world.skew_clock(host, self.skew_ms(1)),
             Fault::JumpBadClock => self.jump_bad_clock(world),

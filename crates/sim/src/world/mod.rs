@@ -34,7 +34,7 @@ use crate::check::Checker;
 use crate::clients::{Client, Consumer, Gateway, KafkaMember, Operator, TopicClient, Worker};
 use crate::dice::Dice;
 use crate::host::PerHost;
-use crate::net::{Arrival, Net, Packets, Sockets};
+use crate::net::{Arrival, Closing, Net, Packets, Sockets};
 use crate::objects::{ObjectStore, Service};
 use crate::{Checked, Host, require, trace};
 
@@ -251,8 +251,11 @@ impl Drop for World {
 fn hand_over(arrival: Arrival, now: Now, endpoint: &mut dyn Endpoint, sockets: &mut Sockets<'_>) -> Checked {
     match arrival {
         Arrival::Accepted(_) => {}
-        Arrival::Closed(conn) => {
-            tracing::trace!("{conn:?} closed");
+        Arrival::Closed(conn, closing) => {
+            tracing::trace!("{conn:?} closed: {closing:?}");
+            if closing == Closing::Hangup {
+                endpoint.on_hangup(conn);
+            }
             endpoint.on_closed(now, conn, sockets);
         }
         Arrival::Frame(conn, frame) => {

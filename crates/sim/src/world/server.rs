@@ -101,7 +101,7 @@ impl Process {
         }
         loop {
             match sockets.next_arrival()? {
-                arrival @ (Arrival::Frame(conn, _) | Arrival::Closed(conn)) if self.node.is_client(conn) => {
+                arrival @ (Arrival::Frame(conn, _) | Arrival::Closed(conn, _)) if self.node.is_client(conn) => {
                     self.unread.push_back(arrival)
                 }
                 arrival => return Some(arrival),
@@ -186,7 +186,7 @@ impl World {
             match &arrival {
                 Arrival::Accepted(conn) => process.node.on_accepted(moment.local, *conn),
                 Arrival::Frame(_, frame) => took += server.time_per_byte * frame.len() as u32,
-                Arrival::Closed(_) => {}
+                Arrival::Closed(..) => {}
             }
             hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
         }

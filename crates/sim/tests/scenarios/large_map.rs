@@ -26,7 +26,7 @@ fn a_new_node_is_sent_a_large_map_through_lost_connections() {
         s.join();
         for _ in 0..10 {
             s.wait(secs(2));
-            s.reset_connection(Host::Node(3));
+            s.break_connection(Host::Node(3), Closing::Reset);
         }
         s.expect(Promise::Recovery, s.map_on(3).is_some_and(|map| map.index() >= index), "it has no map");
     });

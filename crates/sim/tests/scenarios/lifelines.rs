@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::GroupOptions;
-use tidelog_sim::{Application, Host, Promise, Van, ms, secs};
+use tidelog_sim::{Application, Closing, Host, Promise, Van, ms, secs};
 
 use crate::script::{STREAM, Scenario, Stage};
 
@@ -65,13 +65,30 @@ fn a_member_whose_node_dies_or_is_paused_is_not_replaced() {
 
 #[test]
 fn a_member_whose_connections_are_all_reset_is_not_replaced() {
-    Scenario::of(3, 2).reaches("member withdrew its lifeline").play(|s| {
+    for closing in [Closing::Reset, Closing::Hangup] {
+        Scenario::of(3, 2).reaches("member withdrew its lifeline").play(|s| {
+            start_members(s, 3);
+            for _ in 0..5 {
+                s.break_connections(Host::Worker(0), closing);
+                is_read_within(s, 64, ms(700));
+                s.wait(ms(1100));
+            }
+            nobody_is_replaced(s, 3);
+        });
+    }
+}
+
+/// A firewall that restarts does this.
+#[test]
+fn a_member_whose_connections_are_all_reset_has_its_whole_lease_to_come_back() {
+    Scenario::of(3, 2).play(|s| {
         start_members(s, 3);
-        for _ in 0..5 {
-            s.reset_connections(Host::Worker(0));
-            is_read_within(s, 64, ms(700));
-            s.wait(ms(1100));
-        }
+        let (member, nodes) = ([Host::Worker(0)], s.nodes().map(Host::Node).collect::<Vec<_>>());
+        s.break_connections(member[0], Closing::Reset);
+        s.wait(ms(1));
+        s.cut(&member, &nodes);
+        s.wait(secs(4));
+        s.reconnect(&member, &nodes);
         nobody_is_replaced(s, 3);
     });
 }
@@ -81,7 +98,7 @@ fn a_member_that_loses_one_connection_while_it_is_paused_is_not_replaced() {
     Scenario::of(3, 1).on_seeds(10).play(|s| {
         start_members(s, 1);
         s.pause(Host::Worker(0));
-        s.reset_connection(Host::Worker(0));
+        s.break_connection(Host::Worker(0), Closing::Hangup);
         s.wait(secs(3));
         s.resume(Host::Worker(0));
         nobody_is_replaced(s, 1);
@@ -100,7 +117,7 @@ fn a_member_that_is_too_far_away_for_a_lifeline_reads_on_without() {
     });
 }
 
-/// The nodes see it die. It sees nothing, and has the records of a second partition in its buffer.
+/// A proxy hangs up, so the nodes see it die. It sees nothing, and has the records of a second partition in its buffer.
 #[test]
 fn a_member_never_hears_that_its_connections_have_closed() {
     Scenario::of(3, 2).reaches(DISMISSED).play(|s| {
@@ -111,7 +128,7 @@ fn a_member_never_hears_that_its_connections_have_closed() {
         s.wait(ms(300));
         let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
         s.cut_one_way(&nodes, &[Host::Worker(member)]);
-        s.reset_connections(Host::Worker(member));
+        s.break_connections(Host::Worker(member), Closing::Hangup);
         s.wait(ms(20));
         s.cut(&nodes, &[Host::Worker(member)]);
         s.add_worker(STREAM, Default::default());

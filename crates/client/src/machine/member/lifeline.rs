@@ -1,6 +1,6 @@
 //! A connection that the member never closes while it is relied on, so that its closing tells of the member's death.
 //!
-//! When a process dies its kernel closes its connections. But a connection can also break, and the member may not hear
+//! When a process dies its kernel closes its connections. But so may a proxy, and the member may not hear
 //! of that. So while the group relies on a lifeline, the member delivers only for [`LIFELINE_LEASE`] after a probe or a
 //! heartbeat that was answered, and the group waits for that long. If the lifeline closes or is slow, the member
 //! withdraws it in a heartbeat, and is back on its long lease. So the loss of a node or a link replaces nobody.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::world::World;
-use crate::{Host, Weather};
+use crate::{Closing, Host, Weather};
 
 impl World {
     /// Nothing gets from any of `from` to any of `to`.
@@ -38,16 +38,16 @@ impl World {
         self.net.reconnect(|_, _| true);
     }
 
-    /// Resets one of a host's connections.
-    pub fn reset_connection(&mut self, host: Host) {
-        tracing::info!("a connection of {host} is reset");
-        self.net.reset_one(host);
+    /// Breaks one of a host's connections. A firewall would reset it, and a proxy would hang up.
+    pub fn break_connection(&mut self, host: Host, closing: Closing) {
+        tracing::info!("a connection of {host} breaks: {closing:?}");
+        self.net.break_one(host, closing);
     }
 
-    /// Resets all of a host's connections. Across a cut, an end is not told.
-    pub fn reset_connections(&mut self, host: Host) {
-        tracing::info!("every connection of {host} is reset");
-        self.net.reset_all(host);
+    /// The same for all of them. Across a cut, an end is not told.
+    pub fn break_connections(&mut self, host: Host, closing: Closing) {
+        tracing::info!("every connection of {host} breaks: {closing:?}");
+        self.net.break_all(host, closing);
     }
 
     /// Holds up one direction of one of a host's connections.

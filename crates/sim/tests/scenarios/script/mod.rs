@@ -20,7 +20,7 @@ mod traffic;
 pub use tidelog_client::{ReaderOptions, Start};
 use tidelog_protocol::PartitionId;
 pub use tidelog_protocol::{HashRange, LogId};
-pub use tidelog_sim::{Answer, Host, Promise, Reading, Restoration, Van, World, ms, secs};
+pub use tidelog_sim::{Answer, Closing, Host, Promise, Reading, Restoration, Van, World, ms, secs};
 
 pub use self::fleet::Fleet;
 pub use self::mail::*;
