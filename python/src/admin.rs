@@ -9,8 +9,8 @@ use tidelog_client::protocol::wire::{Description, Reshard, ReshardOutcome};
 use tidelog_client::protocol::{Autoscale, HashRange, KeyHash, PartitionId, StreamSettings};
 
 use crate::call::Call;
-use crate::client::Place;
 use crate::errors::{self, raise};
+use crate::place::Place;
 use crate::reader::hashes;
 
 #[pyclass(frozen)]

@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidelog_client::protocol::{HashRange, KeyHash, Timestamp};
-use tidelog_client::{ClientOptions, Credentials, Error, GroupOptions, PoolOptions, ReaderOptions, Start};
+use tidelog_client::protocol::{HashRange, KeyHash};
+use tidelog_client::{ClientOptions, Credentials, Error, GroupOptions, PoolOptions, ReaderOptions};
 
 use crate::admin::Admin;
 use crate::call::Call;
 use crate::errors::{self, raise};
+use crate::place::Place;
 use crate::producer::Producer;
 use crate::reader::{Member, Reader};
 
@@ -54,41 +55,6 @@ impl Client {
             let options = GroupOptions { start, until_end, auto_commit, label, ..Default::default() };
             in_time(&client, client.join(&stream, &group, options)).await.map(Member::new)
         })
-    }
-}
-
-/// Where to start.
-#[derive(FromPyObject)]
-pub enum Place {
-    Named(String),
-    /// In milliseconds since the epoch.
-    Time(u64),
-}
-
-impl Place {
-    pub async fn find(
-        self,
-        client: &tidelog_client::Client,
-        stream: &str,
-        range: HashRange,
-    ) -> PyResult<Start> {
-        match self {
-            Self::Time(time) => client
-                .admin()
-                .checkpoint_at(stream, range, Timestamp(time))
-                .await
-                .map(Start::Checkpoint)
-                .map_err(raise),
-            Self::Named(name) => match &*name {
-                "earliest" | "start" => Ok(Start::Earliest),
-                "latest" | "end" => Ok(Start::Latest),
-                token => token.parse().map(Start::Checkpoint).map_err(|_| {
-                    errors::BadCheckpoint::new_err(
-                        r#"`start` is "earliest", "latest", a datetime or a whole checkpoint"#,
-                    )
-                }),
-            },
-        }
     }
 }
 

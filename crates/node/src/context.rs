@@ -13,10 +13,10 @@ use tidelog_storage::Store;
 use tidelog_tiering::Tiering;
 
 use crate::Counters;
+use crate::forwarding::Forwarding;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
 use crate::peers::Peers;
 use crate::routing::Router;
-use crate::signals::Forwarding;
 use crate::suspicion::Suspicion;
 use crate::version::VersionCheck;
 

@@ -23,6 +23,7 @@ mod bootstrap;
 mod clients;
 mod config;
 mod context;
+mod forwarding;
 mod groups;
 mod health;
 mod identity;

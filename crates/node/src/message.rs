@@ -16,8 +16,6 @@ use tidelog_protocol::{
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
 
-use crate::transport::Fragment;
-
 /// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
 pub(crate) const MAX_HOPS: u8 = 4;
 /// Two nodes that are each partly cut off may have no neighbour in common.
@@ -167,4 +165,24 @@ pub(crate) enum ControllerRequest {
     Commits(u32, u64, Commits),
     /// A call that only the latest map can answer.
     Call(Call, Request),
+}
+
+/// A step in the transfer of one message, which is about the map or about a group's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Fragment {
+    pub subject: LogId,
+    /// Counts the sender's transfers.
+    pub transfer: u64,
+    pub body: FragmentBody,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum FragmentBody {
+    Data {
+        at: usize,
+        bytes: Bytes,
+        total_bytes: usize,
+    },
+    /// The receiver has this many bytes.
+    Ack(usize),
 }

@@ -13,10 +13,10 @@ use tidelog_storage::{Step, Store};
 
 use crate::admission::Budget;
 use crate::health::{Action, Detector, DiskTimer, Interest, Status};
-use crate::message::{Envelope, Hello, PeerMessage};
-use crate::suspicion;
-use crate::transport::{Event, Fragment, Transfers, Transport};
+use crate::message::{Envelope, Fragment, Hello, PeerMessage};
+use crate::transport::{Event, Transfers, Transport};
 
+const WATERMARKS_NOTE: &str = "marks";
 /// How many peers are dialled at a time only to be shown their watermarks.
 const SHOWINGS: usize = 4;
 
@@ -126,8 +126,9 @@ impl Peers {
         store: &Store,
     ) -> Self {
         let (id, mut transport) = (me.id, Transport::new(me, now, store.watermark()));
-        (transport.bootstrap, transport.peer_watermarks) = (bootstrap, suspicion::load_watermarks(store));
         transport.version = store.version();
+        let watermarks = store.note(WATERMARKS_NOTE).and_then(|note| codec::decode(&note).ok());
+        (transport.bootstrap, transport.peer_watermarks) = (bootstrap, watermarks.unwrap_or_default());
         let (disk, to_self, restarted, spoke_raft, had_backlog) = Default::default();
         let (transfers, detector) = (Transfers::new(fragment_bytes), Detector::new(id, now));
         Self {
@@ -329,8 +330,12 @@ impl Peers {
         self.transport.peer_watermarks.retain(|node, _| !is_map_current || map.node(*node).is_some());
     }
 
-    /// Whether some peer's boot has changed since the last call.
-    pub fn take_unsaved_boots(&mut self) -> bool {
+    /// Returns whether some peer's boot has changed since the last call.
+    pub fn save_watermarks(&mut self, store: &mut Store) -> bool {
+        let encoded = codec::encode(&self.transport.peer_watermarks);
+        if store.note(WATERMARKS_NOTE).is_none_or(|saved| saved != encoded) {
+            store.set_note(WATERMARKS_NOTE, encoded.into());
+        }
         std::mem::take(&mut self.transport.has_unsaved_boots)
     }
 

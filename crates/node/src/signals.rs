@@ -9,49 +9,17 @@
 //! answers the same way. Those signals are encrypted, and like any other they may be lost, late or repeated, so a client
 //! can do no harm with one.
 
-use std::sync::Arc;
-
 use rand::seq::IndexedRandom;
-use serde::{Deserialize, Serialize};
 use tidelog_control::{Map, Standing};
-use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{Caller, NodeFrame};
-use tidelog_protocol::{Cipher, ClusterId, Instant, NodeId, PartitionId, codec, frame, marks};
+use tidelog_protocol::{NodeId, PartitionId, codec, marks};
 use tidelog_replica::{PartitionRequest, Phase, Replica, Signal, Task};
 
 use crate::context::Context;
+use crate::forwarding::Forwarded;
 use crate::health::Status;
 use crate::map_copy::MapCopy;
-use crate::message::{MAX_DETOURS, MapUpdate, PeerMessage};
-
-/// It must fit in a client's frame. A last piece of a key table is far smaller.
-const MAX_FORWARDED_BYTES: usize = frame::MAX_REQUEST_BYTES / 2;
-
-/// What a client forwards, after the cluster's id.
-#[derive(Serialize, Deserialize)]
-enum Forwarded {
-    /// From a node whose map has got to that index.
-    Signal { from: (NodeId, u64), to: PartitionId, replicas: Vec<NodeId>, signal: Signal },
-    /// Once a reshard's outcome is published, its coordinator is gone, and only the map can tell of it.
-    Map(MapUpdate),
-}
-
-pub(crate) struct Forwarding {
-    /// With security off there is none, and none is needed: any client could as well say that it is a node.
-    cipher: Option<Arc<dyn Cipher>>,
-    /// The last client that was seen to be held up by a reshard, and when.
-    forwarder: Option<(Instant, Caller)>,
-}
-
-impl Forwarding {
-    pub fn new(cipher: Option<Arc<dyn Cipher>>) -> Self {
-        Self { cipher, forwarder: None }
-    }
-
-    pub fn offer(&mut self, now: Instant, client: Caller) {
-        self.forwarder = Some((now, client));
-    }
-}
+use crate::message::{MAX_DETOURS, PeerMessage};
 
 /// Sends `signal` to the named `replicas` of a partition, or else to those in the map.
 pub(crate) fn send(
@@ -83,7 +51,7 @@ pub(crate) fn send(
 fn forward_if_cut_off(to: PartitionId, replicas: &[NodeId], signal: &Signal, map: &Map, cx: &mut Context) {
     let lost: Vec<_> =
         replicas.iter().filter(|node| cx.peers.health().status(**node) >= Status::Suspect).collect();
-    if let Some((_, client)) = cx.forwarding.forwarder.filter(|(at, _)| cx.now.instant - *at < RECENT)
+    if let Some(client) = cx.forwarding.forwarder(cx.now.instant)
         && lost.len() > replicas.len() / 2
         && let Some(&&node) = lost.choose(&mut cx.random)
     {
@@ -94,11 +62,7 @@ fn forward_if_cut_off(to: PartitionId, replicas: &[NodeId], signal: &Signal, map
 
 fn forward(client: Caller, to: NodeId, message: Forwarded, map: &Map, cx: &mut Context) {
     let (Some(member), Some(bootstrap)) = (map.member(to), map.bootstrap()) else { return };
-    let mut bytes = codec::encode(&(bootstrap.cluster, message));
-    if let Some(cipher) = &cx.forwarding.cipher {
-        bytes = cipher.encrypt(bytes);
-    }
-    if bytes.len() <= MAX_FORWARDED_BYTES {
+    if let Some(bytes) = cx.forwarding.pack(bootstrap.cluster, &message) {
         cx.answer(client, NodeFrame::Forward(member.address.clone(), bytes.into()));
     }
 }
@@ -121,10 +85,9 @@ pub(crate) fn on_probe(probe: &PartitionRequest, replica: &Replica, map: &Map, c
 
 /// Passes on what `client` has forwarded, if it comes from a node of this cluster.
 pub(crate) fn on_forwarded(client: Caller, bytes: &[u8], copy: &MapCopy, cx: &mut Context) {
-    let decrypted = cx.forwarding.cipher.as_ref().map_or(Some(bytes.into()), |cipher| cipher.decrypt(bytes));
-    let (decoded, map) = (decrypted.and_then(|it| codec::decode::<(ClusterId, _)>(&it).ok()), copy.map());
-    match decoded.filter(|(cluster, _)| map.bootstrap().is_some_and(|ours| ours.cluster == *cluster)) {
-        Some((_, Forwarded::Signal { from: (sender, map_index), to, replicas, signal })) => {
+    let map = copy.map();
+    match map.bootstrap().and_then(|ours| cx.forwarding.unpack(ours.cluster, bytes)) {
+        Some(Forwarded::Signal { from: (sender, map_index), to, replicas, signal }) => {
             marks::reached("a client forwarded a signal across a cut");
             for node in replicas {
                 cx.peers.post(node, PeerMessage::Forwarder(client));
@@ -134,7 +97,7 @@ pub(crate) fn on_forwarded(client: Caller, bytes: &[u8], copy: &MapCopy, cx: &mu
                 forward(client, sender, Forwarded::Map(changes), map, cx);
             }
         }
-        Some((_, Forwarded::Map(update))) => cx.peers.post(cx.me, PeerMessage::Map(update)),
+        Some(Forwarded::Map(update)) => cx.peers.post(cx.me, PeerMessage::Map(update)),
         None => {}
     }
 }

@@ -14,13 +14,11 @@ use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
 use tidelog_storage::{Store, Watermark};
 
-use crate::message::Sighting;
 use crate::peers::Peers;
 use crate::{Config, identity};
 
 /// Set while the node may be missing whole logs that it once had. It outlasts a restart.
 const SUSPECT_NOTE: &str = "suspect";
-const WATERMARKS_NOTE: &str = "marks";
 /// Earlier boots whose writes this disk is known to lack. Every log has been demoted since each of them ended.
 const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
@@ -154,11 +152,7 @@ impl Suspicion {
     }
 
     pub fn save_watermarks(&mut self, peers: &mut Peers, store: &mut Store) {
-        let encoded = codec::encode(&peers.transport().peer_watermarks);
-        if store.note(WATERMARKS_NOTE).is_none_or(|saved| saved != encoded) {
-            store.set_note(WATERMARKS_NOTE, encoded.into());
-        }
-        if peers.take_unsaved_boots() {
+        if peers.save_watermarks(store) {
             self.witnessing_write = store.written();
         }
     }
@@ -199,8 +193,4 @@ pub(crate) fn is_suspect(store: &Store) -> bool {
 /// The index at which `map` learnt of this boot.
 pub(crate) fn registered_at(map: &Map, store: &Store) -> Option<u64> {
     map.node(store.node()).filter(|me| me.boot == store.boot()).map(|me| me.boot_since)
-}
-
-pub(crate) fn load_watermarks(store: &Store) -> BTreeMap<NodeId, Sighting> {
-    store.note(WATERMARKS_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
 }

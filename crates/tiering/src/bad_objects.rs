@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidelog_control::{Attempt, Map, Object, Standing};
 use tidelog_protocol::Instant;
 
-use crate::job::{Jobs, Outcome};
+use crate::job::Jobs;
 use crate::reads::{Key, Source};
 use crate::{Bucket, Error, Name, read_page};
 
@@ -40,13 +40,11 @@ impl BadObjects {
     }
 
     /// Forgets those that retention has deleted, tries those that are due, and says when the next is.
-    pub fn turn(&mut self, now: Instant, map: &Map, jobs: &mut Jobs) -> Instant {
+    pub fn turn(&mut self, now: Instant, map: &Map, jobs: &mut Jobs<(Name, bool)>) -> Instant {
         self.0.retain(|_, (failed, _)| failed.is_named_by(map));
         for (failed, retry_at) in self.0.values_mut().filter(|(_, retry_at)| *retry_at <= now) {
             let failed = *failed;
-            jobs.spawn(async move |bucket| {
-                Outcome::Retried(failed.name(), failed.retry(&*bucket).await.is_ok())
-            });
+            jobs.spawn(async move |bucket| (failed.name(), failed.retry(&*bucket).await.is_ok()));
             *retry_at = Instant::NEVER;
         }
         self.0.values().map(|(_, retry_at)| *retry_at).min().unwrap_or(Instant::NEVER)

@@ -11,7 +11,7 @@ use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{ClusterId, Instant, Now, marks};
 
 use crate::catalogue::{self, Shards};
-use crate::job::{self, Jobs};
+use crate::job::Jobs;
 use crate::{Bucket, Catalogue, Error, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
@@ -72,9 +72,7 @@ impl Cataloguer {
     }
 
     /// Starts what is due, and says when to be called again.
-    pub fn turn(&mut self, now: Now, map: &Map, bootstrap: &Bootstrap, jobs: &mut Jobs) -> Instant {
-        let term = self.term;
-        let led = move |outcome| job::Outcome::Led(term, outcome);
+    pub fn turn(&mut self, now: Now, map: &Map, bootstrap: &Bootstrap, jobs: &mut Jobs<Outcome>) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
         if restore_from.is_none() && !map.is_archiving() {
             return Instant::NEVER;
@@ -83,8 +81,7 @@ impl Cataloguer {
             self.due_at = Instant::NEVER;
             if let Some(url) = restore_from {
                 let cluster = bootstrap.cluster;
-                let work =
-                    async move |it: Arc<dyn Bucket>| led(Outcome::Round(first_map(&*it, cluster).await));
+                let work = async move |it: Arc<dyn Bucket>| Outcome::Round(first_map(&*it, cluster).await);
                 jobs.spawn_blocking(work).aim_at(url);
                 return Instant::NEVER;
             }
@@ -92,21 +89,21 @@ impl Cataloguer {
             let is_new =
                 written.as_ref().is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
             let draft = is_new.then(|| Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone()));
-            jobs.spawn_blocking(async move |it| led(Outcome::Round(round(&*it, written, draft).await)));
+            jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
         }
         if let Some(attempt) = map.pending_page().filter(|it| self.page_in_hand != Some(*it))
             && let Some(page) = map.draft_page()
         {
             self.page_in_hand = Some(attempt);
             jobs.spawn_blocking(async move |bucket| {
-                led(Outcome::PageWritten(attempt, write_page(&*bucket, attempt, &page).await))
+                Outcome::PageWritten(attempt, write_page(&*bucket, attempt, &page).await)
             });
         }
         self.due_at
     }
 
     /// Takes in what came of one of its jobs, and gives what should be proposed for it.
-    pub fn finish(&mut self, now: Instant, outcome: Outcome, jobs: &mut Jobs) -> Option<Change> {
+    pub fn finish(&mut self, now: Instant, outcome: Outcome, jobs: &mut Jobs<Outcome>) -> Option<Change> {
         match outcome {
             Outcome::Round(round) => {
                 let periods = self.written.as_ref().map_or(0, |it| it.map_bytes / BYTES_A_PERIOD);
@@ -126,7 +123,7 @@ impl Cataloguer {
         }
     }
 
-    fn on_round(&mut self, round: Round, jobs: &mut Jobs) -> Option<Change> {
+    fn on_round(&mut self, round: Round, jobs: &mut Jobs<Outcome>) -> Option<Change> {
         let written = match round {
             Round::Written(written) => written,
             Round::Overtaken => {
@@ -141,10 +138,9 @@ impl Cataloguer {
             Round::FirstMap(map) => return Some(Change::Restore(map)),
         };
         if let Some(cursor) = self.cursor.take() {
-            let (term, written) = (self.term, written.clone());
+            let written = written.clone();
             jobs.spawn_blocking(async move |bucket| {
-                let swept = sweep::sweep(&*bucket, &written.map, written.number, cursor).await;
-                job::Outcome::Led(term, Outcome::Swept(swept))
+                Outcome::Swept(sweep::sweep(&*bucket, &written.map, written.number, cursor).await)
             });
         }
         self.on_commits(written.shards.clone());

@@ -3,43 +3,25 @@
 use std::fmt;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tidelog_control::{Attempt, MapPage, Object};
-use tidelog_protocol::PartitionId;
-use tidelog_protocol::wire::{Call, Restored};
 
-use crate::uploads::Failure;
-use crate::{Bucket, Error, Name, cataloguer, reads};
+use crate::Bucket;
 
-/// Some requests to one store, and the work between them.
-pub struct Job {
+/// Some requests to one store and the work between them, which come to a `T`.
+pub struct Work<T> {
     url: Arc<str>,
     blocks: bool,
-    work: Box<dyn FnOnce(Arc<dyn Bucket>) -> BoxFuture<'static, Done> + Send>,
-}
-
-/// What came of a [`Job`], for [`Tiering::finish`](crate::Tiering::finish).
-pub struct Done(pub(crate) Outcome);
-
-pub(crate) enum Outcome {
-    Probed(Result<(), Error>),
-    Uploaded(PartitionId, Attempt, Result<Object, Failure>),
-    Retried(Name, bool),
-    Fetched(Object, reads::Key, Result<reads::Part, Error>),
-    PageLoaded(Attempt, Result<Arc<MapPage>, Error>),
-    /// Of the cataloguer of this term.
-    Led(u64, cataloguer::Outcome),
-    Prepared(Call, Result<Option<Restored>, Error>),
+    work: Box<dyn FnOnce(Arc<dyn Bucket>) -> BoxFuture<'static, T> + Send>,
 }
 
 /// The jobs that have yet to be taken, and the store that the next is for.
-#[derive(Default)]
-pub(crate) struct Jobs {
+pub(crate) struct Jobs<T> {
     pub url: Arc<str>,
-    pub ready: Vec<Job>,
+    pub ready: Vec<Work<T>>,
 }
 
-impl Job {
+impl<T: 'static> Work<T> {
     /// The store that it is for.
     pub fn url(&self) -> &str {
         &self.url
@@ -52,7 +34,7 @@ impl Job {
     }
 
     /// Does the work.
-    pub fn run(self, bucket: Arc<dyn Bucket>) -> BoxFuture<'static, Done> {
+    pub fn run(self, bucket: Arc<dyn Bucket>) -> BoxFuture<'static, T> {
         (self.work)(bucket)
     }
 
@@ -60,35 +42,53 @@ impl Job {
     pub(crate) fn aim_at(&mut self, url: &str) {
         self.url = url.into();
     }
+
+    pub(crate) fn map<U>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Work<U> {
+        let Self { url, blocks, work } = self;
+        Work { url, blocks, work: Box::new(|bucket| work(bucket).map(wrap).boxed()) }
+    }
 }
 
-impl Jobs {
-    pub fn spawn<F>(&mut self, work: impl FnOnce(Arc<dyn Bucket>) -> F + Send + 'static) -> &mut Job
-    where
-        F: Future<Output = Outcome> + Send + 'static,
-    {
-        let work = Box::new(|bucket| Box::pin(async { Done(work(bucket).await) }) as BoxFuture<_>);
-        self.ready.push_mut(Job { url: self.url.clone(), blocks: false, work })
+impl<T: 'static> Jobs<T> {
+    pub fn new(url: Arc<str>) -> Self {
+        Self { url, ready: Vec::new() }
     }
 
-    pub fn spawn_blocking<F>(&mut self, work: impl FnOnce(Arc<dyn Bucket>) -> F + Send + 'static) -> &mut Job
+    pub fn spawn<F>(&mut self, work: impl FnOnce(Arc<dyn Bucket>) -> F + Send + 'static) -> &mut Work<T>
     where
-        F: Future<Output = Outcome> + Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let work = Box::new(|bucket| work(bucket).boxed());
+        self.ready.push_mut(Work { url: self.url.clone(), blocks: false, work })
+    }
+
+    pub fn spawn_blocking<F>(
+        &mut self,
+        work: impl FnOnce(Arc<dyn Bucket>) -> F + Send + 'static,
+    ) -> &mut Work<T>
+    where
+        F: Future<Output = T> + Send + 'static,
     {
         let job = self.spawn(work);
         job.blocks = true;
         job
     }
-}
 
-impl fmt::Debug for Job {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Job").field(&self.url).finish()
+    /// Lets a `part` start jobs that come to a type of its own, which `wrap` makes a `T` of.
+    pub fn lend<U: 'static, R>(
+        &mut self,
+        wrap: impl Fn(U) -> T + Copy + Send + 'static,
+        part: impl FnOnce(&mut Jobs<U>) -> R,
+    ) -> R {
+        let mut its = Jobs::new(self.url.clone());
+        let result = part(&mut its);
+        self.ready.extend(its.ready.into_iter().map(|job| job.map(wrap)));
+        result
     }
 }
 
-impl fmt::Debug for Done {
+impl<T> fmt::Debug for Work<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Done")
+        f.debug_tuple("Work").field(&self.url).finish()
     }
 }

@@ -32,9 +32,9 @@ mod uploads;
 
 pub use bucket::{Bucket, Error, Parts};
 pub use catalogue::Catalogue;
-pub use job::{Done, Job};
+pub use job::Work;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};
 pub use reads::Ask;
-pub use tiering::{Event, Options, Tiering};
+pub use tiering::{Done, Event, Job, Options, Tiering};
 pub use uploads::verify;

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use tidelog_control::{Attempt, MapPage, Pages, Unloaded};
 use tidelog_storage::Cache;
 
-use crate::job::{Jobs, Outcome};
+use crate::job::Jobs;
 use crate::{Bucket, Error, Name, record};
 
 /// About 25 MB.
 const CACHED_PARTITIONS: usize = 100_000;
 const MAX_LOADING: usize = 8;
+
+pub(crate) type Loaded = (Attempt, Result<Arc<MapPage>, Error>);
 
 pub(crate) struct PageCache {
     cache: Cache<Attempt, Arc<MapPage>>,
@@ -46,13 +48,13 @@ impl PageCache {
         self.arrived.insert(attempt, result);
     }
 
-    pub fn end_turn(&mut self, jobs: &mut Jobs) {
+    pub fn end_turn(&mut self, jobs: &mut Jobs<Loaded>) {
         self.arrived.clear();
         while self.loading.len() < MAX_LOADING
             && let Some(attempt) = self.wanted.pop_first()
         {
             self.loading.insert(attempt);
-            jobs.spawn(async move |bucket| Outcome::PageLoaded(attempt, read_page(&*bucket, attempt).await));
+            jobs.spawn(async move |bucket| (attempt, read_page(&*bucket, attempt).await));
         }
     }
 }

@@ -1,21 +1,22 @@
 //! One node's dealings with the store, and what it knows of the store's health.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_control::{Attempt, Change, Map, MapPage, Object};
-use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, StorePlan};
+use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
 use tidelog_protocol::{Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::Store;
 
 use crate::bad_objects::{BadObjects, Failed};
-use crate::cataloguer::Cataloguer;
-use crate::job::{Jobs, Outcome};
-use crate::pages::PageCache;
-use crate::reads::Reads;
-use crate::uploads::{Failure, Uploads};
-use crate::{Ask, Done, Error, Job, Lookup, Name, Pinned, claim};
+use crate::cataloguer::{self, Cataloguer};
+use crate::job::{Jobs, Work};
+use crate::pages::{Loaded, PageCache};
+use crate::reads::{Fetched, Reads};
+use crate::uploads::{Failure, Uploaded, Uploads};
+use crate::{Ask, Error, Lookup, Name, Pinned, claim};
 
 /// Sizes. The simulator shrinks them.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +55,23 @@ pub enum Event {
     Unreadable(PartitionId),
 }
 
+/// Work for whoever runs the node.
+pub type Job = Work<Done>;
+
+/// What came of a [`Job`], for [`Tiering::finish`].
+pub struct Done(Outcome);
+
+enum Outcome {
+    Probed(Result<(), Error>),
+    Uploaded(Uploaded),
+    Retried((Name, bool)),
+    Fetched(Fetched),
+    PageLoaded(Loaded),
+    /// Of the cataloguer of this term.
+    Led(u64, cataloguer::Outcome),
+    Prepared(Call, Result<Option<Restored>, Error>),
+}
+
 /// See the [crate's introduction](crate).
 pub struct Tiering {
     options: Options,
@@ -65,7 +83,7 @@ pub struct Tiering {
     health: Health,
     bad_objects: BadObjects,
     is_preparing: bool,
-    jobs: Jobs,
+    jobs: Jobs<Outcome>,
     events: VecDeque<Event>,
 }
 
@@ -88,7 +106,7 @@ impl Tiering {
             health: Health::Doubtful(Instant(0), None),
             bad_objects: BadObjects::default(),
             is_preparing: false,
-            jobs: Jobs::default(),
+            jobs: Jobs::new(Arc::default()),
             events: VecDeque::new(),
         }
     }
@@ -139,7 +157,7 @@ impl Tiering {
                 self.health = Health::Working;
             }
             Outcome::Probed(Err(error)) => self.health = Health::Doubtful(now + self.period, Some(error)),
-            Outcome::Uploaded(id, attempt, result) => {
+            Outcome::Uploaded((id, attempt, result)) => {
                 self.uploads.finish(id, attempt, result.as_ref().ok().copied());
                 match result {
                     Ok(object) => tracing::debug!(%id, object.bytes, "uploaded a partition"),
@@ -147,24 +165,26 @@ impl Tiering {
                     Err(Failure::Store(error)) => self.doubt(now, error),
                 }
             }
-            Outcome::Retried(name, is_good) => self.bad_objects.on_retried(name, is_good, now + self.period),
-            Outcome::Fetched(object, key, result) => {
+            Outcome::Retried((name, is_good)) => {
+                self.bad_objects.on_retried(name, is_good, now + self.period)
+            }
+            Outcome::Fetched((object, key, result)) => {
                 result
                     .as_ref()
                     .err()
                     .inspect(|error| self.on_read_failed(now, Failed::Part(object, key), error));
                 self.reads.finish(now, key, result, &mut self.events);
             }
-            Outcome::PageLoaded(attempt, result) => {
+            Outcome::PageLoaded((attempt, result)) => {
                 result.as_ref().err().inspect(|error| self.on_read_failed(now, Failed::Page(attempt), error));
                 self.pages.finish(attempt, result.clone());
                 self.events.push_back(Event::PageArrived(attempt, result));
             }
             Outcome::Led(term, outcome) => {
                 let cataloguer = self.cataloguer.as_mut().filter(|it| it.term == term);
-                self.events.extend(
-                    cataloguer.and_then(|it| it.finish(now, outcome, &mut self.jobs)).map(Event::Propose),
-                );
+                let finish = |jobs: &mut _| cataloguer?.finish(now, outcome, jobs);
+                let change = self.jobs.lend(move |it| Outcome::Led(term, it), finish);
+                self.events.extend(change.map(Event::Propose));
             }
             Outcome::Prepared(call, result) => {
                 self.is_preparing = false;
@@ -191,17 +211,23 @@ impl Tiering {
         if self.cataloguer.as_ref().map(|it| it.term) != leading {
             self.cataloguer = leading.map(|term| Cataloguer::new(term, self.period, now.instant));
         }
-        let cataloguer = self.cataloguer.as_mut();
-        let due = cataloguer.map_or(Instant::NEVER, |it| it.turn(now, map, bootstrap, &mut self.jobs));
-        let due = due.min(self.reads.turn(now.instant, &mut self.jobs, &mut self.events));
-        let due = due.min(self.bad_objects.turn(now.instant, map, &mut self.jobs));
+        let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
+            let term = cataloguer.term;
+            self.jobs
+                .lend(move |it| Outcome::Led(term, it), |jobs| cataloguer.turn(now, map, bootstrap, jobs))
+        });
+        let now = now.instant;
+        let due =
+            due.min(self.jobs.lend(Outcome::Fetched, |jobs| self.reads.turn(now, jobs, &mut self.events)));
+        let due = due.min(self.jobs.lend(Outcome::Retried, |jobs| self.bad_objects.turn(now, map, jobs)));
         match &mut self.health {
             _ if !map.is_archiving() => due,
             Health::Working => {
-                self.uploads.start(map, store, self.options.chunk_bytes, &mut self.jobs);
+                let chunk_bytes = self.options.chunk_bytes;
+                self.jobs.lend(Outcome::Uploaded, |jobs| self.uploads.start(map, store, chunk_bytes, jobs));
                 due
             }
-            Health::Doubtful(probe_at, _) if *probe_at > now.instant => due.min(*probe_at),
+            Health::Doubtful(probe_at, _) if *probe_at > now => due.min(*probe_at),
             Health::Doubtful(probe_at, _) => {
                 let cluster = bootstrap.cluster;
                 self.jobs.spawn(async move |bucket| Outcome::Probed(claim::probe(&*bucket, cluster).await));
@@ -223,8 +249,8 @@ impl Tiering {
 
     /// Adds to `jobs` all that can start now. This ends the node's turn.
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) {
-        self.pages.end_turn(&mut self.jobs);
-        jobs.append(&mut self.jobs.ready);
+        self.jobs.lend(Outcome::PageLoaded, |jobs| self.pages.end_turn(jobs));
+        jobs.extend(self.jobs.ready.drain(..).map(|job| job.map(Done)));
     }
 
     /// Its uploads that are over, each with its object if it worked.
@@ -255,5 +281,11 @@ impl Tiering {
             tracing::warn!(url = &*self.jobs.url, %error, "the object store is failing");
             self.health = Health::Doubtful(now + self.period, Some(error));
         }
+    }
+}
+
+impl fmt::Debug for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Done")
     }
 }

@@ -6,7 +6,7 @@ use tidelog_control::{Attempt, Map, Object, Standing};
 use tidelog_protocol::{Digest, Ending, PartitionId};
 use tidelog_storage::{Export, Store, Unavailable};
 
-use crate::job::{Jobs, Outcome};
+use crate::job::Jobs;
 use crate::reads::Source;
 use crate::{Bucket, Error, Name, Options};
 
@@ -23,6 +23,8 @@ pub(crate) struct Uploads {
     idle_at: Option<u64>,
 }
 
+pub(crate) type Uploaded = (PartitionId, Attempt, Result<Object, Failure>);
+
 pub(crate) enum Failure {
     /// The node's own file is damaged.
     File,
@@ -31,7 +33,7 @@ pub(crate) enum Failure {
 
 impl Uploads {
     /// Starts as many of this node's attempts as there is room for, oldest first.
-    pub fn start(&mut self, map: &Map, store: &Store, chunk_bytes: usize, jobs: &mut Jobs) {
+    pub fn start(&mut self, map: &Map, store: &Store, chunk_bytes: usize, jobs: &mut Jobs<Uploaded>) {
         if self.idle_at.replace(map.index()) == Some(map.index()) {
             return;
         }
@@ -52,7 +54,7 @@ impl Uploads {
             self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
             jobs.spawn_blocking(async move |bucket| {
                 let result = async { write(&*bucket, (id, attempt), ending, export()?).await };
-                Outcome::Uploaded(id, attempt, result.await)
+                (id, attempt, result.await)
             });
         }
     }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tidelog_protocol::{FastMap, NodeId, PartitionId, Retention};
 
-use super::copies::is_leaving;
 use super::rolls::RETENTION_STEPS;
 use super::survey::Survey;
 use crate::map::{Entry, Lineage};
@@ -145,7 +144,7 @@ fn releases(survey: &Survey) -> Option<Archival> {
     }
     for node in map.nodes() {
         let mut wanted_bytes = match report_of(survey, node.member.id) {
-            _ if is_leaving(survey, node) => u64::MAX,
+            _ if survey.is_leaving(node) => u64::MAX,
             Some(report) if report.disk_filling => policy.max_copy_bytes,
             _ => continue,
         };

@@ -57,7 +57,7 @@ impl Copier {
     }
 
     fn begin_moves(&mut self, survey: &Survey, inbound: &mut Inbound) -> Vec<(PartitionId, NodeId)> {
-        let leavers: Vec<_> = survey.map.nodes().filter(|node| is_leaving(survey, node)).collect();
+        let leavers: Vec<_> = survey.map.nodes().filter(|node| survey.is_leaving(node)).collect();
         self.cursors.retain(|id, _| leavers.iter().any(|node| node.member.id == *id));
         let fit: Vec<_> =
             survey.map.nodes().filter(|it| survey.fitness(it.member.id) <= Fitness::Slow).collect();
@@ -151,18 +151,13 @@ fn apart(survey: &Survey, holders: Vec<NodeId>, entry: &Entry) -> Vec<NodeId> {
 
 /// The holders that are to keep a file, the earliest first. One that has no room for it is passed over.
 fn stayers(survey: &Survey, entry: &Entry) -> Vec<NodeId> {
-    let stays = |id: &NodeId| survey.map.node(*id).is_some_and(|node| !is_leaving(survey, node));
+    let stays = |id: &NodeId| survey.map.node(*id).is_some_and(|node| !survey.is_leaving(node));
     let has_room = |id: &NodeId| !no_room_for(survey, *id).contains(&entry.partition.id);
     entry.partition.replicas.iter().copied().filter(stays).filter(has_room).collect()
 }
 
 fn no_room_for<'a>(survey: &'a Survey, node: NodeId) -> &'a [PartitionId] {
     survey.liveness.latest(survey.now, survey.map, node).map_or(&[], |heard| &heard.report.no_room_for)
-}
-
-pub(super) fn is_leaving(survey: &Survey, node: &NodeInfo) -> bool {
-    let downtime = || survey.liveness.downtime(survey.now, survey.map, node.member.id);
-    node.superseded || node.draining || downtime() >= survey.policy.recopy_after
 }
 
 fn has_file(survey: &Survey, node: NodeId, entry: &Entry) -> bool {

@@ -9,7 +9,7 @@ use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId, T
 use super::agenda::Agenda;
 use super::liveness::{Fitness, Liveness};
 use super::loads::{Load, Loads};
-use crate::{Map, Policy};
+use crate::{Map, NodeInfo, Policy};
 
 /// The cluster at one moment.
 pub(super) struct Survey<'a> {
@@ -52,6 +52,12 @@ impl<'a> Survey<'a> {
 
     pub fn is_up(&self, node: NodeId) -> bool {
         self.liveness.is_up(self.now, self.map, node)
+    }
+
+    /// Whether a node's sealed files should be given to others.
+    pub fn is_leaving(&self, node: &NodeInfo) -> bool {
+        let downtime = || self.liveness.downtime(self.now, self.map, node.member.id);
+        node.superseded || node.draining || downtime() >= self.policy.recopy_after
     }
 
     /// Whether a node is fit, and has been up for long enough that moving work onto it is no gamble.

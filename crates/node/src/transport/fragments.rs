@@ -7,36 +7,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, RECENT};
 use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
 
-use crate::message::PeerMessage;
+use crate::message::{Fragment, FragmentBody, PeerMessage};
 
 /// How many fragments may be unacknowledged.
 const WINDOW: usize = 4;
 /// No transfer begins while others hold this much. Whoever wanted it asks again.
 const MAX_HELD_BYTES: usize = 64 << 20;
-
-/// A step in the transfer of one message, which is about the map or about a group's log.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Fragment {
-    subject: LogId,
-    /// Counts the sender's transfers.
-    transfer: u64,
-    body: Body,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-enum Body {
-    Data {
-        at: usize,
-        bytes: Bytes,
-        total_bytes: usize,
-    },
-    /// The receiver has this many bytes.
-    Ack(usize),
-}
 
 /// The transfers under way: at most one each way for each peer and subject.
 pub(crate) struct Transfers {
@@ -106,8 +85,8 @@ impl Transfers {
     pub fn on_fragment(&mut self, now: Instant, from: NodeId, fragment: Fragment) -> Option<Vec<u8>> {
         let Fragment { subject, transfer, body } = fragment;
         let (at, bytes, total_bytes) = match body {
-            Body::Data { at, bytes, total_bytes } => (at, bytes, total_bytes),
-            Body::Ack(received) => {
+            FragmentBody::Data { at, bytes, total_bytes } => (at, bytes, total_bytes),
+            FragmentBody::Ack(received) => {
                 self.on_ack(now, (from, subject), transfer, received);
                 return None;
             }
@@ -123,7 +102,7 @@ impl Transfers {
             incoming.encoded.extend_from_slice(&bytes);
             (incoming.received, incoming.received_at) = (at + bytes.len(), now);
         }
-        self.to_post.push((from, Fragment { subject, transfer, body: Body::Ack(incoming.received) }));
+        self.to_post.push((from, Fragment { subject, transfer, body: FragmentBody::Ack(incoming.received) }));
         (is_next && incoming.received == total_bytes).then(|| std::mem::take(&mut incoming.encoded))
     }
 
@@ -145,7 +124,7 @@ impl Transfers {
         };
         while *sent < encoded.len().min(*acked + window * self.fragment_bytes) {
             let at = std::mem::replace(sent, encoded.len().min(*sent + self.fragment_bytes));
-            let body = Body::Data { at, bytes: encoded.slice(at..*sent), total_bytes: encoded.len() };
+            let body = FragmentBody::Data { at, bytes: encoded.slice(at..*sent), total_bytes: encoded.len() };
             self.to_post.push((to, Fragment { subject, transfer: *transfer, body }));
         }
     }

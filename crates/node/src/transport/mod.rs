@@ -18,7 +18,7 @@ use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, Version, marks};
 use tidelog_storage::Watermark;
 
-pub(crate) use self::fragments::{Fragment, Transfers};
+pub(crate) use self::fragments::Transfers;
 use self::link::Link;
 use crate::message::{Envelope, Heartbeat, PeerMessage, Sighting};
 

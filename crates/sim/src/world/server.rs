@@ -101,7 +101,9 @@ impl Process {
         }
         loop {
             match sockets.next_arrival()? {
-                arrival @ (Arrival::Frame(conn, _) | Arrival::Closed(conn, _)) if self.node.is_client(conn) => {
+                arrival @ (Arrival::Frame(conn, _) | Arrival::Closed(conn, _))
+                    if self.node.is_client(conn) =>
+                {
                     self.unread.push_back(arrival)
                 }
                 arrival => return Some(arrival),

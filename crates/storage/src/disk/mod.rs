@@ -12,6 +12,7 @@ mod staging;
 mod stamp;
 mod trash;
 
+use std::io;
 use std::ops::Range;
 
 pub use memory::MemoryDisk;
@@ -82,4 +83,12 @@ pub trait Disk: Send + Sync {
 
     /// Hints that these synced bytes will not be read soon.
     fn evict(&self, _file: FileName, _bytes: Range<u64>) {}
+}
+
+/// `None` if there is no such file. No other error says anything about what is on the disk.
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::{fs, io};
 
 use super::Space;
-use super::real::unless_missing;
 use super::trash::is_trash;
+use super::unless_missing;
 
 pub const FILE: &str = "quota";
 

@@ -14,7 +14,7 @@ use super::drag::Drag;
 use super::quota::{self, Quota};
 use super::staging::Staging;
 use super::trash::Trash;
-use super::{Disk, FileName, Space, stamp};
+use super::{Disk, FileName, Space, stamp, unless_missing};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError, WriteError};
 
@@ -313,14 +313,6 @@ fn make_folder(path: &Path) -> io::Result<File> {
         parent.sync_all()?;
     }
     File::open(path)
-}
-
-/// `None` if there is no such file. No other error says anything about what is on the disk.
-pub(super) fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 fn read_up_to(file: &File, at: u64, bytes: usize) -> io::Result<Vec<u8>> {

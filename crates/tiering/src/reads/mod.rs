@@ -16,7 +16,7 @@ use tidelog_storage::Cache;
 
 use self::runs::Runs;
 pub(crate) use self::source::Source;
-use crate::job::{Jobs, Outcome};
+use crate::job::Jobs;
 use crate::{Error, Event, Options};
 
 const MAX_FETCHES: usize = 64;
@@ -45,6 +45,8 @@ pub(crate) enum Key {
     /// The piece of the producer table that begins here.
     Producers(PartitionId, u64),
 }
+
+pub(crate) type Fetched = (Object, Key, Result<Part, Error>);
 
 pub(crate) enum Part {
     Footer(Arc<Source>),
@@ -134,7 +136,7 @@ impl Reads {
     }
 
     /// Answers some questions, starts the fetches that others need, and says when to be called again.
-    pub fn turn(&mut self, now: Instant, jobs: &mut Jobs, events: &mut VecDeque<Event>) -> Instant {
+    pub fn turn(&mut self, now: Instant, jobs: &mut Jobs<Fetched>, events: &mut VecDeque<Event>) -> Instant {
         let (mut sent_bytes, mut room_at) = (0, None);
         for _ in 0..QUESTIONS_A_TURN {
             let unblocked = self.blocked.pop_front_if(|_| room_at.is_none());
@@ -166,7 +168,12 @@ impl Reads {
         now
     }
 
-    fn answer(&mut self, now: Instant, question: &mut Question, jobs: &mut Jobs) -> Result<Event, Wait> {
+    fn answer(
+        &mut self,
+        now: Instant,
+        question: &mut Question,
+        jobs: &mut Jobs<Fetched>,
+    ) -> Result<Event, Wait> {
         let Question { ticket, partition, object, .. } = *question;
         let Some(source) = question.source.clone().or_else(|| self.sources.get(partition)) else {
             let (key, small_bytes) = (Key::Footer(partition), self.options.small_bytes);
@@ -201,7 +208,7 @@ impl Reads {
         now: Instant,
         (partition, source): (PartitionId, &Arc<Source>),
         (range, from, max_bytes): (HashRange, Offset, usize),
-        jobs: &mut Jobs,
+        jobs: &mut Jobs<Fetched>,
     ) -> Result<Page, Wait> {
         let (mut chunks, layout) = (source.layout.chunks_from(from), &source.layout);
         let Some((chunk, range)) = chunks.next().zip(range.intersection(layout.range())) else {
@@ -235,7 +242,7 @@ impl Reads {
         (partition, source): (PartitionId, &Arc<Source>),
         (chunk, range): (usize, HashRange),
         is_wanted: bool,
-        jobs: &mut Jobs,
+        jobs: &mut Jobs<Fetched>,
     ) -> Result<(), Wait> {
         let (key, page_bytes) = (Key::Run(partition, chunk, range), self.options.page_bytes);
         // Deep lineage is mostly small objects, and one of those takes less to decode than to hand to a thread.
@@ -259,7 +266,7 @@ impl Reads {
     fn fetch<F: Future<Output = Result<Part, Error>> + Send + 'static>(
         &mut self,
         (object, key): (Object, Key),
-        jobs: &mut Jobs,
+        jobs: &mut Jobs<Fetched>,
         work: impl FnOnce(Arc<dyn crate::Bucket>) -> F + Send + 'static,
     ) -> Wait {
         if !self.fetches.contains_key(&key) {
@@ -267,7 +274,7 @@ impl Reads {
                 return Wait::Room(Instant::NEVER);
             }
             self.fetches.insert(key, Vec::new());
-            jobs.spawn(async move |bucket| Outcome::Fetched(object, key, work(bucket).await));
+            jobs.spawn(async move |bucket| (object, key, work(bucket).await));
         }
         Wait::For(key)
     }
