@@ -35,11 +35,11 @@ pub trait Peers {
     /// Whether this node and `node` have lately heard each other, both ways.
     fn is_reachable(&self, node: NodeId) -> bool;
 
-    /// Whether `node` has been out of reach in the last few seconds.
-    fn was_lately_lost(&self, node: NodeId) -> bool;
-
-    /// Whether `node`, which may be this one, answers but is too slow to lead.
+    /// Whether `node`, which may be this one, answers but is too slow to lead. Other nodes may think otherwise.
     fn is_slow(&self, node: NodeId) -> bool;
+
+    /// Whether `node`, which may be this one, is slow because its messages have lately come far too late, or not at all.
+    fn is_lagging(&self, node: NodeId) -> bool;
 
     /// Whether `node` says that its disk has stalled, so that it can acknowledge nothing.
     fn has_stalled(&self, node: NodeId) -> bool;

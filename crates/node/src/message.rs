@@ -60,10 +60,12 @@ pub(crate) struct Envelope {
 }
 
 /// What one failure detector tells another.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// Whether the sender has heard from the receiver lately. This is what exposes a one-way cut.
     pub hears_you: bool,
+    /// The receiver's answers have lately come far too late.
+    pub finds_you_lagging: bool,
     /// Whether the sender wants an envelope back, even an empty one.
     pub ping: bool,
     /// Now and then, what the receiver needs to tell whether the sender is slow.

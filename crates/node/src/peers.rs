@@ -363,8 +363,8 @@ impl tidelog_consensus::Peers for Peers {
         self.detector.is_slow(node)
     }
 
-    fn was_lately_lost(&self, node: NodeId) -> bool {
-        self.detector.was_lately_down(node)
+    fn is_lagging(&self, node: NodeId) -> bool {
+        self.detector.is_lagging(node)
     }
 
     fn has_stalled(&self, node: NodeId) -> bool {

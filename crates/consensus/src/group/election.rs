@@ -73,7 +73,7 @@ impl Group {
             self.invitation = None;
             self.give_election_time(around);
             if !self.is_election_under_way(around) {
-                self.campaign();
+                self.campaign(is_invited);
             }
         }
     }
@@ -118,9 +118,9 @@ impl Group {
     /// A slow leader would be as slow to hand over as it is at everything else, so it is not asked.
     fn should_depose(&self, leader: NodeId, around: &Surroundings<'_>) -> bool {
         let peers = &*around.peers;
-        // Even a slow node does better than one that has stalled.
-        let is_as_bad =
-            |node| if peers.has_stalled(leader) { peers.has_stalled(node) } else { peers.is_slow(node) };
+        // Even a node in quarantine does better than one that gets nothing done.
+        let is_stuck = |node| peers.has_stalled(node) || peers.is_lagging(node);
+        let is_as_bad = |node| if is_stuck(leader) { is_stuck(node) } else { peers.is_slow(node) };
         let is_quick = |node| (node == self.me || peers.is_reachable(node)) && !is_as_bad(node);
         peers.is_slow(leader) && !around.reluctant && is_quick(self.me) && self.members.has_majority(is_quick)
     }
@@ -131,8 +131,8 @@ impl Group {
         self.invitation = Some((term, now + RETRY.start));
     }
 
-    fn campaign(&mut self) {
-        let _ = match self.leader() {
+    fn campaign(&mut self, is_invited: bool) {
+        let _ = match self.leader().filter(|_| is_invited) {
             // A pre-vote would fail, as the others still follow that leader.
             Some(leader) => self.raw.step(Raft::TakeOver.into_library(leader, self.me, self.raw.raft.term)),
             None => self.raw.campaign(),
@@ -217,12 +217,9 @@ impl Group {
                 self.raw.ping();
                 return false;
             }
-            // Over a link that flaps, its followers lose it by turns, and there is always one to stand up for it.
-            if self.leader().is_some_and(|leader| peers.was_lately_lost(leader)) {
-                self.forget_leader();
-            }
-            // One cut-off replica must not depose a leader that the others can reach.
-            if let Some(leader) = self.leader().filter(|leader| peers.is_reachable(*leader)) {
+            // One replica with a bad link must not depose a leader that serves the others well.
+            let serves_well = |leader: &NodeId| peers.is_reachable(*leader) && !peers.is_slow(*leader);
+            if let Some(leader) = self.leader().filter(serves_well) {
                 self.send(leader, Body::StillLeading, peers);
                 return false;
             }

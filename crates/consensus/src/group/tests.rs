@@ -25,7 +25,7 @@ impl Peers for Quiet {
         false
     }
 
-    fn was_lately_lost(&self, _: NodeId) -> bool {
+    fn is_lagging(&self, _: NodeId) -> bool {
         false
     }
 

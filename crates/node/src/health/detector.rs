@@ -1,14 +1,15 @@
 //! The failure detector: one status for each peer, however many groups the two nodes share.
 //!
-//! It weighs the peer's silence, its disk, and the controller's word in the map. A reset connection is believed at
+//! It weighs the peer's silence, its delay, its disk, and the controller's word in the map. A reset connection is believed at
 //! once, which is what makes failover after a crash quick.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidelog_protocol::timing::{CONNECT_TIMEOUT, DOWN_AFTER, RECENT, SUSPECT_AFTER};
+use tidelog_protocol::timing::{CONNECT_TIMEOUT, DOWN_AFTER, SUSPECT_AFTER};
 use tidelog_protocol::{FastMap, Instant, NodeId};
 
+use super::lag::{self, Lag};
 use super::latency::{self, Latency};
 use super::liveness::{Interest, Liveness};
 use crate::message::{DiskTimes, Heartbeat};
@@ -21,7 +22,7 @@ const OBSERVERS: usize = 8;
 pub(crate) enum Status {
     /// It answers, or has yet to be tried.
     Up,
-    /// It answers, but the controller has quarantined it or its disk has stalled.
+    /// It answers, but the controller has quarantined it, its disk has stalled, or it has just been lagging.
     Slow,
     /// It has owed an answer for a while, or has stopped reporting to the controller. It is tried as a last resort.
     Suspect,
@@ -45,9 +46,9 @@ pub(crate) enum Action {
 struct Peer {
     liveness: Liveness,
     latency: Latency,
+    lag: Lag,
     has_connection: bool,
     owes_pong: bool,
-    went_down_at: Option<Instant>,
 }
 
 pub(crate) struct Detector {
@@ -63,6 +64,10 @@ pub(crate) struct Detector {
     /// Those that this node found slow at its last report.
     accused: Vec<NodeId>,
     is_watching: bool,
+    /// Most of the peers that this node works with find it lagging.
+    is_lagging: bool,
+    /// When this node last woke from a pause. A round trip that began before then says nothing of the peer.
+    woke_at: Instant,
     changed: Vec<NodeId>,
 }
 
@@ -88,7 +93,14 @@ impl Detector {
 
     /// Whether `node`, which may be this one, should lead nothing. One late answer does not make it so.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.is_presumed_dead(node) || self.quarantined.contains(&node) || self.has_stalled_disk(node)
+        self.is_presumed_dead(node)
+            || self.quarantined.contains(&node)
+            || self.has_stalled_disk(node)
+            || self.is_lagging(node)
+    }
+
+    pub fn is_lagging(&self, node: NodeId) -> bool {
+        self.peers.get(&node).map_or(node == self.me && self.is_lagging, |peer| peer.lag.is_lagging())
     }
 
     fn is_presumed_dead(&self, node: NodeId) -> bool {
@@ -97,11 +109,6 @@ impl Detector {
 
     pub fn has_stalled_disk(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.latency.has_stalled_disk)
-    }
-
-    /// Every follower of a leader behind a flapping link will have lost it once in this time.
-    pub fn was_lately_down(&self, node: NodeId) -> bool {
-        self.peers.get(&node).and_then(|peer| peer.went_down_at).is_some_and(|at| self.now - at < RECENT)
     }
 
     /// Whether `node` has been tried, and answers.
@@ -131,7 +138,9 @@ impl Detector {
     ) -> (Vec<NodeId>, Vec<NodeId>) {
         let is_accused = |node| self.quarantined.contains(node) || self.accused.contains(node);
         let peers = self.peers.iter_mut();
-        let findings = peers.filter_map(|(node, peer)| Some((*node, peer.latency.take(is_accused(node))?)));
+        let findings = peers.filter_map(|(node, peer)| {
+            Some((*node, peer.latency.take(is_accused(node) || peer.lag.is_lagging())?))
+        });
         let (slow, quick) = latency::outliers(findings.collect(), is_in_another_zone);
         self.accused.clone_from(&slow);
         (slow, quick)
@@ -151,7 +160,19 @@ impl Detector {
 impl Detector {
     pub fn new(me: NodeId, now: Instant) -> Self {
         let (peers, quarantined, silent, voters, accused, is_watching, changed) = Default::default();
-        Self { me, now, peers, quarantined, silent, voters, accused, is_watching, changed }
+        Self {
+            me,
+            now,
+            peers,
+            quarantined,
+            silent,
+            voters,
+            accused,
+            is_watching,
+            is_lagging: false,
+            woke_at: now,
+            changed,
+        }
     }
 
     pub fn set_time(&mut self, now: Instant) {
@@ -179,9 +200,9 @@ impl Detector {
         let peer = self.peers.entry(node).or_insert_with(|| Peer {
             liveness: Liveness::new(self.now),
             latency: Latency::default(),
+            lag: Lag::default(),
             has_connection: false,
             owes_pong: false,
-            went_down_at: None,
         });
         peer.liveness.want(self.now, interest);
         self.is_watching |= peer.liveness.is_watched(self.now);
@@ -198,7 +219,7 @@ impl Detector {
 
     pub fn on_connected(&mut self, node: NodeId) {
         self.peers.entry(node).and_modify(|peer| peer.has_connection = true);
-        self.on_heartbeat(node, &Heartbeat { hears_you: true, ping: true, timing: None });
+        self.on_heartbeat(node, &Heartbeat { hears_you: true, ping: true, ..Heartbeat::default() });
     }
 
     /// The last connection to `node` has closed, or a dial has failed. Returns whether it is down now.
@@ -214,6 +235,7 @@ impl Detector {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.liveness.on_heard(self.now, heartbeat.hears_you);
         peer.owes_pong |= heartbeat.ping;
+        peer.lag.accuses_me = heartbeat.finds_you_lagging;
         heartbeat.timing.iter().for_each(|timing| peer.latency.on_timing(self.now, timing));
         if heartbeat.hears_you && peer.liveness.is_down {
             self.set_down(node, false);
@@ -226,6 +248,7 @@ impl Detector {
         let ping = peer.liveness.take_ping(self.now);
         (ping | std::mem::take(&mut peer.owes_pong) | is_mail).then(|| Heartbeat {
             hears_you: peer.liveness.is_heard(self.now),
+            finds_you_lagging: peer.lag.is_lagging(),
             ping,
             timing: peer.latency.timing_to_send(self.now, disk),
         })
@@ -238,6 +261,7 @@ impl Detector {
 
     /// This node has itself been asleep, so its peers' silence means nothing.
     pub fn on_overslept(&mut self) {
+        self.woke_at = self.now;
         self.peers.values_mut().for_each(|peer| peer.liveness.restart_wait(self.now));
     }
 
@@ -253,14 +277,23 @@ impl Detector {
         }
     }
 
-    /// Judges silences and disks.
+    /// Judges silences, round trips and disks.
     pub fn tick(&mut self, own_write_time: Duration) -> Vec<(NodeId, Action)> {
         let (now, mut actions, mut lost) = (self.now, Vec::new(), Vec::new());
+        let at_work = || self.peers.values().filter(|peer| peer.liveness.is_watched(now));
+        let usual = latency::longest_usual(at_work().map(|peer| peer.latency.round_trip));
+        self.is_lagging = lag::is_accused_by_most(at_work().map(|peer| &peer.lag));
         self.is_watching = false;
-        for (&node, Peer { liveness, latency, has_connection, .. }) in &mut self.peers {
+        for (&node, Peer { liveness, latency, lag, has_connection, .. }) in &mut self.peers {
             let silence = liveness.silent_for(now).saturating_sub(latency.allowance());
-            self.is_watching |= liveness.is_watched(now);
-            lost.extend((!liveness.is_down && silence >= DOWN_AFTER).then_some(node));
+            let is_lost = !liveness.is_down && silence >= DOWN_AFTER;
+            lost.extend(is_lost.then_some(node));
+            let round_trip = latency.take_longest_round_trip().min(now - self.woke_at);
+            let is_late = round_trip >= usual.max(DOWN_AFTER + latency.allowance());
+            if lag.judge(now, is_lost || is_late) && !is_lost && !liveness.is_down {
+                self.changed.push(node);
+            }
+            self.is_watching |= liveness.is_watched(now) || lag.is_lagging();
             if liveness.is_idle(now) {
                 actions.push((node, Action::Forget));
             } else if *has_connection && silence >= CONNECT_TIMEOUT {
@@ -300,7 +333,6 @@ impl Detector {
             return;
         };
         peer.liveness.is_down = is_down;
-        peer.went_down_at = peer.went_down_at.max(is_down.then_some(self.now));
         self.is_watching = true;
         self.changed.push(node);
     }
@@ -314,16 +346,18 @@ mod tests {
 
     const PEER: NodeId = NodeId(2);
 
+    fn timed_at(round_trip: Duration) -> Heartbeat {
+        let echo = Some((0, ms(1000) - round_trip));
+        let timing = Some(Timing { sent_at_us: 0, echo, disk: DiskTimes::default() });
+        Heartbeat { hears_you: true, timing, ..Heartbeat::default() }
+    }
+
     /// It has timed `PEER` many times, and has just sent it a message.
     fn waiting_for_a_peer(round_trip: Duration) -> Detector {
         let mut detector = Detector::new(NodeId(1), at(1000));
         detector.want(PEER, Interest::Message);
         detector.on_connected(PEER);
-        for _ in 0..100 {
-            let echo = Some((0, ms(1000) - round_trip));
-            let timing = Some(Timing { sent_at_us: 0, echo, disk: DiskTimes::default() });
-            detector.on_heartbeat(PEER, &Heartbeat { hears_you: true, ping: false, timing });
-        }
+        (0..100).for_each(|_| detector.on_heartbeat(PEER, &timed_at(round_trip)));
         detector.want(PEER, Interest::Message);
         detector
     }
@@ -339,10 +373,11 @@ mod tests {
         let mut detector = waiting_for_a_peer(ms(0));
         let statuses = [239, 240, 699, 700].map(|waited| status_after(&mut detector, waited));
         assert_eq!(statuses, [Status::Up, Status::Suspect, Status::Suspect, Status::Down]);
-        for (hears_you, status) in [(false, Status::Down), (true, Status::Up)] {
-            detector.on_heartbeat(PEER, &Heartbeat { hears_you, ping: false, timing: None });
+        for (hears_you, status) in [(false, Status::Down), (true, Status::Slow)] {
+            detector.on_heartbeat(PEER, &Heartbeat { hears_you, ..Heartbeat::default() });
             assert_eq!(detector.status(PEER), status);
         }
+        assert_eq!(status_after(&mut detector, 3700), Status::Up);
     }
 
     #[test]
@@ -350,6 +385,19 @@ mod tests {
         let mut detector = waiting_for_a_peer(ms(80));
         let statuses = [310, 330, 770, 790].map(|waited| status_after(&mut detector, waited));
         assert_eq!(statuses, [Status::Up, Status::Suspect, Status::Suspect, Status::Down]);
+    }
+
+    #[test]
+    fn a_peer_whose_answers_are_old_lags_unless_the_others_are_as_late() {
+        for (others_ms, status) in [(1, Status::Slow), (400, Status::Up)] {
+            let mut detector = Detector::new(NodeId(1), at(0));
+            detector.set_time(at(1000));
+            for (node, round_trip_ms) in [(PEER, 900), (NodeId(3), others_ms), (NodeId(4), others_ms)] {
+                detector.want(node, Interest::Raft);
+                detector.on_heartbeat(node, &timed_at(ms(round_trip_ms)));
+            }
+            assert_eq!(status_after(&mut detector, 0), status);
+        }
     }
 
     #[test]

@@ -31,6 +31,7 @@ pub(super) struct Latency {
     least_before: Option<Duration>,
     /// The latest, with whatever was queued on the way.
     pub round_trip: Duration,
+    longest_round_trip: Duration,
     /// What a round trip takes with no queue. It falls at once, and rises slowly.
     distance: Duration,
     pub disk: DiskTimes,
@@ -59,6 +60,7 @@ impl Latency {
         (self.to_echo, self.disk) = (Some((timing.sent_at_us, now)), timing.disk);
         if let Some((stamp, held)) = timing.echo {
             self.round_trip = (now - Instant(stamp)).saturating_sub(held);
+            self.longest_round_trip = self.longest_round_trip.max(self.round_trip);
             let rise = self.round_trip.saturating_sub(self.distance) / DISTANCE_GAIN;
             self.distance = self.round_trip.min(self.distance + rise);
             let delay = self.round_trip.saturating_add(timing.disk.write);
@@ -70,6 +72,11 @@ impl Latency {
     /// What to add to a timeout for this peer. It is bounded, so that a slow peer cannot put off being found dead.
     pub fn allowance(&self) -> Duration {
         self.distance.min(HEARTBEAT)
+    }
+
+    /// The longest since the last call.
+    pub fn take_longest_round_trip(&mut self) -> Duration {
+        std::mem::take(&mut self.longest_round_trip)
     }
 
     /// What has been found since the last call. A slow peer is given little to do and answers in bursts, so one
@@ -90,6 +97,13 @@ impl Latency {
         let has_stalled = self.stands_out_since.is_some_and(|since| now - since >= patience);
         std::mem::replace(&mut self.has_stalled_disk, has_stalled) != has_stalled
     }
+}
+
+/// The longest delay that would not stand out among these.
+pub(super) fn longest_usual(delays: impl Iterator<Item = Duration>) -> Duration {
+    let mut delays: Vec<_> = delays.collect();
+    let Some(middle) = delays.len().checked_sub(1).map(|last| last / 2) else { return Duration::MAX };
+    delays.select_nth_unstable(middle).1.saturating_mul(SLOW_FACTOR)
 }
 
 /// The peers that are much slower than the median, and the rest. If all are slow, it is this node that is.

@@ -5,6 +5,7 @@
 
 mod detector;
 mod disk;
+mod lag;
 mod latency;
 mod liveness;
 mod load;

@@ -12,7 +12,7 @@ mod tests;
 use rand::Rng;
 use tidelog_consensus::Group;
 use tidelog_control::Map;
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Random};
 use tidelog_replica::PartitionRequest;
 
@@ -67,14 +67,16 @@ pub(crate) struct Router {
     nodes: Vec<(String, NodeId)>,
     /// Who was last known to lead the groups that this node has no replica of.
     leaders: FastMap<LogId, NodeId>,
+    /// Where the last probe for each of those went.
+    probed: FastMap<LogId, NodeId>,
     /// When each peer last said that it could find no leader. It may be cut off from those that this node needs.
     refusals: FastMap<NodeId, Instant>,
 }
 
 impl Router {
     pub fn new(me: NodeId, topology: Box<dyn Topology>, random: Random) -> Self {
-        let (nodes, leaders, refusals) = Default::default();
-        Self { me, random, topology, nodes, leaders, refusals }
+        let (nodes, leaders, probed, refusals) = Default::default();
+        Self { me, random, topology, nodes, leaders, probed, refusals }
     }
 
     pub fn next_hop(
@@ -106,9 +108,9 @@ impl Router {
             }
             // A probe follows a silence, so the usual way may be dead without this node knowing yet.
             None if request.hops == 0 && request.is_probe() => {
-                let others: Vec<_> =
-                    replicas.iter().copied().filter(|node| *node != request.caller.node).collect();
-                let other = self.any_other(&others, health);
+                let others = replicas.iter().copied().filter(|node| *node != request.caller.node);
+                let other = self.best_of(others, self.probed.get(&log).copied(), health);
+                self.probed.extend(other.map(|node| (log, node)));
                 self.forward(other, request, health)
             }
             None => self.forward(likely_leader(self), request, health),
@@ -167,17 +169,26 @@ impl Router {
 
     /// One of the other `members`, for a request that any would pass on. It is drawn from those that look best.
     pub fn any_other(&mut self, members: &[NodeId], health: &Detector) -> Option<NodeId> {
-        members.iter().copied().filter(|node| *node != self.me && health.is_reachable(*node)).min_by_key(
-            |node| {
-                let status = health.status(*node);
-                (
-                    status >= Status::Suspect,
-                    self.refusals.get(node).copied(),
-                    status,
-                    self.random.random::<u32>(),
-                )
-            },
-        )
+        self.best_of(members.iter().copied(), None, health)
+    }
+
+    /// One that was `just_tried`, and has said nothing since, may be cut off without knowing it yet.
+    fn best_of(
+        &mut self,
+        nodes: impl Iterator<Item = NodeId>,
+        just_tried: Option<NodeId>,
+        health: &Detector,
+    ) -> Option<NodeId> {
+        nodes.filter(|node| *node != self.me && health.is_reachable(*node)).min_by_key(|node| {
+            let status = health.status(*node);
+            (
+                status >= Status::Suspect,
+                self.refusals.get(node).copied(),
+                status,
+                just_tried == Some(*node),
+                self.random.random::<u32>(),
+            )
+        })
     }
 
     pub fn hops(&self) -> u32 {
@@ -210,6 +221,7 @@ impl Router {
     /// The group has ended.
     pub fn forget(&mut self, log: LogId) {
         self.leaders.remove(&log);
+        self.probed.remove(&log);
     }
 
     /// `peer` could find no leader for some partition.
@@ -228,7 +240,8 @@ impl Router {
         }
     }
 
+    /// A refusal need not be forgotten soon. If the peers that are preferred lose their way too, they will say so.
     pub fn maintain(&mut self, now: Instant) {
-        self.refusals.retain(|_, at| now - *at < RECENT);
+        self.refusals.retain(|_, at| now - *at < IDLE_TIMEOUT);
     }
 }

@@ -1,0 +1,37 @@
+//! Whether a peer is as good as down, though something comes from it now and then.
+//!
+//! A thin link is never silent for long, but what comes through is old. A link that flaps is lost by each peer at another
+//! moment. Either way, what one node has seen is remembered for long enough that others will have seen it too, and they
+//! can act together without waiting for the controller, which may be the very node that lags.
+
+use std::time::Duration;
+
+use tidelog_protocol::Instant;
+use tidelog_protocol::timing::RECENT;
+
+#[derive(Default)]
+pub(super) struct Lag {
+    until: Option<Instant>,
+    /// The peer's last heartbeat said that this node lags.
+    pub accuses_me: bool,
+}
+
+impl Lag {
+    pub fn is_lagging(&self) -> bool {
+        self.until.is_some()
+    }
+
+    /// Notes whether the peer `is_late` just now. Returns whether it has begun or ceased to lag.
+    pub fn judge(&mut self, now: Instant, is_late: bool) -> bool {
+        let until = if is_late { Some(now + RECENT) } else { self.until.filter(|until| now < *until) };
+        std::mem::replace(&mut self.until, until).is_some() != self.is_lagging()
+    }
+}
+
+/// Whether this node lags, by the word of the peers that it is at work with. It could not tell its own thin link from a
+/// slow cluster, and one peer could not tell which end of a link is at fault.
+pub(super) fn is_accused_by_most<'a>(peers: impl Iterator<Item = &'a Lag>) -> bool {
+    let (all, accusers) =
+        peers.fold((0, 0), |(all, accusers), it| (all + 1, accusers + u32::from(it.accuses_me)));
+    accusers >= 2 && accusers > all / 2
+}
