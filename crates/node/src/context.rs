@@ -82,7 +82,7 @@ impl Context {
     }
 
     pub fn is_reluctant(&self) -> bool {
-        self.is_stopping || self.store.is_full()
+        self.is_stopping || self.store.is_full() || self.peers.health().is_lagging(self.me)
     }
 
     pub fn answer(&mut self, caller: Caller, answer: impl Into<Answer>) {

@@ -280,9 +280,9 @@ impl Detector {
     /// Judges silences, round trips and disks.
     pub fn tick(&mut self, own_write_time: Duration) -> Vec<(NodeId, Action)> {
         let (now, mut actions, mut lost) = (self.now, Vec::new(), Vec::new());
-        let at_work = || self.peers.values().filter(|peer| peer.liveness.is_watched(now));
-        let usual = latency::longest_usual(at_work().map(|peer| peer.latency.round_trip));
-        self.is_lagging = lag::is_accused_by_most(at_work().map(|peer| &peer.lag));
+        let usual = latency::longest_usual(self.connected().map(|node| self.delays(node).0));
+        let at_work = self.peers.values().filter(|peer| peer.liveness.is_watched(now));
+        self.is_lagging = lag::is_accused_by_most(at_work.map(|peer| &peer.lag));
         self.is_watching = false;
         for (&node, Peer { liveness, latency, lag, has_connection, .. }) in &mut self.peers {
             let silence = liveness.silent_for(now).saturating_sub(latency.allowance());
@@ -394,6 +394,7 @@ mod tests {
             detector.set_time(at(1000));
             for (node, round_trip_ms) in [(PEER, 900), (NodeId(3), others_ms), (NodeId(4), others_ms)] {
                 detector.want(node, Interest::Raft);
+                detector.on_connected(node);
                 detector.on_heartbeat(node, &timed_at(ms(round_trip_ms)));
             }
             assert_eq!(status_after(&mut detector, 0), status);

@@ -4,8 +4,6 @@
 //! moment. Either way, what one node has seen is remembered for long enough that others will have seen it too, and they
 //! can act together without waiting for the controller, which may be the very node that lags.
 
-use std::time::Duration;
-
 use tidelog_protocol::Instant;
 use tidelog_protocol::timing::RECENT;
 

@@ -243,20 +243,19 @@ fn all_that_one_node_sends_is_late() {
     }
 }
 
-/// The node sends a quarter of what it should, so its queue grows and it is never silent. The controller's verdict is
-/// held up, as it is when that node is the controller. No write may wait for `limit`.
-fn write_behind_a_thin_link(s: &mut Stage, thin: usize, limit: Duration) {
+/// A queue of a second builds up behind the node, so it is never silent. The controller's verdict is held up, as it is
+/// when that node is the controller. The queue fills, is seen, and holds up the word to
+/// clients for a second each. After that no write may notice it.
+fn write_behind_a_thin_link(s: &mut Stage, thin: usize) {
     s.hold(appends(METADATA));
     let mut writes = Vec::new();
-    for van in 0..600 {
-        s.slow_sending(thin, ms(30) * van);
+    for van in 0..450 {
+        s.slow_sending(thin, secs(1).min(ms(10) * van));
         writes.push(s.send(Van(van)));
         s.wait(ms(10));
     }
-    s.wait(limit);
-    let waits = writes.iter().map(|write| s.wait_of(*write).unwrap_or(Duration::MAX));
-    let longest = waits.max().unwrap_or_default();
-    s.expect(Promise::Majority, longest < limit, format_args!("a write waits for {longest:?}"));
+    let late = writes[350..].iter().find(|write| s.wait_of(**write).is_none_or(|wait| wait > ms(50)));
+    s.expect(Promise::Majority, late.is_none(), format_args!("{late:?} still goes by the thin link"));
 }
 
 /// Found on real processes: `journal/bugs/followers-lost-a-leader-by-turns.md`.
@@ -266,7 +265,7 @@ fn a_leaders_link_is_thin_and_never_silent() {
         let [leader, follower, _] = s.members(P1);
         s.write_through(follower);
         s.save(Van(1));
-        write_behind_a_thin_link(s, leader, ms(1500));
+        write_behind_a_thin_link(s, leader);
     });
 }
 
@@ -280,7 +279,7 @@ fn a_leaders_link_is_thin_while_a_follower_is_still_quarantined() {
         s.assume(!s.map().slow().is_empty() && s.leader_of(P1.into()) == Some(leader));
         s.write_through(follower);
         s.save(Van(1));
-        write_behind_a_thin_link(s, leader, secs(2));
+        write_behind_a_thin_link(s, leader);
     });
 }
 
@@ -289,7 +288,7 @@ fn an_entry_nodes_link_is_thin_and_never_silent() {
     Scenario::of(3, 3).play(|s| {
         s.save_everywhere();
         let entry_node = s.cast_one(s.connected_to(s.gateway()));
-        write_behind_a_thin_link(s, entry_node, secs(2));
+        write_behind_a_thin_link(s, entry_node);
     });
 }
 
