@@ -60,7 +60,8 @@ pub(crate) struct Checker {
 impl Checker {
     /// Some node's map has changed.
     pub fn observe_map(&mut self, now: Instant, map: &Map, store: &ObjectStore) -> Checked {
-        self.lineage.observe(now, map, &mut self.stored.pages(&store.state().objects))
+        let checked = self.lineage.observe(now, map, &mut self.stored.pages(&store.state().objects));
+        checked.or_else(|broken| self.unless_forked(broken))
     }
 
     /// One of a node's replicas has changed.

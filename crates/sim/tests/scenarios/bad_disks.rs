@@ -215,20 +215,24 @@ fn a_rollback_that_leaves_no_trace_loses_a_record() {
 /// `b` forgets an election too. If it held that term again, both histories would look alike to Raft.
 #[test]
 fn the_node_that_has_the_lost_records_stops_though_its_last_term_was_forgotten() {
-    for saved_anew in [2, 5] {
-        Scenario::of(3, 1).variant(format!("{saved_anew} saved anew")).losing_records().play(|s| {
+    // With one record in each lost entry, even the offsets of the two histories line up.
+    for records in [2, 1] {
+        Scenario::of(3, 1).variant(format!("{records} in an entry")).losing_records().play(|s| {
             s.allow_forks();
             let [c, a, b] = s.members(P1);
             let backup = s.back_up(b);
             s.kill(c);
             s.write_through(a);
-            (0..2).for_each(|_| _ = s.save(Van(1)));
+            for _ in 0..2 {
+                (1..records).for_each(|_| _ = s.send(Van(1)));
+                s.save(Van(1));
+            }
             s.wait(secs(3));
             s.kill(a);
             s.restore(b, &backup, Restoration::Blocks);
             [b, c].into_iter().for_each(|node| s.start(node));
             s.write_through(c);
-            (0..saved_anew).for_each(|_| _ = s.save(Van(2)));
+            (0..5).for_each(|_| _ = s.save(Van(2)));
             s.start(a);
             s.a_node_stops_with("has forked");
         });

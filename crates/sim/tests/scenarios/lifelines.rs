@@ -84,10 +84,11 @@ fn a_member_whose_connections_are_all_reset_has_its_whole_lease_to_come_back() {
     Scenario::of(3, 2).play(|s| {
         start_members(s, 3);
         let (member, nodes) = ([Host::Worker(0)], s.nodes().map(Host::Node).collect::<Vec<_>>());
+        s.cut_one_way(&nodes, &member);
         s.break_connections(member[0], Closing::Reset);
-        s.wait(ms(1));
+        s.wait(ms(20));
         s.cut(&member, &nodes);
-        s.wait(secs(4));
+        s.wait(secs(3));
         s.reconnect(&member, &nodes);
         nobody_is_replaced(s, 3);
     });

@@ -112,8 +112,16 @@ fn a_reader_opens_during_such_a_cut() {
 /// They would get the seal, and commit it under a new leader that cannot tell the child.
 #[test]
 fn nothing_gets_out_of_a_parents_followers_as_it_begins_to_roll() {
+    // A producer that knows only one node cannot forward a signal, so its parent must not have stopped.
+    [false, true].into_iter().for_each(followers_are_muted_in_a_roll);
+}
+
+fn followers_are_muted_in_a_roll(is_pinned: bool) {
     Scenario::of(9, 1).play(|s| {
         let [_, one, other] = s.members(P1);
+        if is_pinned {
+            s.write_through(one);
+        }
         let roll = s.roll(P1);
         let child = s.nodes_of(&roll.0.children[0].replicas);
         let controller = s.leader(METADATA);

@@ -406,3 +406,19 @@ fn a_reshard_on_slow_disks_costs_a_write_few_syncs() {
         });
     }
 }
+
+#[test]
+fn a_write_on_slow_disks_does_not_wait_for_the_commit_before_it() {
+    const SYNC: Duration = ms(300);
+    Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
+        let mut fleet = Fleet::start(s, 4, 0);
+        s.slow_all_disks(SYNC);
+        fleet.send_for(s, secs(3));
+        let writes = fleet.send_for(s, secs(4));
+        s.until("all are answered", |world| world.unanswered().next().is_none());
+        let wait = writes.iter().filter_map(|write| s.wait_of(*write)).max().unwrap();
+        // Half a sync to gather, the one that is running, and its own.
+        s.expect(Promise::Majority, wait < SYNC * 11 / 4, format_args!("a write waits for {wait:?}"));
+        s.slow_all_disks(ms(1));
+    });
+}

@@ -82,8 +82,8 @@ impl Stage {
     #[track_caller]
     pub fn a_node_stops_with(&mut self, words: &str) {
         let stop = panic::catch_unwind(AssertUnwindSafe(|| self.wait(PATIENCE))).err();
-        let said = stop.as_ref().and_then(|it| it.downcast_ref::<String>());
-        let says_so = said.is_some_and(|said| said.contains(words));
+        let said = stop.map(|it| it.downcast::<String>().unwrap_or_else(|exit| panic::resume_unwind(exit)));
+        let says_so = said.as_ref().is_some_and(|said| said.contains(words));
         self.expect(Promise::Agreement, says_so, format_args!("no node stops with `{words}`, but {said:?}"));
     }
 
