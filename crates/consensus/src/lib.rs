@@ -67,6 +67,6 @@ pub struct Surroundings<'a> {
     pub peers: &'a mut dyn Peers,
     /// For jitter.
     pub random: &'a mut Random,
-    /// The node is stopping, out of room or lagging, so it leads only where nobody else will.
+    /// The node is stopping or out of room, so it leads only where nobody else will.
     pub reluctant: bool,
 }

@@ -82,7 +82,7 @@ impl Context {
     }
 
     pub fn is_reluctant(&self) -> bool {
-        self.is_stopping || self.store.is_full() || self.peers.health().is_lagging(self.me)
+        self.is_stopping || self.store.is_full()
     }
 
     pub fn answer(&mut self, caller: Caller, answer: impl Into<Answer>) {

@@ -104,8 +104,6 @@ impl Group {
     }
 
     pub(super) fn keeps_up(&self, follower: NodeId, peers: &dyn Peers) -> bool {
-        peers.is_reachable(follower)
-            && !peers.is_lagging(follower)
-            && self.lag(follower).is_some_and(|lag| lag <= KEEPING_UP)
+        peers.is_reachable(follower) && self.lag(follower).is_some_and(|lag| lag <= KEEPING_UP)
     }
 }
