@@ -118,11 +118,14 @@ impl Group {
     /// A slow leader would be as slow to hand over as it is at everything else, so it is not asked.
     fn should_depose(&self, leader: NodeId, around: &Surroundings<'_>) -> bool {
         let peers = &*around.peers;
-        // Even a node in quarantine does better than one that gets nothing done.
-        let is_stuck = |node| peers.has_stalled(node) || peers.is_lagging(node);
-        let is_as_bad = |node| if is_stuck(leader) { is_stuck(node) } else { peers.is_slow(node) };
-        let is_quick = |node| (node == self.me || peers.is_reachable(node)) && !is_as_bad(node);
-        peers.is_slow(leader) && !around.reluctant && is_quick(self.me) && self.members.has_majority(is_quick)
+        // A node in quarantine does better than one that lags, and that does better than one that has stalled.
+        let badness = |node| (peers.has_stalled(node), peers.is_lagging(node), peers.is_slow(node));
+        let is_better =
+            |node| (node == self.me || peers.is_reachable(node)) && badness(node) < badness(leader);
+        peers.is_slow(leader)
+            && !around.reluctant
+            && is_better(self.me)
+            && self.members.has_majority(is_better)
     }
 
     /// Under load, the word to take over often comes with a commit that has yet to be applied.

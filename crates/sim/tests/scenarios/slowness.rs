@@ -88,6 +88,23 @@ fn a_leaders_disk_stalls_while_a_follower_is_still_quarantined() {
     });
 }
 
+#[test]
+fn a_leaders_disk_stalls_just_after_its_followers_have_lost_each_other() {
+    Scenario::of(3, 3).play(|s| {
+        let [leader, one, other] = s.members(P1);
+        s.write_through(one);
+        s.save_everywhere();
+        let (van, ends) = (s.van_in(P1), [[Host::Node(one)], [Host::Node(other)]]);
+        s.cut(&ends[0], &ends[1]);
+        s.wait(secs(1));
+        s.reconnect_all();
+        s.stall_disk(leader, secs(12));
+        let write = s.send(van);
+        let is_saved = s.comes_true(secs(2), |world| world.answer(write).is_some());
+        s.expect(Promise::Majority, is_saved, "the followers each think the other as bad as the leader");
+    });
+}
+
 /// Found on real processes: `journal/bugs/slow-reshard-rolled-back.md`.
 #[test]
 fn every_disk_stalls_while_a_reshard_is_prepared() {
