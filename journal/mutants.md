@@ -44,6 +44,9 @@ A later review put 39 of those back as mutants. Two more could not be. The scena
 writes" now passes without that rule. The one for "a node that has turned a request away is asked last" wastes three probes on its eleventh
 seed even with the rule.
 
+The last 18 have been put back since, those two among them. Three scenarios had come to pass without their rule, because another rule had taken over their case, so each of those rules got a case that only
+it can serve. The wasted probes were [a fault of the router](bugs/probes-went-the-same-way-twice.md).
+
 That review's full run also showed what `--check` cannot. One replacement had stopped compiling. And the lifeline's short lease had come to hide
 the long one, so that its scenario passed without it. It now also has the member withdraw its lifeline first. **Run them all after a redesign.**
 

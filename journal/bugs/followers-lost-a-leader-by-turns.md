@@ -22,6 +22,41 @@ on seeds 9001 to 9016:
 
 That is too few runs to show a gain. The trace is explained and the scenario is cured, but the usual case is no quicker, and 4.2 s leaves little slack.
 
+## It was not enough
+
+At `eb94829` a write waited 6.4 s, and more runs had waits of 10 s, which is the whole fault. We had taken it for a matter of elections. The nodes' logs showed three causes.
+
+- **A thin link is not silent.** At 1,000 kbit/s frames kept coming, each older than the last, and any frame was a sign of life. The leader was never lost at all.
+- **Only the controller could call a node slow**, and the thin node was often the controller. Once it took 2.4 s to accuse itself, could not commit that, and its successor began again.
+- **Clients stayed with it**, since acks trickled in, and it warns them only once the map says that it is slow.
+
+So the rule above is gone, and the failure detector has the idea instead. A peer *lags* for 3 s after it was lost by silence, or after a round trip as long as that silence and four times the
+median. A peer that lags is slow. There is no new timer or threshold: these are the times and the factor that the detector had.
+
+Any one follower could depose a slow leader, which is why we had not dared this. **Deposing now takes a pre-vote**, and a follower does not stand up for a leader that it finds slow. So it takes a majority,
+whoever gave the verdict, and one way of starting an election has gone. Each heartbeat also says whether its receiver lags. A node that hears that from most of its peers warns its clients.
+
+| option | |
+|---|---|
+| Count a peer as down while its answers are old | No change to elections. But a partition that needs that peer for its majority would stop, where now it is slow. Not built. |
+| Followers alone decide | Three of 18 runs still had waits of 4.3 to 4.6 s. In two, clients stayed with the thin node. |
+| **And the node warns its clients** | Kept. |
+| And it hands over what it leads, and is handed nothing | No clear gain. Removed. |
+
+The longest write in each run of `one-thin-link`, on seeds 8001 to 8040, with the three builds taking turns. Eight ran at a time on eight cores, at a load average of about 40.
+
+| | over 5 s | median | the three longest |
+|---|---|---|---|
+| before | 5 of 40 | 2.8 s | 10.0, 10.0, 9.9 s |
+| **lag** | **none** | **2.1 s** | **2.9, 2.8, 2.8 s** |
+| lag, and handing over | none | 2.0 s | 4.0, 3.1, 2.8 s |
+
+On seeds 7001 to 7030, on a busy 32-core machine, 5 of 30 failed before and none after, with 3.3 s at worst.
+
+**Two wrong guesses.** We first let a follower depose only if it was not slow itself, so a follower that was still in quarantine from an earlier fault left a lagging leader in place. We then
+ranked lag with a stalled disk. The random search soon had two followers that had just lost each other, and so left a stalled leader in place for 3 s. There are three ranks: quarantined, lagging and stalled.
+
 ## What is left
 
-Such a node is still not shunned, so the controller goes on moving leaders to it for balance, and each has to be taken away again.
+A wait of 2 s is about the floor of this design: the queue has to grow to 0.7 s, and the answer that shows it takes as long. A client learns of it over the same thin link, so if its own
+connection has a long queue it is late to leave. A link whose round trips stay under 0.7 s is left to the controller, as before.
