@@ -25,6 +25,7 @@ WRITERS = {
     "franz": ("franz", {}),
     "kafkajs": ("kafkajs", {}),
     "confluent": ("confluent", {"enable.idempotence": True}),
+    "wide": ("confluent", {"enable.idempotence": True, "client.id": "gateway-wide"}),
     # By default librdkafka is not idempotent, so a dying broker can double its records, as in Kafka.
     "plain": ("confluent", {}),
 }
@@ -126,7 +127,7 @@ def test_offsets_are_dense(log):
         assert offsets == list(range(len(offsets))), f"in slot {slot}"
 
 
-@pytest.mark.parametrize("writer", ["java", "franz", "kafkajs", "confluent", "native"])
+@pytest.mark.parametrize("writer", ["java", "franz", "kafkajs", "confluent", "wide", "native"])
 def test_nothing_is_lost_doubled_or_reordered(day, log, writer):
     assert by_key((it.key, it.value) for it in log if it.key.startswith(writer)) == sent_by(day, writer)
 

@@ -15,6 +15,10 @@ use uuid::Uuid;
 
 /// With one, clients that share an address and a `client.id` would all load one node.
 const HOMES: usize = 3;
+/// Idempotent librdkafka has five requests in flight to a broker, of one slot each. A client whose id ends in this is
+/// shown each home as several brokers. That is no default, since it costs a connection for each.
+const WIDE_SUFFIX: &str = "-wide";
+const WIDE_ALIASES: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Broker {
@@ -44,12 +48,16 @@ impl Cluster {
         if !all.iter().any(|it| it.is_usable) {
             all.iter_mut().for_each(|it| it.is_usable = true);
         }
-        let brokers: Vec<_> = all.iter().filter(|it| it.is_usable).map(Broker::from).collect();
+        let mut brokers: Vec<_> = all.iter().filter(|it| it.is_usable).map(Broker::from).collect();
         let first = &all[..all.len().min(HOMES)];
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
         let homes = first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
         let own = all.iter().filter(|it| it.is_usable).position(|it| Some(&it.address) == own.as_ref());
-        Self { id: cluster, own, homes: homes.map(|place| place % brokers.len()).collect(), brokers }
+        let mut homes: Vec<_> = homes.map(|place| place % brokers.len()).collect();
+        if client_id.ends_with(WIDE_SUFFIX) {
+            homes = with_aliases(&homes, &mut brokers);
+        }
+        Self { id: cluster, own, homes, brokers }
     }
 
     /// The broker for whatever concerns no slot.
@@ -70,6 +78,20 @@ impl Cluster {
     pub fn topic_id(&self, stream: StreamId) -> Uuid {
         Uuid::from_u64_pair(self.id.0, stream.0)
     }
+}
+
+/// Puts a run of aliases in each home's place, and adds them to `brokers`.
+fn with_aliases(homes: &[usize], brokers: &mut Vec<Broker>) -> Vec<usize> {
+    let mut aliases = Vec::new();
+    for &home in homes {
+        aliases.push(home);
+        for _ in 1..WIDE_ALIASES {
+            let id = BrokerId(brokers[home].id.0 ^ aliases.len() as i32);
+            aliases.push(brokers.len());
+            brokers.push(Broker { id, ..brokers[home].clone() });
+        }
+    }
+    aliases
 }
 
 impl From<&tidelog_protocol::Broker> for Broker {
