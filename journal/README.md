@@ -161,6 +161,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Python polls the Rust futures itself](python-binding.md)
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
+- [The Kafka listener](kafka-listener.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 
 ## Testing
