@@ -227,6 +227,7 @@ fn no_salvaged_map_knows_of_the_reshard_that_sealed_a_log() {
         followers.into_iter().for_each(|node| _ = s.hold(map_news().to(node)));
         s.hold(outcomes());
         let roll = s.roll(P1);
+        s.assume(s.nodes_of(&roll.0.children[0].replicas).iter().all(|node| !followers.contains(node)));
         s.reach(&roll, Step::Opened);
         s.save_everywhere();
         salvage_only(s, &followers, &[roll.child()]);
