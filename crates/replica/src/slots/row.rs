@@ -4,28 +4,40 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::marks;
 use tidelog_protocol::wire::{AckStatus, REMEMBERED_BATCHES, Sequence};
 
+/// A slot and a producer id.
+pub(super) type RowKey = (u16, u64);
+
 /// A batch that has been given its place.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Placed {
+    pub key: RowKey,
     pub epoch: u16,
     pub first: u32,
     pub next: u32,
     pub slot_offset: u64,
 }
 
-/// A producer's last few batches, which follow each other without a gap.
+/// A producer's last few batches, which follow each other without a gap. A fleet has millions of rows, and each record
+/// touches one, so it is kept to one cache line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(align(64))]
 pub(super) struct Row {
+    slot: u16,
+    producer: u64,
     epoch: u16,
-    len: u8,
     /// The number that comes next.
     next: u32,
-    /// The first number and the slot offset of each batch, the latest first.
+    /// The first number of each batch, the latest first.
     firsts: [u32; REMEMBERED_BATCHES],
-    slot_offsets: [u64; REMEMBERED_BATCHES],
+    /// The slot offset of the latest.
+    slot_offset: u64,
+    /// How far each of the others is below the one after it. They end at the first zero.
+    steps: [u32; REMEMBERED_BATCHES - 1],
     /// It had no batch after this second. It is zero until a sweep has dated it, and cannot expire meanwhile.
     pub idle_since: u32,
 }
+
+const _: () = assert!(size_of::<Row>() == 64);
 
 /// What to do with a batch that is not refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,26 +58,34 @@ pub(super) struct Claim {
 
 impl Row {
     /// The row once `batch` is stored.
-    pub fn with(known: Option<Self>, batch: Placed) -> Self {
-        let mut row =
-            known.filter(|it| (it.epoch, it.next) == (batch.epoch, batch.first)).unwrap_or_default();
-        row.firsts.copy_within(..REMEMBERED_BATCHES - 1, 1);
-        row.slot_offsets.copy_within(..REMEMBERED_BATCHES - 1, 1);
-        (row.firsts[0], row.slot_offsets[0]) = (batch.first, batch.slot_offset);
-        let len = (row.len + 1).min(REMEMBERED_BATCHES as u8);
-        Self { epoch: batch.epoch, len, next: batch.next, idle_since: 0, ..row }
+    pub fn with(known: Option<&Self>, batch: Placed) -> Self {
+        let Placed { key: (slot, producer), epoch, first, next, slot_offset } = batch;
+        let mut row = Self { slot, producer, epoch, next, slot_offset, ..Self::default() };
+        row.firsts[0] = first;
+        if let Some(known) = known.filter(|known| (known.epoch, known.next) == (epoch, first)) {
+            row.firsts[1..].copy_from_slice(&known.firsts[..REMEMBERED_BATCHES - 1]);
+            row.steps[1..].copy_from_slice(&known.steps[..REMEMBERED_BATCHES - 2]);
+            // A repeat from four billion records ago is refused as behind.
+            row.steps[0] = (slot_offset - known.slot_offset).try_into().unwrap_or(0);
+        }
+        row
+    }
+
+    pub fn key(&self) -> RowKey {
+        (self.slot, self.producer)
     }
 
     /// Of two copies of a row, the higher is kept.
     pub fn rank(&self) -> u64 {
-        self.slot_offsets[0]
+        self.slot_offset
     }
 
     /// Where the batch with just these numbers is.
     fn find(&self, first: u32, next: u32) -> Option<u64> {
         let nexts = std::iter::once(self.next).chain(self.firsts);
-        let mut batches = self.firsts.into_iter().zip(nexts).take(self.len.into());
-        batches.position(|batch| batch == (first, next)).map(|place| self.slot_offsets[place])
+        let place = self.firsts.into_iter().zip(nexts).position(|batch| batch == (first, next))?;
+        let mut steps = self.steps[..place].iter();
+        steps.try_fold(self.slot_offset, |later, step| (*step > 0).then(|| later - u64::from(*step)))
     }
 }
 
@@ -125,7 +145,10 @@ mod tests {
     fn after(firsts: &[u32]) -> Option<Row> {
         (0..).zip(firsts).fold(None, |row, (place, &first)| {
             let next = claim(1, first, 0).sequence.after(10).first;
-            Some(Row::with(row, Placed { epoch: 1, first, next, slot_offset: 1000 * place }))
+            Some(Row::with(
+                row.as_ref(),
+                Placed { key: (0, 7), epoch: 1, first, next, slot_offset: 1000 * place },
+            ))
         })
     }
 
@@ -136,6 +159,11 @@ mod tests {
         assert_eq!([judge(10, 10), judge(50, 10)], [Ok(Verdict::Repeat(1000)), Ok(Verdict::Repeat(5000))]);
         assert_eq!([judge(0, 10), judge(50, 11)], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
         assert_eq!([judge(60, 1), judge(61, 1)], [APPEND, gap(60)]);
+    }
+
+    #[test]
+    fn a_batch_from_before_the_row_began_is_not_called_stored() {
+        assert_eq!(claim(1, 0, 10).judge(after(&[10]).as_ref(), 7), Err(AckStatus::Behind));
     }
 
     #[test]

@@ -3,8 +3,8 @@
 use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
 use tidelog_protocol::{FastMap, Records, Slots, marks};
 
-use super::row::{Claim, Placed, Row, Verdict};
-use super::table::{RowKey, SlotAdvances, SlotTable};
+use super::row::{Claim, Placed, Row, RowKey, Verdict};
+use super::table::{SlotAdvances, SlotTable};
 use crate::Spec;
 
 /// Lives for one term of leadership.
@@ -65,7 +65,7 @@ impl Stamper {
         let invalid = |why: &str| AckStatus::Invalid(why.into());
         let slots = spec.hash.slots().ok_or_else(|| invalid("the stream is not a topic"))?;
         let (slot, count) = measure(batch, slots).map_err(invalid)?;
-        let key = (slot, sequence.producer);
+        let key = (slot as u16, sequence.producer);
         let known = self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key)).copied();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
         let claim = Claim { sequence, count, follows: batch.unsettled > 0 };
@@ -79,9 +79,9 @@ impl Stamper {
             return Err(AckStatus::NoRoomForProducer);
         }
         let (slot_offset, _) = *self.next_of(slot, table);
-        let placed = Placed { epoch: sequence.epoch, first: sequence.first, next, slot_offset };
-        self.ahead.insert(key, (Row::with(known, placed), draft));
-        self.draft.batches.push((key, placed));
+        let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
+        self.ahead.insert(key, (Row::with(known.as_ref(), placed), draft));
+        self.draft.batches.push(placed);
         Ok(Placement { status: committed(slot_offset, next), is_new: true })
     }
 

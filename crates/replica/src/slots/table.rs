@@ -2,23 +2,19 @@
 
 use std::ops::Range;
 
-use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Sequence, SlotEnds};
-use tidelog_protocol::{KeyedHasher, Offset, Timestamp, marks};
+use tidelog_protocol::{Offset, Timestamp, marks};
 
-use super::row::{Placed, Row};
+use super::row::{Placed, Row, RowKey};
+use super::rows::Rows;
 use crate::keys::second_of;
-
-/// A slot and a producer id.
-pub(super) type RowKey = (u32, u64);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SlotTable {
     first_slot: u32,
     slots: Vec<Slot>,
-    /// A row keeps its place until a sweep.
-    rows: IndexMap<RowKey, Row, KeyedHasher>,
+    rows: Rows,
     /// While a leader is copying the table to children, the place of each row that has changed since.
     #[serde(skip)]
     changes: Option<Vec<u32>>,
@@ -37,14 +33,14 @@ pub(super) struct Slot {
 pub(crate) struct SlotAdvances {
     /// The next offset of each slot that has records in it.
     pub(super) ends: Vec<(u32, u64)>,
-    pub(super) batches: Vec<(RowKey, Placed)>,
+    pub(super) batches: Vec<Placed>,
 }
 
 /// Part of a table, on its way to a child: all the child's slots, and some of their rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SlotRows {
     slots: Vec<(u32, Slot)>,
-    rows: Vec<(RowKey, Row)>,
+    rows: Vec<Row>,
 }
 
 impl SlotAdvances {
@@ -54,8 +50,8 @@ impl SlotAdvances {
 }
 
 impl SlotTable {
-    /// What a row weighs in a snapshot or a piece, at most.
-    pub const ROW_BYTES: usize = size_of::<(RowKey, Row)>();
+    /// What a row weighs in memory. In a snapshot or a piece it is nearly always less.
+    pub const ROW_BYTES: usize = size_of::<Row>();
 
     /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
     pub fn new(slots: Range<u32>, start: Offset) -> Self {
@@ -76,7 +72,7 @@ impl SlotTable {
     }
 
     pub(super) fn row(&self, key: RowKey) -> Option<&Row> {
-        self.rows.get(&key)
+        self.rows.get(key)
     }
 
     /// The ends of its slots, when the partition ends at `offset`.
@@ -90,20 +86,17 @@ impl SlotTable {
             assert!(slot.next < next, "a slot offset is given once");
             slot.next = next;
         }
-        for (key, batch) in batches {
-            let entry = self.rows.entry(key);
-            self.changes.iter_mut().for_each(|changes| changes.push(entry.index() as u32));
-            entry
-                .and_modify(|row| *row = Row::with(Some(*row), batch))
-                .or_insert_with(|| Row::with(None, batch));
+        for batch in batches {
+            let place = self.rows.update(batch.key, |known| Row::with(known, batch));
+            self.changes.iter_mut().for_each(|changes| changes.push(place));
         }
     }
 
     /// The part of the table that a child with these `slots` needs, with only the rows at these `places`.
     pub fn rows_for(&self, slots: Range<u32>, places: impl Iterator<Item = usize>) -> SlotRows {
-        let rows = places.filter_map(|place| self.rows.get_index(place));
+        let rows = places.filter_map(|place| self.rows.all().get(place));
         SlotRows {
-            rows: rows.filter(|((slot, _), _)| slots.contains(slot)).map(|(key, row)| (*key, *row)).collect(),
+            rows: rows.filter(|row| slots.contains(&row.key().0.into())).copied().collect(),
             slots: self.numbers().filter(|it| slots.contains(it)).map(|it| (it, self.slot(it))).collect(),
         }
     }
@@ -114,34 +107,33 @@ impl SlotTable {
             let slot = self.slot_mut(*number);
             (slot.next, slot.forgotten) = (slot.next.max(theirs.next), slot.forgotten.max(theirs.forgotten));
         }
-        for (key, theirs) in rows {
-            let row = self.rows.entry(*key).or_insert(*theirs);
-            if theirs.rank() > row.rank() {
-                *row = *theirs;
-            }
+        for their_row in rows {
+            self.rows.update(their_row.key(), |ours| {
+                *ours.filter(|it| it.rank() >= their_row.rank()).unwrap_or(their_row)
+            });
         }
     }
 
     /// Dates the undated rows `now`, and forgets the producers that have been `silent_since` before then.
     pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
         let Self { first_slot, slots, rows, .. } = self;
-        rows.retain(|&(slot, producer), row| {
+        rows.retain(|row| {
+            let (slot, producer) = row.key();
             if row.idle_since == 0 {
                 row.idle_since = second_of(now);
             }
             let is_kept = row.idle_since >= second_of(silent_since);
             if !is_kept && producer < Sequence::SELF_CHOSEN {
                 marks::reached("slot forgot an idle producer");
-                let slot = &mut slots[(slot - *first_slot) as usize];
+                let slot = &mut slots[(u32::from(slot) - *first_slot) as usize];
                 slot.forgotten = slot.forgotten.max(producer);
             }
             is_kept
         });
-        rows.shrink_to(2 * rows.len());
     }
 
     pub fn needs_sweep(&self, silent_since: Timestamp) -> bool {
-        self.rows.values().any(|row| row.idle_since < second_of(silent_since).max(1))
+        self.rows.all().iter().any(|row| row.idle_since < second_of(silent_since).max(1))
     }
 
     /// Starts or stops noting which rows change.
@@ -155,12 +147,10 @@ impl SlotTable {
     }
 
     pub fn row_count(&self) -> usize {
-        self.rows.len()
+        self.rows.all().len()
     }
 
-    /// Each row holds its hash too. The index has a byte beside each place, and keeps an eighth of them free.
     pub fn memory_bytes(&self) -> usize {
-        let row_bytes = size_of::<(u64, RowKey, Row)>() + (size_of::<usize>() + 1) * 8 / 7;
-        self.rows.capacity() * row_bytes + size_of_val(&self.slots[..]) + size_of_val(self.changes())
+        self.rows.memory_bytes() + size_of_val(&self.slots[..]) + size_of_val(self.changes())
     }
 }
