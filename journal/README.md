@@ -162,6 +162,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
 - [The Kafka listener](kafka-listener.md)
+- [Slots: fixed partitions for Kafka's clients, over partitions that move](slots.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 
 ## Testing

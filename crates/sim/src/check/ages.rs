@@ -27,11 +27,14 @@ pub(crate) struct Clocks {
     pub key_life: Option<Duration>,
     ever_wrong: BTreeSet<usize>,
     is_past_outvoting: bool,
+    /// The furthest that any node's clock has been out.
+    worst_skew: Duration,
 }
 
 impl Clocks {
     /// One clock is set wrong, while the metadata group has so many `voters`.
-    pub fn on_skew(&mut self, node: usize, voters: usize) {
+    pub fn on_skew(&mut self, node: usize, skew: Duration, voters: usize) {
+        self.worst_skew = self.worst_skew.max(skew);
         self.ever_wrong.insert(node);
         self.is_past_outvoting |= self.ever_wrong.len() > 1 || voters < 3;
     }
@@ -50,7 +53,12 @@ impl Clocks {
 
     /// The same as [`may_have_forgotten`](Self::may_have_forgotten), for a slot's producer, which always expires.
     pub fn may_have_forgotten_producer(&self, since: Instant) -> bool {
-        self.apparent_age(since, self.now) >= self.key_life.unwrap_or(PRODUCER_LIFE)
+        // One clock may date the row while it is behind, and another judge it while it is ahead.
+        let may_seem_a_day = (self.now - since) + 2 * self.worst_skew >= PRODUCER_LIFE;
+        match self.key_life {
+            Some(life) => self.apparent_age(since, self.now) >= life,
+            None => self.is_past_outvoting && may_seem_a_day,
+        }
     }
 
     /// Whether a key with a record that was sent `since` may have expired `by` then.

@@ -114,3 +114,17 @@ async fn readers_that_have_too_little_memory_between_them_miss_nothing() {
     };
     futures_util::future::join_all((0..8).map(read_all)).await;
 }
+
+#[tokio::test]
+async fn an_offset_is_not_called_out_of_range_by_an_answer_from_before_the_consumer_paused() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let (topic, writer) = (client.admin().stream("s").await.unwrap(), client.slot_writer());
+    let reader = client.slot_reader(&topic, ReaderMemory::new(1 << 20)).unwrap();
+    reader.wait(&[Fetch { slot: 0, offset: 5, max_bytes: 1 }]).await;
+    reader.fetch(&[], 1, Duration::ZERO).await;
+    let sequence = Sequence { producer: writer.producer_id().await.unwrap(), epoch: 0, first: 0 };
+    append(&writer, &topic, 0, sequence).await.unwrap();
+    assert_eq!(first_at(&reader, 0, 5).await, Ok((Some(5), 5u32.to_le_bytes().to_vec())));
+}

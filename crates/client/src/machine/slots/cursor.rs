@@ -27,6 +27,9 @@ pub(super) enum Source {
 pub(super) struct Cursor {
     pub source: Source,
     pub fetched_at: Instant,
+    /// The number of the reader's last fetch that named it, and whether any has left it out since its search began.
+    pub last_fetch: u64,
+    pub was_left_out: bool,
     /// It holds all of the slot's records with these slot offsets. The first is what was last asked for.
     pub offsets: Range<u64>,
     /// Each has consecutive slot offsets.
@@ -72,6 +75,8 @@ impl Cursor {
         Self {
             source: Source::Unknown,
             fetched_at: now,
+            last_fetch: 0,
+            was_left_out: false,
             offsets: offset..offset,
             runs,
             open,

@@ -53,6 +53,8 @@ pub struct SlotReader {
     cursors: FastMap<u32, Cursor>,
     /// The walk holds about this much, and the cursors as much again.
     buffer_bytes: usize,
+    /// How many times the cursors have been aimed.
+    fetches: u64,
     /// A search has begun since the last turn.
     wants_turn: bool,
     /// It has shed its records, and reads no more before this.
@@ -73,6 +75,7 @@ impl SlotReader {
             walk,
             cursors,
             buffer_bytes,
+            fetches: 0,
             wants_turn: false,
             resting_until: None,
         })
@@ -97,6 +100,7 @@ impl SlotReader {
     /// Moves the cursors to these offsets, and says whether [`fetch`](Self::fetch) would give records or an error.
     /// No slot may be named twice.
     pub fn is_ready(&mut self, now: Instant, fetches: &[Fetch]) -> bool {
+        self.fetches += 1;
         fetches.iter().for_each(|fetch| self.aim(now, fetch));
         let has_news = |this: &Self| {
             let mut cursors = fetches.iter().filter_map(|fetch| this.cursors.get(&fetch.slot));
@@ -175,19 +179,23 @@ impl SlotReader {
                 _ => {}
             }
         }
+        cursor.was_left_out |= std::mem::replace(&mut cursor.last_fetch, self.fetches) + 1 != self.fetches;
+        if let Source::Searching(id) = cursor.source
+            && let Some(place) = self.searches.take(id)
+        {
+            cursor.source = start_of(offset, place).map_or_else(Source::Failed, Source::Parked);
+        }
+        // The consumer has stopped asking meanwhile, and by now the slot may have got that far.
+        if cursor.was_left_out && cursor.source == Source::Failed(FetchError::OutOfRange) {
+            cursor.source = Source::Unknown;
+        }
         let from = match cursor.source {
             _ if self.resting_until.is_some() => return,
             Source::Unknown if !cursor.has_records() => {
-                cursor.source =
-                    Source::Searching(self.searches.begin(slot, Mark::Offset(offset), &mut self.ends));
-                self.wants_turn = true;
+                let id = self.searches.begin(slot, Mark::Offset(offset), &mut self.ends);
+                (cursor.source, cursor.was_left_out, self.wants_turn) = (Source::Searching(id), false, true);
                 return;
             }
-            Source::Searching(id) => match self.searches.take(id).map(|place| start_of(offset, place)) {
-                Some(Ok(from)) => from,
-                Some(Err(error)) => return cursor.source = Source::Failed(error),
-                None => return,
-            },
             Source::Parked(from) => from,
             _ => return,
         };

@@ -1,7 +1,7 @@
 //! One of Kafka's consumers, and the gateway that serves it.
 //!
 //! It starts at the earliest offsets, and goes back to those if it is out of range. A restless one also leaves slots out
-//! of its fetches, loses answers, seeks, and asks what is where.
+//! of its fetches, loses answers and its memory, seeks, and asks what is where.
 
 use std::time::Duration;
 
@@ -78,6 +78,7 @@ impl SlotConsumer {
         let (place, end) = (&mut self.places[slot as usize], checker.topic.known_end(slot));
         let anywhere = end - self.random.magnitude(1, end + 1).saturating_sub(1);
         match self.random.random_range(0..8) {
+            0 if self.random.chance(0.2) => self.reader.shed(moment.local.instant),
             0..3 => place.is_paused = !place.is_paused,
             3 | 4 => (place.offset, place.is_a_guess) = (Some(anywhere), false),
             5 => (place.offset, place.is_a_guess) = (Some(end + self.random.magnitude(1, 100)), true),

@@ -112,7 +112,11 @@ impl World {
         tracing::info!("{host}'s wall clock is {skew_ms} ms out");
         self.cpu(host).wall_skew_ms = skew_ms;
         if let Host::Node(node) = host {
-            self.checker.clocks.on_skew(node, self.map().voters().len());
+            self.checker.clocks.on_skew(
+                node,
+                Duration::from_millis(skew_ms.unsigned_abs()),
+                self.map().voters().len(),
+            );
         }
     }
 
