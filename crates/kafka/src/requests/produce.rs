@@ -1,5 +1,7 @@
 //! Writing: Produce and InitProducerId.
 
+use std::time::{Duration, Instant};
+
 use anyhow::ensure;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
@@ -19,6 +21,9 @@ use crate::gaps::Gaps;
 use crate::records::Batch;
 use crate::session::{Session, Topic};
 
+/// After one that takes this long to copy, other connections have their turn.
+const LONG_BATCH: Duration = Duration::from_micros(200);
+
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
@@ -33,9 +38,12 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         let mut slots = Vec::with_capacity(data.partition_data.len());
         for slot in data.partition_data {
             cx.session.writer.room().await;
+            let began = Instant::now();
             slots.push((slot.index, topic.clone().and_then(|topic| append(&cx.session, &topic, &slot))));
             // A request may hold thousands of batches that each take milliseconds to decompress.
-            tokio::task::consume_budget().await;
+            if began.elapsed() > LONG_BATCH {
+                tokio::task::yield_now().await;
+            }
         }
         topics.push((data.name, slots));
     }
