@@ -1,4 +1,4 @@
-"""A node that is lost without closing its connections, and one that is told to stop."""
+"""Nodes that freeze, are cut off, or are told to stop."""
 
 import contextlib
 import os
@@ -25,6 +25,15 @@ def paused(*nodes):
     finally:
         for node in nodes:
             os.kill(node["pid"], signal.SIGCONT)
+
+
+def dial(address):
+    return socket.create_connection(address.split(":"), timeout=60)
+
+
+def is_open(address):
+    with contextlib.suppress(ConnectionError), dial(address):
+        return True
 
 
 def test_what_a_paused_node_passes_on_when_it_wakes_is_not_stored_again(site):
@@ -58,13 +67,23 @@ def test_a_stopping_node_closes_its_listener_first(site):
     site.nodes.produce(site.create("led", 12, partitions=12), [(f"van-{n}", "") for n in range(100)])
     stopping, *others = site.nodes.nodes
 
-    def is_open(address):
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", int(address.split(":")[1]))) == 0
-
     # With nobody to hand over to, it lingers.
     with paused(*others):
         os.kill(stopping["pid"], signal.SIGTERM)
         while is_open(stopping["kafka"]):
             pass
         assert is_open(stopping["listen"])
+
+
+def test_a_node_hangs_up_while_it_is_cut_off(site):
+    """Otherwise its clients would never ask for another."""
+    topic = site.create("cut", 12, partitions=12)
+    alone, *others = site.nodes.nodes
+    writer = site.client("java", "write", topic)
+    writer.send(f"van-{n} before" for n in range(100))
+    read(writer, 100)
+    with dial(alone["kafka"]) as connection, paused(*others):
+        writer.send(f"van-{n} during" for n in range(100))
+        assert connection.recv(1) == b"" and not is_open(alone["kafka"])
+    wait_for(lambda: is_open(alone["kafka"]), lambda: "it has stayed closed")
+    assert sorted(writer.finish().records()) == sorted(read(site.client("franz", "read", topic), 200))

@@ -1,26 +1,26 @@
 //! The Kafka port: accepting, TLS and closing. What is said on it is the caller's business.
 //!
 //! A connection is never accepted only to be closed, since franz-go takes that for a wrong setting and fails its
-//! records. So a full node leaves newcomers in the backlog, and one that is stopping closes the port.
+//! records. So a full node leaves newcomers in the backlog, and one that is stopping or cut off closes the port.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::Result;
 use tidelog_node::Node;
 use tidelog_protocol::Brokers;
-use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_security::NodeIdentity;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use crate::NodeHandle;
+use crate::{NodeHandle, net};
 
 /// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
 pub(crate) const THREAD_NAME: &str = "kafka";
@@ -55,11 +55,17 @@ impl KafkaNode {
     }
 }
 
-/// The port, before it is served.
-pub(crate) struct Port {
-    pub socket: std::net::TcpListener,
-    pub connections: usize,
-    pub is_stopping: watch::Receiver<bool>,
+/// The port, while it is being served.
+pub(crate) struct Port(watch::Sender<bool>);
+
+impl Port {
+    /// Closing it ends every connection.
+    pub fn set_open(&self, is_open: bool) {
+        if *self.0.borrow() != is_open {
+            tracing::info!("{} the Kafka port", if is_open { "reopening" } else { "closing" });
+            self.0.send_replace(is_open);
+        }
+    }
 }
 
 /// Kafka clients must not take the descriptors or the memory that the node needs.
@@ -67,42 +73,70 @@ pub(crate) fn connections_within(descriptors: usize, memory_bytes: usize) -> usi
     (descriptors / 3).min(memory_bytes / BYTES_PER_CONNECTION)
 }
 
-/// Serves on threads of its own, for as long as their runtime is kept.
+/// Serves on threads of its own.
 pub(crate) fn start(
-    Port { socket, connections, mut is_stopping }: Port,
+    socket: std::net::TcpListener,
+    connections: usize,
     identity: Option<&NodeIdentity>,
     service: KafkaService,
     node: NodeHandle,
-) -> Result<Runtime> {
+) -> Result<Port> {
     let tls = identity.map(NodeIdentity::kafka_acceptor).transpose()?.map(TlsAcceptor::from);
     // One core is left for the node's loop.
     let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    let greeter = Greeter { tls, service, node: KafkaNode(node) };
-    runtime.spawn(async move {
-        tokio::select! {
-            () = accept(socket, connections, greeter) => {}
-            _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
-        }
-    });
-    Ok(runtime)
+    let (greeter, (port, is_open)) = (Greeter { tls, service, node: KafkaNode(node) }, watch::channel(true));
+    runtime.spawn(serve(socket.local_addr()?, socket, is_open, connections, greeter));
+    // Dropping it would wait for any name look-up that a request has begun.
+    std::mem::forget(runtime);
+    Ok(Port(port))
 }
 
-async fn accept(socket: TcpListener, connections: usize, greeter: Greeter) {
-    let places = Arc::new(Semaphore::new(connections));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((socket, peer)) = socket.accept().await else {
+async fn serve(
+    address: SocketAddr,
+    mut socket: TcpListener,
+    mut is_open: watch::Receiver<bool>,
+    connections: usize,
+    greeter: Greeter,
+) {
+    loop {
+        let mut tasks = JoinSet::new();
+        tokio::select! {
+            () = accept(socket, &mut tasks, connections, &greeter) => {}
+            _ = is_open.wait_for(|is_open| !is_open) => {}
+        }
+        // The port has gone first, so that no client comes straight back.
+        drop(tasks);
+        socket = loop {
+            if is_open.wait_for(|is_open| *is_open).await.is_err() {
+                return;
+            }
+            match net::listen(address).and_then(TcpListener::from_std) {
+                Ok(socket) => break socket,
+                Err(error) => tracing::warn!(%error, "cannot reopen the Kafka port"),
+            }
+            tokio::time::sleep(BACKOFF).await;
+        };
+    }
+}
+
+async fn accept(socket: TcpListener, tasks: &mut JoinSet<()>, connections: usize, greeter: &Greeter) {
+    loop {
+        let accepted = tokio::select! {
+            Some(_) = tasks.join_next() => continue,
+            accepted = socket.accept(), if tasks.len() < connections => accepted,
+        };
+        let Ok((socket, peer)) = accepted else {
             tokio::time::sleep(RETRY).await;
             continue;
         };
-        let greeter = greeter.clone();
-        tokio::spawn(async move {
-            if let Err(error) = greeter.serve(socket, peer.ip()).await {
+        let serving = greeter.clone();
+        tasks.spawn(async move {
+            if let Err(error) = serving.serve(socket, peer.ip()).await {
                 tracing::debug!(%error, %peer, "a Kafka connection has failed");
             }
-            drop(place);
         });
     }
 }

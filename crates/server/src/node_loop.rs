@@ -12,6 +12,7 @@ use tidelog_storage::Job;
 
 use crate::clock::Clock;
 use crate::gate::Gate;
+use crate::kafka;
 use crate::lanes::Lanes;
 use crate::net::Sockets;
 use crate::object_store::ObjectStore;
@@ -39,6 +40,7 @@ pub(crate) struct NodeLoop {
     pub object_store: ObjectStore,
     pub commands: Receiver<Command>,
     pub gate: Gate,
+    pub kafka_port: Option<kafka::Port>,
     /// `NEVER` until it is told to stop.
     pub stop_by: Instant,
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
@@ -64,6 +66,9 @@ impl NodeLoop {
             let took = self.clock.instant() - now.instant;
             self.busy += took;
             wait = self.gate.node.on_turn_ended(took);
+            if let Some(port) = &self.kafka_port {
+                port.set_open(!self.node().turns_kafka_clients_away());
+            }
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());
             }

@@ -55,19 +55,14 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let poll = mio::Poll::new()?;
     let (mailbox, commands) = Mailbox::new(poll.registry())?;
     let side = start_side_thread()?;
-    let (signalled, (stopping, is_stopping)) = (mailbox.clone(), tokio::sync::watch::channel(false));
-    let stop = move || {
-        stopping.send_replace(true);
-        signalled.post(Command::Stop);
-    };
-    side.block_on(async { process::on_stop_signals(stop) })?;
+    let signalled = mailbox.clone();
+    side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
     let serve_http = |socket| http::start(socket, http_places, identity, routes, NodeHandle(mailbox.clone()));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
-    if let Some(socket) = kafka_listener {
-        let port = kafka::Port { socket, connections, is_stopping };
-        std::mem::forget(kafka::start(port, identity, kafka_service, NodeHandle(mailbox.clone()))?);
-    }
+    let serve_kafka =
+        |socket| kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()));
+    let kafka_port = kafka_listener.map(serve_kafka).transpose()?;
 
     let (clock, advertise) = (Clock::new(), config.advertise.clone());
     let node = Node::start(config, disk, Random::from_os_rng(), clock.now())
@@ -88,6 +83,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
         lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
         object_store: ObjectStore::new(&mailbox),
         commands,
+        kafka_port,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
 
         stop_by: Instant::NEVER,

@@ -146,6 +146,6 @@ fn soon(cx: &mut Context) -> Instant {
 }
 
 /// An overloaded node is late in hearing its peers, and clients that moved would only add to the load.
-fn is_cut_off(cx: &Context) -> bool {
+pub(crate) fn is_cut_off(cx: &Context) -> bool {
     !cx.is_overloaded && !cx.peers.health().reaches_most_voters()
 }

@@ -13,6 +13,7 @@ use tidelog_protocol::wire::{Call, CallId, Caller, GREETING_TIME, NodeFrame};
 use tidelog_protocol::{FastSet, Instant, Member};
 
 use self::bulletin::Bulletin;
+pub(crate) use self::bulletin::is_cut_off;
 pub(crate) use self::calls::is_catching_up;
 use self::listings::{Listings, PAGES_A_TURN};
 use crate::context::{Context, Effect};
