@@ -94,14 +94,11 @@ impl World {
         if self.checker.topic.stream.is_none() {
             return Ok(());
         }
-        let lag = |world: &mut Self| Ok(world.topic_clients.iter().find_map(|it| it.lag(&world.checker)));
-        self.finish_topic_clients();
-        self.wait_out(self.now + RECOVERY_TIME, lag)?;
+        self.finish_topic_clients()?;
         // A batch that was given up may still be on its way.
         self.run_for(secs(2))?;
         self.add_slot_consumer(1 << 20, false);
-        self.finish_topic_clients();
-        self.wait_out(self.now + RECOVERY_TIME, lag)?;
+        self.finish_topic_clients()?;
         let may_be_gone = self.checker.lineage.has_expired_any() || self.checker.lineage.has_deleted_any();
         match self.checker.topic.unplaced() {
             Some(batch) if !may_be_gone => broken!(Saved, "batch {batch} was saved, and is not in its slot"),
@@ -109,11 +106,26 @@ impl World {
         }
     }
 
-    fn finish_topic_clients(&mut self) {
+    /// A consumer with a buffer of a few kilobytes, on a slow link, may need longer than the others. It gets that
+    /// only for as long as it is given records in every second.
+    fn finish_topic_clients(&mut self) -> Checked {
         for index in 0..self.topic_clients.len() {
             self.topic_clients[index].finish();
             self.wake(Host::TopicClient(index));
         }
+        let deadline = self.now + RECOVERY_TIME;
+        while self.topic_clients.iter().any(|client| client.lag(&self.checker).is_some()) {
+            let before: Vec<_> = self.topic_clients.iter().map(|client| client.records_read()).collect();
+            self.run_for(if self.now < deadline { ms(200) } else { secs(1) })?;
+            let is_overdue = self.now > deadline + ms(200);
+            let stuck =
+                self.topic_clients.iter().zip(before).filter(|(it, before)| it.records_read() == *before);
+            if let Some(lag) = stuck.filter(|_| is_overdue).find_map(|(client, _)| client.lag(&self.checker))
+            {
+                broken!(Recovery, "long after the last fault, {lag}");
+            }
+        }
+        Ok(())
     }
 
     /// In a restored cluster, a producer that the old one knew carries on, and every offset keeps its meaning.

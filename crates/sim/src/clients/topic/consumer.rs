@@ -30,6 +30,7 @@ pub(crate) struct SlotConsumer {
     searches: Vec<(SearchId, (u32, Mark), Instant)>,
     stir_at: Instant,
     has_failed: bool,
+    records_read: u64,
     random: Random,
 }
 
@@ -63,6 +64,7 @@ impl SlotConsumer {
             searches: Vec::new(),
             stir_at: if is_restless { Instant(0) } else { Instant::NEVER },
             has_failed: false,
+            records_read: 0,
             random,
         }
     }
@@ -144,6 +146,7 @@ impl SlotConsumer {
                     );
                     if next > offset && !is_lost {
                         tracing::debug!("read {offset}..{next} of slot {slot}");
+                        self.records_read += fetched.iter().count() as u64;
                         (place.offset, place.is_a_guess) = (Some(next), false);
                     }
                 }
@@ -175,6 +178,10 @@ impl TopicClient for SlotConsumer {
     fn finish(&mut self) {
         self.stir_at = Instant::NEVER;
         self.places.iter_mut().for_each(|place| (place.is_paused, place.end) = (false, None));
+    }
+
+    fn records_read(&self) -> u64 {
+        self.records_read
     }
 
     fn lag(&self, checker: &Checker) -> Option<String> {

@@ -20,6 +20,11 @@ pub(crate) trait TopicClient: Client {
     /// It begins nothing more, and sees through what it has begun.
     fn finish(&mut self);
 
+    /// How many records it has read and kept.
+    fn records_read(&self) -> u64 {
+        0
+    }
+
     /// What it is still waiting for.
     fn lag(&self, checker: &Checker) -> Option<String>;
 }
