@@ -18,6 +18,9 @@ We put that in the record itself, as a flag and a varint at its end. The log, th
 records as opaque bytes, so none of them changed. It costs a topic two to five bytes a record, and other streams nothing. The counters
 are replicated state, and reach a child in the same pieces as the key table.
 
+No bytes did not mean no cost. Counted under Cachegrind, decoding a plain record from a block went from 69 instructions to 89, and encoding one
+from 154 to 187. With the new fields decoded out of line and the encoder inlined, they take 71 to 75 and 109.
+
 A slot offset is never above the native one. So a forced seal or a restore starts every slot at the successor's native start,
 and needs to know nothing from the replicas that are gone.
 
@@ -91,11 +94,13 @@ Batches that come without an id are joined and numbered by the gateway, under an
   The random search had missed it because it asked a topic only to recover in the end. It now demands writes within five seconds of a bare majority.
 - **An offset was called out of range by an old answer.** The consumer had asked beyond the end, paused the slot, and come back when the offset
   existed. A verdict now holds only if the slot has been in every fetch since.
-- **Two of its own checks were wrong.** It called a node that sent 2,000 tiny pages in a row a spin, and it did not know that rows expire after a day,
-  which three wrong clocks made seem to have passed.
+- **Three of its own checks were wrong.** It called a node that sent 2,000 tiny pages in a row a spin. It did not know that rows expire after a day,
+  which three wrong clocks made seem to have passed. And it gave a consumer with a buffer of 4 KiB only 30 seconds to read megabytes over a slow link.
+  Such a one may now go on, for as long as it is given records in every second.
 
 ## What is left
 
 - After a forced seal or a restore, a slot's end is billions above its last record. Until its next record, a group shows that as lag.
+- A slot that is far behind holds up its neighbours in the same consumer and partition, until it has caught up with them.
 - Seeks by time use the time of saving, not the producer's timestamp.
 - Keys are limited to 1 KiB, as everywhere in tidelog.

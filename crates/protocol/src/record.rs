@@ -83,6 +83,7 @@ impl<'a> Record<'a> {
     }
 
     /// Appends the record to `out`.
+    #[inline(always)]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
         let flag = |bit, set| if set { bit } else { 0 };
         let flags = flag(HAS_KEY_SEQ, self.key_seq.is_some())
@@ -135,6 +136,9 @@ impl<'a> Record<'a> {
         let (&flags, mut rest) = rest.split_first().ok_or(Malformed)?;
         let key_seq = if flags & HAS_KEY_SEQ == 0 { None } else { Some(codec::take(&mut rest)?) };
         let (key, value) = (take_field(&mut rest)?, take_field(&mut rest)?);
+        if key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES {
+            return Err(Malformed);
+        }
         let mut record = Self {
             key_seq,
             explicit_hash: flags & EXPLICIT_HASH != 0,
@@ -145,20 +149,29 @@ impl<'a> Record<'a> {
             ..Self::new(KeyHash(u64::from_le_bytes(*hash)), key, value)
         };
         if flags & (HAS_TIME_OR_HEADERS | HAS_SLOT_OFFSET) != 0 {
-            if flags & HAS_TIME_OR_HEADERS != 0 {
-                record.created_at = take_varint(&mut rest)?.checked_sub(1).map(Timestamp);
-                record.headers = Headers::parse(take_field(&mut rest)?)?;
-            }
-            if flags & HAS_SLOT_OFFSET != 0 {
-                record.slot_offset = Some(take_varint(&mut rest)?);
-            }
-        }
-        if !record.is_within_limits() {
-            return Err(Malformed);
+            (record.created_at, record.headers, record.slot_offset, rest) =
+                take_rest(flags, value.len(), rest)?;
         }
         *bytes = rest;
         Ok((record, &start[..start.len() - rest.len()]))
     }
+}
+
+/// A record's time, headers and slot offset, and the bytes that follow them.
+type Rest<'a> = (Option<Timestamp>, Headers<'a>, Option<u64>, &'a [u8]);
+
+/// It is kept out of line, so that the loops over records which have none of this stay small.
+#[cold]
+#[inline(never)]
+fn take_rest(flags: u8, value_bytes: usize, mut bytes: &[u8]) -> Result<Rest<'_>, Malformed> {
+    let (mut created_at, mut headers) = (None, Headers::NONE);
+    if flags & HAS_TIME_OR_HEADERS != 0 {
+        created_at = take_varint(&mut bytes)?.checked_sub(1).map(Timestamp);
+        headers = Headers::parse(take_field(&mut bytes)?)?;
+    }
+    let slot_offset = (flags & HAS_SLOT_OFFSET != 0).then(|| take_varint(&mut bytes)).transpose()?;
+    let is_short = value_bytes + headers.encoded().len() <= MAX_VALUE_BYTES;
+    if is_short { Ok((created_at, headers, slot_offset, bytes)) } else { Err(Malformed) }
 }
 
 /// Walks records laid end to end, giving each with its encoding. It ends after the first error.
