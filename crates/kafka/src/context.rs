@@ -1,5 +1,6 @@
 //! What a request's handler is given beside the request.
 
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
 use kafka_protocol::ResponseError;
@@ -7,10 +8,20 @@ use kafka_protocol::protocol::StrBytes;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
-use crate::connection::Connection;
-use crate::lock;
+use crate::group_state::GroupState;
+use crate::readers::Readers;
 use crate::room::{Room, Space};
-use crate::session::{Session, Topic};
+use crate::session::Session;
+use crate::topic::Topic;
+use crate::{FindBrokers, lock};
+
+/// What lasts from one of a connection's requests to the next.
+pub(crate) struct Connection {
+    pub peer: IpAddr,
+    pub find_brokers: FindBrokers,
+    pub groups: Mutex<GroupState>,
+    pub readers: Readers,
+}
 
 /// It lives until the answer has been sent.
 pub(crate) struct Context {

@@ -5,7 +5,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `connection`, `wire` | how requests arrive and answers leave |
+//! | `connection`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
@@ -17,11 +17,13 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
 
+mod arrival;
 mod brokers;
 mod connection;
 mod context;
 mod error;
 mod gaps;
+mod group_state;
 mod groups;
 mod readers;
 mod records;
@@ -30,6 +32,7 @@ mod room;
 mod sasl;
 mod session;
 mod settings;
+mod topic;
 mod wire;
 
 use std::net::IpAddr;
@@ -44,7 +47,7 @@ use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
 
-use connection::Connection;
+use context::Connection;
 use session::Session;
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
@@ -90,7 +93,9 @@ impl Service {
                 }
                 None => self.deputy.session(None),
             };
-            Connection::new(peer, find_brokers).serve(session, input, output).await
+            let (groups, readers) = Default::default();
+            connection::serve(Connection { peer, find_brokers, groups, readers }, session, input, output)
+                .await
         };
         if let Err(error) = serving.await {
             tracing::debug!(%error, %peer, "a Kafka connection has failed");

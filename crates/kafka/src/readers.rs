@@ -14,7 +14,7 @@ use tidelog_protocol::timing::IDLE_TIMEOUT;
 use crate::error::Result;
 use crate::lock;
 use crate::room::{Room, Space};
-use crate::session::Topic;
+use crate::topic::Topic;
 
 const READ_AHEAD_BYTES: usize = 128 << 20;
 /// A new reader gets this share of what is left above half, so a few read far ahead and a thousand still fit.

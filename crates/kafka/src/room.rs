@@ -30,12 +30,17 @@ impl Room {
         self.free.available_permits()
     }
 
-    /// Whatever is larger than the room has it to itself.
     pub async fn reserve(&self, bytes: usize) -> Space {
-        self.free.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await.expect("it is never closed")
+        self.free.clone().acquire_many_owned(self.charge(bytes)).await.expect("it is never closed")
     }
 
     pub fn try_reserve(&self, bytes: usize) -> Option<Space> {
-        self.free.clone().try_acquire_many_owned(bytes.min(self.bytes) as u32).ok()
+        self.free.clone().try_acquire_many_owned(self.charge(bytes)).ok()
+    }
+
+    /// What is larger than the room goes in alone, but leaves a quarter. A member that waits to join its group holds a
+    /// little for minutes, and everyone would queue behind a request for the whole.
+    fn charge(&self, bytes: usize) -> u32 {
+        bytes.min(self.bytes / 4 * 3) as u32
     }
 }

@@ -16,11 +16,9 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_security::{ClusterKey, Proof, Secret};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::connection::send;
-use crate::context::Context;
 use crate::requests;
 use crate::session::Session;
-use crate::wire::{self, Label};
+use crate::wire::{self, Label, send};
 
 const MECHANISM: &str = "PLAIN";
 /// Anyone at all may send this much.
@@ -79,13 +77,4 @@ fn verify(message: &[u8], key: &ClusterKey) -> Option<CredentialId> {
     let (user, password) = rest.split_once('\0')?;
     let proof = Proof { id: user.parse().ok()?, secret: Secret::parse(password)? };
     proof.verify(key).filter(|_| acting_as.is_empty() || acting_as == user)
-}
-
-/// The client is in already, or the cluster has no credentials.
-pub(crate) async fn late_handshake(_: &Context, _: SaslHandshakeRequest) -> SaslHandshakeResponse {
-    SaslHandshakeResponse::default().with_error_code(ResponseError::IllegalSaslState.code())
-}
-
-pub(crate) async fn late_authenticate(_: &Context, _: SaslAuthenticateRequest) -> SaslAuthenticateResponse {
-    SaslAuthenticateResponse::default().with_error_code(ResponseError::IllegalSaslState.code())
 }

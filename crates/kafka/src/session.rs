@@ -1,19 +1,20 @@
 //! One caller's connections and memory, which all of that caller's Kafka connections share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{Admin, Client, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Slots, Stream, StreamId};
+use tidelog_protocol::{Stream, StreamId};
 
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::lock;
 use crate::readers::ReaderSupply;
 use crate::room::Room;
+use crate::topic::{Topic, check_name};
 
 /// With more topics than this in use, some are looked up again.
 const MAX_TOPICS: usize = 4096;
@@ -35,23 +36,6 @@ pub(crate) struct Session {
     warned: Mutex<BTreeSet<StreamId>>,
     /// Each as it was last heard of, and when it was last asked for.
     topics: Mutex<BTreeMap<String, (Topic, Instant)>>,
-}
-
-/// A stream that has slots.
-#[derive(Clone, Debug)]
-pub(crate) struct Topic {
-    pub stream: Arc<Stream>,
-    pub slots: Slots,
-}
-
-impl TryFrom<Stream> for Topic {
-    type Error = Error;
-
-    fn try_from(stream: Stream) -> Result<Self> {
-        let no_slots =
-            || Error::new(ResponseError::InvalidTopicException, "the stream was made without --slots");
-        Ok(Self { slots: stream.hash.slots().ok_or_else(no_slots)?, stream: stream.into() })
-    }
 }
 
 impl From<Client> for Session {
@@ -134,8 +118,4 @@ impl Session {
             Err(error) => Err(error),
         }
     }
-}
-
-pub(crate) fn check_name(name: &str) -> Result<()> {
-    Stream::check_name(name).map_err(|rule| Error::new(ResponseError::InvalidTopicException, rule))
 }

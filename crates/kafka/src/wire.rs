@@ -5,7 +5,9 @@ use bytes::{Buf, Bytes};
 use kafka_protocol::messages::{RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tidelog_protocol::timing::IDLE_TIMEOUT;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 /// Kafka's own `socket.request.max.bytes`, up to which franz-go fills a request.
 pub(crate) const MAX_REQUEST_BYTES: usize = 100 << 20;
@@ -69,6 +71,15 @@ pub(crate) async fn read_body(input: &mut (impl AsyncRead + Unpin), length: usiz
         ensure!(input.read_buf(&mut body).await? > 0, "a request is cut short");
     }
     Ok(body.into())
+}
+
+/// A client that does not read is shown out, which frees what it has not read.
+pub(crate) async fn send(output: &mut (impl AsyncWrite + Unpin), frames: Vec<u8>) -> Result<()> {
+    let sending = async {
+        output.write_all(&frames).await?;
+        output.flush().await
+    };
+    Ok(timeout(IDLE_TIMEOUT, sending).await??)
 }
 
 /// A frame that seems to end once it has given so many fields.

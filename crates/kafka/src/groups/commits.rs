@@ -3,7 +3,6 @@
 //! A commit waits for a majority's disks, and an application may send one after every poll without waiting. So each is
 //! begun as it is read, and its [`Stamp`] keeps it in order with the others.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
@@ -19,45 +18,10 @@ use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 use super::{Result, TRY_AGAIN, ask, code, speaker, take_ticket};
-use crate::connection::{Answer, Arrival, Pending};
+use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
 use crate::lock;
-use crate::session::Topic;
-
-/// A consumer has one group. A tool that goes through many takes a new ticket if it comes back to one.
-const MAX_GROUPS: usize = 16;
-
-/// What orders one connection's commits.
-#[derive(Default)]
-pub(super) struct Stamps {
-    /// By group. The first commit that needs one takes it.
-    tickets: BTreeMap<String, Arc<OnceCell<Ticket>>>,
-    last_seq: u64,
-}
-
-impl Stamps {
-    /// Commits that have been read keep the ticket that they have, so that none is made newer than it is.
-    pub fn renew(&mut self, group: &str, ticket: Option<Ticket>) {
-        if self.tickets.len() >= MAX_GROUPS {
-            self.tickets.retain(|_, ticket| Arc::strong_count(ticket) > 1);
-        }
-        self.tickets.insert(group.into(), OnceCell::new_with(ticket).into());
-    }
-
-    fn next(&mut self, group: &str) -> (Arc<OnceCell<Ticket>>, u64) {
-        if !self.tickets.contains_key(group) {
-            self.renew(group, None);
-        }
-        self.last_seq += 1;
-        (self.tickets[group].clone(), self.last_seq)
-    }
-
-    fn discard(&mut self, group: &str, ticket: &Arc<OnceCell<Ticket>>) {
-        if ticket.initialized() && self.tickets.get(group).is_some_and(|it| Arc::ptr_eq(it, ticket)) {
-            self.renew(group, None);
-        }
-    }
-}
+use crate::topic::Topic;
 
 pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;

@@ -14,7 +14,6 @@ use kafka_protocol::messages::{
     ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, FindCoordinatorRequest,
     FindCoordinatorResponse,
 };
-use kafka_protocol::protocol::StrBytes;
 use tidelog_client::Error as ClientError;
 use tidelog_protocol::codec;
 use tidelog_protocol::wire::Refusal;
@@ -33,14 +32,6 @@ const ANSWER_GROWTH: usize = 4;
 const TRY_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
 
 type Result<T> = std::result::Result<T, ResponseError>;
-
-/// What groups keep for one connection.
-#[derive(Default)]
-pub(crate) struct State {
-    /// The member id that the client has been told to join with, until it has.
-    new_member: Option<StrBytes>,
-    stamps: commits::Stamps,
-}
 
 pub(crate) async fn find_coordinator(
     cx: &Context,

@@ -16,7 +16,7 @@ use uuid::Uuid;
 
 use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
-use crate::session::Topic;
+use crate::topic::Topic;
 
 /// What a slot takes in the answer, before and after that is encoded.
 const SLOT_BYTES: usize = 200;

@@ -5,6 +5,7 @@
 
 mod configs;
 mod fetch;
+mod late_sasl;
 mod metadata;
 mod offsets;
 mod produce;
@@ -16,9 +17,9 @@ use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
-use crate::connection::{Answer, Arrival, Pending, despite_hang_up};
+use crate::arrival::{Answer, Arrival, Pending, despite_hang_up};
+use crate::groups;
 use crate::wire::Label;
-use crate::{groups, sasl};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
@@ -74,8 +75,8 @@ handlers! {
     ListGroupsRequest 0..=5 => groups::admin::list,
     DescribeGroupsRequest 0..=6 => groups::admin::describe,
     DeleteGroupsRequest 0..=2 => groups::admin::delete,
-    SaslHandshakeRequest 0..=1 => sasl::late_handshake,
-    SaslAuthenticateRequest 0..=2 => sasl::late_authenticate,
+    SaslHandshakeRequest 0..=1 => late_sasl::handshake,
+    SaslAuthenticateRequest 0..=2 => late_sasl::authenticate,
 }
 
 /// Does as much of a request as must be done before the next is read.

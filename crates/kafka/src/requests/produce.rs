@@ -14,12 +14,13 @@ use tidelog_protocol::MAX_KEY_BYTES;
 use tidelog_protocol::wire::Refusal;
 
 use crate::PATIENCE;
-use crate::connection::{Answer, Arrival, Pending};
+use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::records::Batch;
-use crate::session::{Session, Topic};
+use crate::session::Session;
+use crate::topic::Topic;
 
 /// After one that takes this long to copy, other connections have their turn.
 const LONG_BATCH: Duration = Duration::from_micros(200);

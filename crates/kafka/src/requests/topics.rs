@@ -14,8 +14,8 @@ use uuid::Uuid;
 
 use crate::context::Context;
 use crate::error::{Error, Result};
-use crate::session::{Topic, check_name};
 use crate::settings::{self, Settings};
+use crate::topic::{Topic, check_name};
 
 /// Kafka's default is one, but there a topic can be given more later.
 const DEFAULT_SLOTS: u32 = 64;

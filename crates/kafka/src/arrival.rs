@@ -1,0 +1,69 @@
+//! A request, from when it has been read until it is answered.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use kafka_protocol::protocol::Request;
+use tokio::sync::oneshot;
+
+use crate::context::{Connection, Context};
+use crate::room::Space;
+use crate::session::Session;
+use crate::wire::{Decoded, Label};
+
+/// What a field takes once it is decoded, with its share of the answer.
+const FIELD_BYTES: usize = 96;
+
+/// A request that has been read.
+pub(crate) struct Arrival {
+    pub label: Label,
+    pub frame: Bytes,
+    pub space: Space,
+    pub connection: Arc<Connection>,
+    pub session: Arc<Session>,
+}
+
+pub(crate) struct Answer {
+    /// Empty if the client wants none.
+    pub frame: Vec<u8>,
+    /// It holds the request's memory.
+    pub context: Option<Context>,
+}
+
+/// What is left to do of a request when its turn comes. An error closes the connection.
+pub(crate) type Pending = BoxFuture<'static, Result<Answer>>;
+
+impl Arrival {
+    pub async fn decode<R: Request>(self) -> Result<(Context, R)> {
+        let Self { label, frame, space, connection, session } = self;
+        let mut decoded = label.decode::<R>(&frame)?;
+        let bytes = decoded.fields * FIELD_BYTES;
+        let more_space = match session.decoded.try_reserve(bytes) {
+            Some(space) => space,
+            None => {
+                drop(decoded);
+                let space = session.decoded.reserve(bytes).await;
+                decoded = label.decode(&frame)?;
+                space
+            }
+        };
+        let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![more_space]));
+        Ok((
+            Context { version: label.version, client_id, connection, session, _frame: space, spaces },
+            request,
+        ))
+    }
+}
+
+/// The same request, but it is carried out even if its client hangs up.
+pub(crate) fn despite_hang_up(pending: Pending) -> Pending {
+    let (turn, turn_or_hang_up) = oneshot::channel::<()>();
+    let task = tokio::spawn(turn_or_hang_up.then(|_| pending));
+    Box::pin(async move {
+        drop(turn);
+        task.await?
+    })
+}

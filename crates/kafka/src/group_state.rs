@@ -1,0 +1,50 @@
+//! What [groups](crate::groups) keep for one connection.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::wire::kafka_group::Ticket;
+use tokio::sync::OnceCell;
+
+/// A consumer has one group. A tool that goes through many takes a new ticket if it comes back to one.
+const MAX_GROUPS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct GroupState {
+    /// The member id that the client has been told to join with, until it has.
+    pub new_member: Option<StrBytes>,
+    pub stamps: Stamps,
+}
+
+/// What orders one connection's commits.
+#[derive(Default)]
+pub(crate) struct Stamps {
+    /// By group. The first commit that needs one takes it.
+    tickets: BTreeMap<String, Arc<OnceCell<Ticket>>>,
+    last_seq: u64,
+}
+
+impl Stamps {
+    /// Commits that have been read keep the ticket that they have, so that none is made newer than it is.
+    pub fn renew(&mut self, group: &str, ticket: Option<Ticket>) {
+        if self.tickets.len() >= MAX_GROUPS {
+            self.tickets.retain(|_, ticket| Arc::strong_count(ticket) > 1);
+        }
+        self.tickets.insert(group.into(), OnceCell::new_with(ticket).into());
+    }
+
+    pub fn next(&mut self, group: &str) -> (Arc<OnceCell<Ticket>>, u64) {
+        if !self.tickets.contains_key(group) {
+            self.renew(group, None);
+        }
+        self.last_seq += 1;
+        (self.tickets[group].clone(), self.last_seq)
+    }
+
+    pub fn discard(&mut self, group: &str, ticket: &Arc<OnceCell<Ticket>>) {
+        if ticket.initialized() && self.tickets.get(group).is_some_and(|it| Arc::ptr_eq(it, ticket)) {
+            self.renew(group, None);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Which streams Kafka's clients can see.
+
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError;
+use tidelog_protocol::{Slots, Stream};
+
+use crate::error::{Error, Result};
+
+/// A stream that has slots.
+#[derive(Clone, Debug)]
+pub(crate) struct Topic {
+    pub stream: Arc<Stream>,
+    pub slots: Slots,
+}
+
+impl TryFrom<Stream> for Topic {
+    type Error = Error;
+
+    fn try_from(stream: Stream) -> Result<Self> {
+        let no_slots =
+            || Error::new(ResponseError::InvalidTopicException, "the stream was made without --slots");
+        Ok(Self { slots: stream.hash.slots().ok_or_else(no_slots)?, stream: stream.into() })
+    }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    Stream::check_name(name).map_err(|rule| Error::new(ResponseError::InvalidTopicException, rule))
+}
