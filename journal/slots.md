@@ -94,6 +94,8 @@ Batches that come without an id are joined and numbered by the gateway, under an
   The random search had missed it because it asked a topic only to recover in the end. It now demands writes within five seconds of a bare majority.
 - **An offset was called out of range by an old answer.** The consumer had asked beyond the end, paused the slot, and come back when the offset
   existed. A verdict now holds only if the slot has been in every fetch since.
+- **Seeks in the object store queued for a second each.** A node keeps a half-read run for a second, in case its reader comes back. A probe never does, so
+  with a small cache every probe made the next wait. A run now makes way as soon as its last reader unsubscribes, and probes fetch nothing ahead.
 - **Three of its own checks were wrong.** It called a node that sent 2,000 tiny pages in a row a spin. It did not know that rows expire after a day,
   which three wrong clocks made seem to have passed. And it gave a consumer with a buffer of 4 KiB only 30 seconds to read megabytes over a slow link.
   Such a one may now go on, for as long as it is given records in every second.

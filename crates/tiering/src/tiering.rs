@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_control::{Attempt, Change, Map, MapPage, Object};
 use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
-use tidelog_protocol::{Instant, NodeId, Now, Page, PartitionId};
+use tidelog_protocol::{HashRange, Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::Store;
 
 use crate::bad_objects::{BadObjects, Failed};
@@ -130,6 +130,11 @@ impl Tiering {
     /// Drops the questions with these tickets. One that has been answered already may still give its event.
     pub fn cancel(&mut self, tickets: &BTreeSet<u64>) {
         self.reads.cancel(tickets);
+    }
+
+    /// Nobody is reading these hashes of a partition any more.
+    pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
+        self.reads.abandon(now, partition, range);
     }
 
     /// The pages of the map that are at hand, for one question.

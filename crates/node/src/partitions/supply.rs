@@ -56,6 +56,10 @@ impl Source for Records<'_> {
     fn cancel(&mut self, tickets: &BTreeSet<u64>) {
         self.cx.tiering.cancel(tickets);
     }
+
+    fn abandon(&mut self, id: PartitionId, range: HashRange) {
+        self.cx.tiering.abandon(self.cx.now.instant, id, range);
+    }
 }
 
 fn supply(id: PartitionId, me: NodeId, replica: Option<&Replica>, map: &Map, store: &Store) -> Supply {

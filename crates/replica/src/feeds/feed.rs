@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_protocol::Instant;
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
+use tidelog_protocol::{HashRange, Instant, Offset};
 
 use super::Supply;
 use super::fresh::Fresh;
@@ -29,13 +29,15 @@ pub(super) struct Feed {
     /// It has had readers since before the seal. They are about to go on to the children, and must not queue
     /// behind the readers of history for the last few records.
     is_live: bool,
+    /// Where the partition ends, if it is read from the object store.
+    released_end: Option<Offset>,
     pub due_at: Instant,
 }
 
 impl Feed {
     pub fn new() -> Self {
         let (subscribers, fresh, stuck_since) = Default::default();
-        Self { subscribers, fresh, stuck_since, is_live: false, due_at: Instant::NEVER }
+        Self { subscribers, fresh, stuck_since, is_live: false, released_end: None, due_at: Instant::NEVER }
     }
 
     pub fn add(&mut self, subscriber: Subscriber) {
@@ -52,6 +54,16 @@ impl Feed {
         self.subscribers.get_mut(&key)
     }
 
+    /// The hashes that a subscriber reads from the object store, unless it has had them all.
+    pub fn unfinished_object_read(&self, key: Key) -> Option<HashRange> {
+        let end = self.released_end?;
+        self.subscribers.get(&key).filter(|it| it.next < end).map(|it| it.range)
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = HashRange> {
+        self.subscribers.values().map(|subscriber| subscriber.range)
+    }
+
     pub fn on_committed(&mut self, block: Bytes) {
         self.fresh.push(block);
     }
@@ -66,6 +78,8 @@ impl Feed {
         net: &mut dyn Network,
     ) -> (Instant, Vec<Key>) {
         let is_released = matches!(supply, Supply::Released(..) | Supply::Fetching);
+        self.released_end =
+            if let Supply::Released(_, succession) = supply { Some(succession.end) } else { None };
         self.is_live |= !is_released && !matches!(supply, Supply::Sealed(..));
         let local = if self.is_live { &mut reads.live } else { &mut reads.history };
         let reads = if is_released { &mut reads.released } else { local };
@@ -174,7 +188,7 @@ fn catch_up(
 mod tests {
     use tidelog_protocol::net::ConnId;
     use tidelog_protocol::wire::{Subscription, SubscriptionId, Succession};
-    use tidelog_protocol::{Address, BlockWriter, HashRange, KeyHash, PartitionId, Record, Timestamp};
+    use tidelog_protocol::{Address, BlockWriter, KeyHash, PartitionId, Record, Timestamp};
 
     use super::*;
 

@@ -55,6 +55,9 @@ pub trait Source {
 
     /// Nobody wants the answers to these reads of the object store any more.
     fn cancel(&mut self, tickets: &BTreeSet<u64>);
+
+    /// A reader of these hashes has gone, and what was fetched for it from the object store is not needed.
+    fn abandon(&mut self, partition: PartitionId, range: HashRange);
 }
 
 /// Every subscription on a node.
@@ -69,6 +72,8 @@ pub struct Feeds {
     reads: Reads,
     /// A subscription has ended since the last turn, while a read for it was under way.
     has_lost_subscribers: bool,
+    /// What the subscriptions that have been given up since the last turn were reading from the object store.
+    left: Vec<(PartitionId, HashRange)>,
     catch_up_bytes: u64,
 }
 
@@ -101,6 +106,7 @@ impl Feeds {
         let Some(partition) = self.partition_of.remove(&(conn, id)) else { return };
         let Some(feed) = self.feeds.get_mut(&partition) else { return };
         self.has_lost_subscribers |= feed.find((conn, id)).is_some_and(|subscriber| subscriber.reading);
+        self.left.extend(feed.unfinished_object_read((conn, id)).map(|range| (partition, range)));
         if feed.remove((conn, id)) {
             self.feeds.remove(&partition);
         }
@@ -162,6 +168,7 @@ impl Feeds {
             self.look_at(partition, again_at);
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
+        self.abandon_left(source);
         if std::mem::take(&mut self.has_lost_subscribers) {
             source.cancel(&self.reads.abandon(|key| !self.partition_of.contains_key(key)));
         }
@@ -195,6 +202,19 @@ impl Feeds {
     /// The connection of each.
     pub fn connections(&self) -> impl Iterator<Item = ConnId> {
         self.partition_of.keys().map(|(conn, _)| *conn)
+    }
+
+    /// Each feed is looked through once, however many of its subscribers have gone.
+    fn abandon_left(&mut self, source: &mut dyn Source) {
+        let mut left = std::mem::take(&mut self.left);
+        left.sort_unstable();
+        left.dedup();
+        for of_one in left.chunk_by(|a, b| a.0 == b.0) {
+            let wanted: BTreeSet<_> =
+                self.feeds.get(&of_one[0].0).into_iter().flat_map(Feed::ranges).collect();
+            let unwanted = of_one.iter().filter(|(_, range)| !wanted.contains(range));
+            unwanted.for_each(|&(partition, range)| source.abandon(partition, range));
+        }
     }
 
     fn find(&mut self, key: Key) -> Option<(PartitionId, &mut Subscriber)> {

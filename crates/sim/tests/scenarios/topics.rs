@@ -200,6 +200,30 @@ fn a_restless_consumer_finds_its_place_in_a_long_history_that_retention_shortens
     });
 }
 
+/// The cache has room for one run, and would keep each that a probe has looked into for a second.
+#[test]
+fn seeks_in_the_object_store_do_not_hold_each_other_up() {
+    let scenario =
+        Scenario::of(3, 1).with_slots(16).with_store().with_stream(|it| it.local_retention = ms(1));
+    scenario.with_nodes(|node| (node.tiering.cache_bytes, node.tiering.page_bytes) = (64, 256)).play(|s| {
+        s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.0, ..LOSSY });
+        s.wait(ms(300));
+        s.settle_slots();
+        s.rolled(P1);
+        s.until("it is released", |it| {
+            it.nodes().all(|node| it.id_of(node).is_some_and(|id| !it.map().should_hold(id, P1)))
+        });
+        s.wait(secs(1));
+        let since = s.now();
+        s.settle_slots();
+        s.expect(
+            Promise::Recovery,
+            s.now() - since < secs(8),
+            "finding every slot's start takes a second each",
+        );
+    });
+}
+
 #[test]
 fn a_topics_clients_hear_that_it_was_deleted() {
     Scenario::of(3, 2).with_slots(4).play(|s| {

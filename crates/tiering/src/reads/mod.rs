@@ -106,6 +106,10 @@ impl Reads {
         self.fetches.values_mut().for_each(|waiting| waiting.retain(is_wanted));
     }
 
+    pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
+        self.runs.abandon(now, partition, range);
+    }
+
     pub fn finish(
         &mut self,
         now: Instant,

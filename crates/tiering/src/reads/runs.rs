@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Instant, Offset, Page, marks};
+use tidelog_protocol::{HashRange, Instant, Offset, Page, PartitionId, marks};
 
 use super::Key;
 
@@ -26,6 +26,8 @@ struct Run {
     pages: Vec<Page>,
     bytes: usize,
     kept_until: Instant,
+    /// Its reader has gone, and no other has asked for it since.
+    is_abandoned: bool,
 }
 
 impl Runs {
@@ -51,20 +53,37 @@ impl Runs {
             self.remove(&oldest.clone());
         }
         self.bytes += bytes;
-        self.runs.insert(key, Run { pages: Vec::new(), bytes, kept_until: Instant::NEVER });
+        self.runs
+            .insert(key, Run { pages: Vec::new(), bytes, kept_until: Instant::NEVER, is_abandoned: false });
         Ok(())
     }
 
     pub fn fill(&mut self, now: Instant, key: Key, pages: Vec<Page>) {
+        let is_abandoned = self.runs.get(&key).is_some_and(|run| run.is_abandoned);
         self.remove(&key);
         let bytes = pages.iter().map(|page| size_of::<(Key, Run)>() + page.bytes.len()).sum();
         self.bytes += bytes;
-        self.runs.insert(key, Run { pages, bytes, kept_until: now + KEPT_FOR });
+        let kept_until = if is_abandoned { now } else { now + KEPT_FOR };
+        self.runs.insert(key, Run { pages, bytes, kept_until, is_abandoned });
+    }
+
+    /// The last reader of these hashes has gone, so its runs may make way at once. A seek reads a little of many.
+    pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
+        let of_partition =
+            self.runs.range_mut(Key::Run(partition, 0, range)..=Key::Run(partition, usize::MAX, range));
+        for (_, run) in of_partition.filter(|(key, _)| matches!(key, Key::Run(.., its) if *its == range)) {
+            run.is_abandoned = true;
+            if run.kept_until != Instant::NEVER {
+                run.kept_until = now;
+            }
+        }
     }
 
     /// Its reader is on its way to it.
     pub fn keep(&mut self, now: Instant, key: &Key) {
-        self.runs.entry(*key).and_modify(|run| run.kept_until = run.kept_until.max(now + KEPT_FOR));
+        self.runs.entry(*key).and_modify(|run| {
+            (run.kept_until, run.is_abandoned) = (run.kept_until.max(now + KEPT_FOR), false)
+        });
     }
 
     pub fn remove(&mut self, key: &Key) {
@@ -74,6 +93,7 @@ impl Runs {
     /// The records from `from` on, up to the one that reaches `max_bytes`, and whether they are the run's last.
     pub fn read(&mut self, now: Instant, key: &Key, from: Offset, max_bytes: usize) -> Option<(Page, bool)> {
         let run = self.runs.get_mut(key)?;
+        run.is_abandoned = false;
         let whole = run.pages.get(run.pages.partition_point(|page| page.next <= from))?;
         let page = if whole.from == from && whole.bytes.len() <= max_bytes {
             whole.clone()

@@ -43,6 +43,7 @@ pub(crate) struct Walk {
     unlisted: Option<PartitionId>,
     buffer_bytes: usize,
     buffered_bytes: usize,
+    max_ahead_feeds: usize,
     must_replan: bool,
     sweep_at: Instant,
 }
@@ -61,14 +62,16 @@ impl Walk {
             unlisted: None,
             buffer_bytes,
             buffered_bytes: 0,
+            max_ahead_feeds: (buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS),
             must_replan: false,
             sweep_at: Instant::NEVER,
         }
     }
 
-    /// For a walk that shares its connections with others, whose subscriptions' ids must differ.
-    pub fn with_subscriptions_above(self, id: u64) -> Self {
-        Self { subscriptions: Subscriptions::above(id), ..self }
+    /// For a walk that reads only a little at each place, and so nothing ahead. It shares its connections with others,
+    /// and numbers its subscriptions above `id`.
+    pub fn for_probes(self, id: u64) -> Self {
+        Self { subscriptions: Subscriptions::above(id), max_ahead_feeds: 0, ..self }
     }
 
     /// Until it delivers a record, retention moves it on rather than failing it.
@@ -287,8 +290,8 @@ impl Walk {
         let working = self.feeds.iter().filter(|(_, feed)| feed.ready && feed.failing_since().is_none());
         let history_places =
             MAX_HISTORY_FEEDS.saturating_sub(working.filter(|(leg, _)| is_sealed(leg)).count());
-        let affordable = (self.buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS);
-        let ahead_places = affordable.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
+        let ahead_places =
+            self.max_ahead_feeds.saturating_sub(self.feeds.values().filter(|feed| !feed.ready).count());
 
         let is_new = |leg: &Leg| !self.feeds.contains_key(leg);
         let (history, tails): (Vec<_>, Vec<_>) = ready.into_iter().filter(is_new).partition(is_sealed);

@@ -124,7 +124,7 @@ impl Searches {
         let running = self.probers.iter().filter(|prober| prober.running.is_some()).count();
         while self.probers.len() < MAX_RUNNING.min(running + self.queued.len()) {
             let walk = Walk::new(&self.stream, true, PROBE_BUFFER_BYTES);
-            let walk = walk.with_subscriptions_above((self.probers.len() as u64 + 1) << WALK_SHIFT);
+            let walk = walk.for_probes((self.probers.len() as u64 + 1) << WALK_SHIFT);
             self.probers.push(Prober { walk, running: None });
         }
         let mut due = Instant::NEVER;
