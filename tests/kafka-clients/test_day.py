@@ -145,7 +145,7 @@ def test_every_reader_is_given_each_slot_once_and_in_order(day, log, reader):
     wait_for(lambda: len(set(program.lines())) >= len(log), program.complaint)
     records = program.records()
     assert sorted(dict.fromkeys(records), key=lambda it: it.slot) == log
-    # KafkaJS leaves a dead coordinator only by restarting, and then goes on from its last commit.
+    # KafkaJS leaves a dead coordinator only by restarting from its last commit. franz-go may do so too.
     restarts = program.log.read_text().count("Restarting the consumer")
     for offsets in by_key((it.slot, it.offset) for it in records).values():
         steps = [after - before for before, after in itertools.pairwise(offsets)]

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -37,7 +38,7 @@ func main() {
 	}
 	// By default, a rebalance that comes while a poll's records are being handled has them read again.
 	if settings["finish.before.rebalance"] != "" {
-		options = append(options, kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(commit))
+		options = append(options, kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(commit), kgo.OnPartitionsLost(commit))
 	}
 	if mode == "write" {
 		write(dial(append(options, kgo.DefaultProduceTopic(topic))))
@@ -70,9 +71,19 @@ func read(client *kgo.Client) {
 		if fetches.Err0() == context.Canceled {
 			return
 		}
-		fetches.EachError(func(_ string, _ int32, err error) { show(nil, err) })
+		fetches.EachError(func(_ string, _ int32, err error) { showFetchError(err) })
 		fetches.EachRecord(func(record *kgo.Record) { show(record, nil) })
 		client.AllowRebalance()
+	}
+}
+
+// franz-go gives up its session if it asks a dead broker for its coordinator twice in a row, and then joins again.
+func showFetchError(err error) {
+	var session *kgo.ErrGroupSession
+	if errors.As(err, &session) && errors.Is(session.Err, syscall.ECONNREFUSED) {
+		log.Print("Restarting the consumer: ", err)
+	} else {
+		show(nil, err)
 	}
 }
 
