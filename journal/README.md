@@ -80,6 +80,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
+- [Bulk writes: the disk was quicker than we thought](huge-pages-for-the-disk.md)
 - [Writing small entries once: leave them in the write-ahead log](shared-files.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
 - [Compression: measured, and left out](compression.md)
@@ -130,6 +131,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The write path: move batches, not records](the-write-path.md)
+- [Beside Kafka, like for like](beside-kafka.md)
+- [What a future for each record costs](a-future-for-each-record.md)
 - [Late bursts fed themselves](late-bursts.md)
 - [The beat: wait once](the-beat.md)
 - [The beat, rounds and `--pace`: are three too many?](beat-or-rounds.md)
