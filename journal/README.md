@@ -102,6 +102,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Archiving: attempts, a chain of catalogues, and one sweeper](object-store/archiving.md)
 - [Pages: a map that does not grow with history](object-store/pages.md)
 - [Reading objects](object-store/reading.md)
+- [Archiving without holding up writes](object-store/sharing-the-disk.md)
 - [A restore is a forced seal of all that the store lacks](object-store/restore.md)
 
 ## Running a cluster

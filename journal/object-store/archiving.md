@@ -44,7 +44,7 @@ cluster's catalogue, and no leader starts a chain.
 - **Multipart uploads, or an object for each chunk.** Separate objects need no lifecycle rule, but are 38 million names a month to sweep, not
   600,000. We kept multipart. A folder's half-written files are swept like any others.
 - **A node that has failed a request gets no uploads until a probe works.** That is the only backoff, and it has no timer of its own: the
-  period is the catalogue's. With the deadline of a request, archiving has two durations.
+  period is the catalogue's. The other durations are the deadline of a request, and [the spread of uploads](sharing-the-disk.md).
 - **Draining releases a file whole,** and does not just drop that one holder. Two copies and an object would be a third kind of
   partition for repair to reason about.
 

@@ -31,15 +31,18 @@ the rest asks any node for it a page at a time. Nothing is paged until the map h
 
 ## Measured
 
-`scripts/long-history`, once, on a machine that was busy with other work. The 1,500,000 sealed partitions are made by the map's own commands
+`scripts/long-history`, once, on an idle machine with eight cores. The 1,500,000 sealed partitions are made by the map's own commands
 and have no records. There are 10,000 real ones before them and 10,000 after. They make 366 pages and a catalogue of 170 KB.
 
-| | |
-|---|---|
-| A node's memory, idle | 28 to 33 MB, and 38 to 60 MB after everything below |
-| Restoring | 1.9 s |
-| Starting every node, until healthy | 1.1 s |
-| A new node joining, until healthy | 1.0 s |
-| `describe --lineage`, 1,500,676 lines | 10 s |
-| A 256th of the keys, from the oldest record to the newest | 4.4 s |
-| Every key | 69 s |
+| | aim | |
+|---|---|---|
+| A node's memory, idle | 100 MB | 30 to 37 MB, and 44 to 58 MB after everything below |
+| Restoring | | 0.9 s |
+| Starting every node, until healthy | 5 s | 0.9 s |
+| A new node joining, until healthy | 10 s | 1.0 s |
+| `describe --lineage`, 1,500,676 lines | | 11 s |
+| A 256th of the keys, from the oldest record to the newest | | 4.5 s |
+| Every key | | 52 s |
+
+The dashboard opened on that stream with 220 KB of history, and said "1,280 sealed". It now also says how many it leaves out. Kinesis's `ListShards` gave
+its first page in 20 ms, but took 3.9 s with `AT_TRIM_HORIZON`, which goes through every page.

@@ -15,6 +15,7 @@ neighbours and children do not, and the old cluster went on afterwards, or is ru
 
 So `Map::restored` is the forced seal's own code: settle the intents, end each partition where its best log does, open successors. Salvage
 then cost almost nothing, since it only supplies the logs. A partition counts as whole if a majority of its folders were salvaged intact.
+A reshard that was under way [needs more than that](../bugs/a-restore-believed-old-folders.md#four-more-staged-by-hand).
 If it is not whole its records are kept, and its descendants are emptied, so that each key has a prefix.
 
 ## The claim is the restored catalogue
