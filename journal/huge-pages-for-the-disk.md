@@ -42,7 +42,7 @@ One program with a switch for each, on bulk-16 offered 3 million records a secon
 | placing all, and 64 MiB of recent entries, so that no reader goes to the disk | 314, 374 | 3.4, 3.4 | 0.77, 0.77 |
 | huge pages, and everything through [shared files](shared-files.md) | 238, 224 | 4.1, 4.2 | 0.57, 0.51 |
 
-Only the huge pages stand out from the noise, so only they were kept. A node maps up to eight as it needs them, which is 16 MiB. A write that finds none free, or is larger than one,
+Only the huge pages stand out from the noise, so only they were kept. A node maps up to eight as it needs them, which is 16 MiB, and none if its limit is 256 MiB or less. A write that finds none free, or is larger than one,
 goes from ordinary pages and does not wait. [Huge pages for the whole heap](writing-once.md#the-disk-is-the-limit) had cost 70 to 130 MB a node, and we had missed that what they helped was the disk.
 
 A wrong guess: the C program promised that larger writes would give a third more. They gave nothing, and cost CPU, probably because 1 MiB no longer fits the core's cache.

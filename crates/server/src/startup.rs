@@ -48,7 +48,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
         kafka.as_ref().map(|address| claim_port(address, "--kafka", &security)).transpose()?;
     let disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
-    let disk = Arc::new(disk);
+    let disk = Arc::new(disk.with_memory(config.memory_bytes));
     salvage::withdraw(&dir, disk.clone()).map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
 
     network_faults.map(net::drill::start).transpose()?;

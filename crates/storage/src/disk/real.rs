@@ -64,8 +64,13 @@ impl RealDisk {
             quota: Mutex::default(),
             drag: Drag::default(),
             trash,
-            staging: Staging::new(),
+            staging: Staging::default(),
         })
+    }
+
+    /// Lets it write faster, with a little of the memory of a node that may use `memory_bytes`.
+    pub fn with_memory(self, memory_bytes: usize) -> Self {
+        Self { staging: Staging::within(memory_bytes), ..self }
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {

@@ -13,16 +13,22 @@ use super::real::{PAGE_BYTES, lock};
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Each is held for a write and not for its sync, so this is enough to keep a disk busy.
 const MOST_HUGE_PAGES: usize = 8;
+/// A node with no more memory than this has none to spare.
+const TIGHT_MEMORY_BYTES: usize = 256 << 20;
 
 /// Huge pages, which are mapped as they are first needed.
+#[derive(Default)]
 pub(super) struct Staging {
     /// The last to be used is the next, so that a quiet node has only one.
     idle: Mutex<Vec<Option<MmapMut>>>,
 }
 
 impl Staging {
-    pub fn new() -> Self {
-        Self { idle: Mutex::new((0..MOST_HUGE_PAGES).map(|_| None).collect()) }
+    /// For a node that may use so much memory in all.
+    pub fn within(memory_bytes: usize) -> Self {
+        let spare_bytes = memory_bytes.saturating_sub(TIGHT_MEMORY_BYTES) / 16;
+        let pages = MOST_HUGE_PAGES.min(spare_bytes / HUGE_PAGE_BYTES);
+        Self { idle: Mutex::new((0..pages).map(|_| None).collect()) }
     }
 
     /// Calls `write` with the same bytes, starting on a page boundary. It never waits for a huge page.
@@ -80,10 +86,15 @@ mod tests {
 
     #[test]
     fn writes_of_any_size_and_number_are_aligned_and_keep_their_bytes() {
-        let staging = Staging::new();
+        let staging = Staging::within(512 << 20);
         for length in [PAGE_BYTES, HUGE_PAGE_BYTES, HUGE_PAGE_BYTES + PAGE_BYTES] {
             nest(&staging, MOST_HUGE_PAGES as u8 + 2, length);
         }
         assert_eq!(lock(&staging.idle).len(), MOST_HUGE_PAGES);
+    }
+
+    #[test]
+    fn a_small_node_maps_none() {
+        assert!(lock(&Staging::within(128 << 20).idle).is_empty());
     }
 }
