@@ -17,6 +17,9 @@ a node without `--kafka` starts no thread for it. Its client is pinned to its ow
 - **Whichever node was asked.** That spreads them. But leaders would move at each refresh, which can reorder a producer that is not idempotent.
 - **Three nodes for each client,** by the same hash, each with a third of the slots. Chosen. When one fails, only its third moves.
 
+**Three nodes lost KafkaJS's records.** The short day failed once, on two cores. When KafkaJS retries a send, it skips any broker that has answered already, even if slots have moved there
+meanwhile, and reports success. With eight busy producers and nine kills, all eight went wrong. So a client whose Metadata request is as old as KafkaJS's gets one node. All eight were then exact.
+
 The list of brokers comes from the node's own map and failure detector, so it needs no metadata group.
 
 A node that was cut off first named the others as the leaders, and answered writes with `REQUEST_TIMED_OUT`. That did nothing: given that error, Java and librdkafka do not ask
@@ -31,7 +34,7 @@ Idempotent librdkafka has five requests in flight to a broker, with one slot in 
 | idempotent | 83 to 163 | 488 to 823 |
 | idempotent, with each node listed as ten brokers | 13 to 14 | 27 to 32 |
 
-The last is asked for by a suffix on `client.id`. It costs ten times the connections, and in an earlier measurement KafkaJS doubled records under it.
+The last is asked for by a suffix on `client.id`. It costs ten times the connections, and KafkaJS must not use it.
 
 ## Gaps in a producer's sequence
 

@@ -63,6 +63,18 @@ def test_what_a_paused_node_passes_on_when_it_wakes_is_not_stored_again(site):
     assert sum("key" in it for it in site.nodes.json("consume", topic, "--until-end")) == 900
 
 
+def test_kafkajs_is_shown_one_leader(site):
+    """With several, it loses records when one of them dies."""
+    script = """
+        const admin = new (require("kafkajs").Kafka)({ brokers: [process.argv[1]] }).admin();
+        admin.fetchTopicMetadata({ topics: ["one"] }).then(({ topics: [{ partitions }] }) => {
+          console.log(new Set(partitions.map((it) => it.leader)).size);
+          process.exit();
+        });"""
+    site.create("one", 12)
+    assert site.start("kafkajs", "node", "-e", script, site.nodes.nodes[0]["kafka"]).finish().lines() == ["1"]
+
+
 def test_a_stopping_node_closes_its_listener_first(site):
     site.nodes.produce(site.create("led", 12, partitions=12), [(f"van-{n}", "") for n in range(100)])
     stopping, *others = site.nodes.nodes

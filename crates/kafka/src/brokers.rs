@@ -65,6 +65,13 @@ impl Cluster {
         &self.brokers[self.homes[0]]
     }
 
+    /// Has the first home lead every slot, unless the client has asked for many brokers.
+    pub fn keep_one_home(&mut self) {
+        if self.homes.len() <= HOMES {
+            self.homes.truncate(1);
+        }
+    }
+
     /// Whether the client may take this node for its home. One that finds itself unusable cannot tell.
     pub fn may_be_home(&self) -> bool {
         self.own.is_none_or(|own| own == self.homes[0])

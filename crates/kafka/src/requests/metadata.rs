@@ -21,13 +21,19 @@ use crate::topic::Topic;
 /// What a slot takes in the answer, before and after that is encoded.
 const SLOT_BYTES: usize = 200;
 const LOOKUPS_AT_ONCE: usize = 16;
+/// When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
+/// and reports success. With one broker that cannot happen. Nothing but this version tells it from other clients.
+const LATEST_OF_KAFKAJS: i16 = 6;
 
 /// A topic, or the answer that says why there is none.
 type Found = Result<Topic, MetadataResponseTopic>;
 
 /// No topic is made by being asked for, since its number of slots could never be changed.
 pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
-    let cluster = cx.cluster().await;
+    let mut cluster = cx.cluster().await;
+    if cx.version <= LATEST_OF_KAFKAJS {
+        cluster.keep_one_home();
+    }
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
         Some(named) => find(cx, &cluster, named).await,
         None => all(cx).await.into_iter().map(Ok).collect(),
