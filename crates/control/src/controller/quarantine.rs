@@ -94,7 +94,19 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
     if 3 * accusers.len() > up.len() {
         return Vec::new();
     }
-    up.iter().map(|it| it.member.id).filter(|id| accusers.contains_key(id)).collect()
+    let is_needed = |it: &Report| !quarantined.contains(&it.member.id) && carries_too_much_to_move(it, up);
+    up.iter()
+        .filter(|it| accusers.contains_key(&it.member.id) && !is_needed(it))
+        .map(|it| it.member.id)
+        .collect()
+}
+
+/// Whether a node is late because its loop is the busiest, with more work than the others have room for. It is then the
+/// first to feel an overload, and they would only be the next.
+fn carries_too_much_to_move(node: &Report, up: &[&Report]) -> bool {
+    let is_busiest = up.iter().all(|it| it.busy_percent <= node.busy_percent);
+    let all_work: usize = up.iter().map(|it| usize::from(it.busy_percent)).sum();
+    node.overloaded && is_busiest && all_work > 100 * (up.len() - 1)
 }
 
 /// Whether other zones find the rest of this node's zone slow more often than quick.
