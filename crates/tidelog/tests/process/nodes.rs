@@ -153,3 +153,21 @@ fn a_flag_beats_the_environment_which_beats_the_config_file() {
     std::fs::write(&file, "network_faults = 'f'").unwrap();
     tidelog(&command).fails(2, "`network_faults` is not a setting");
 }
+
+#[test]
+fn a_node_is_safe_to_stop_only_while_the_others_are_up() {
+    let mut cluster = TestCluster::with_stream(3, 2);
+    let (address, http) = (cluster.nodes()[0].address().to_owned(), cluster.nodes()[0].http.clone());
+    let (command, path) = (format!("node safe-to-stop {address}"), format!("/safe-to-stop?node={address}"));
+    assert_eq!(cluster.tidelog(&format!("{command} --wait 60s --json")).json()["safe"], true);
+
+    cluster.stop(1).unwrap();
+    cluster.tidelog(&command).fails(1, "is not safe to stop");
+    let answer = http_get(&http, &path);
+    assert!(answer.contains(" 503 ") && answer.contains("would lose its majority"), "{answer}");
+    assert!(http_get(&http, "/safe-to-stop?node=nowhere:1").contains(" 404 "));
+
+    cluster.start(1).unwrap();
+    assert!(http_get(&http, &format!("{path}&wait=60")).contains(" 200 "));
+    cluster.tidelog("upgrade --to 999").fails(1, "restart it with a newer build");
+}
