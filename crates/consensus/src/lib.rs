@@ -12,6 +12,8 @@
 //! [`Group`] is the wrapper itself. [`Replicated`] adds a state machine that is small enough to be sent
 //! as a snapshot, and members that can be replaced.
 
+#[cfg(test)]
+mod golden;
 mod group;
 mod inquiry;
 mod log;

@@ -24,6 +24,8 @@ mod clients;
 mod config;
 mod context;
 mod forwarding;
+#[cfg(test)]
+mod golden;
 mod groups;
 mod health;
 mod identity;

@@ -8,6 +8,8 @@
 
 mod appender;
 mod feeds;
+#[cfg(test)]
+mod golden;
 mod keys;
 mod load;
 mod piece;

@@ -11,6 +11,8 @@ mod authority;
 mod cipher;
 mod credentials;
 mod file;
+#[cfg(test)]
+mod golden;
 mod identity;
 mod secret;
 mod tls;

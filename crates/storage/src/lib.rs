@@ -22,6 +22,8 @@ mod decoder_tests;
 mod disk;
 mod entry;
 mod error;
+#[cfg(test)]
+mod golden;
 mod lane;
 mod log;
 mod object;

@@ -20,6 +20,8 @@ mod bucket;
 mod catalogue;
 mod cataloguer;
 mod claim;
+#[cfg(test)]
+mod golden;
 mod job;
 mod name;
 mod pages;

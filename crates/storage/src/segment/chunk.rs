@@ -57,7 +57,7 @@ pub struct Stored<'a> {
 
 /// A line of the entry table.
 #[derive(Serialize, Deserialize)]
-struct Row<'a> {
+pub(crate) struct Row<'a> {
     term: u64,
     #[serde(serialize_with = "as_bytes")]
     command: &'a [u8],

@@ -20,6 +20,8 @@ mod splice;
 mod stub;
 mod write;
 
+#[cfg(test)]
+pub(crate) use chunk::Row;
 pub use chunk::{Chunk, Index};
 pub use file::{Pieces, Region, SegmentFile};
 pub use footer::{Footer, ProducerCounts};

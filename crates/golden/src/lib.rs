@@ -1,0 +1,143 @@
+//! Holds the formats on the wire, on disk and in the object store against the files in `tests/golden`. Only tests use it.
+//!
+//! A file has a line for each struct and each variant that serde reaches from the types it is given, so none can be forgotten.
+//! What is encoded by hand has a line of sample bytes. Each line begins with the cluster version that brought it in.
+
+mod layout;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{Display, Write};
+use std::path::Path;
+
+use serde::Deserialize;
+
+/// `scripts/golden` sets it to `add` or `rewrite`.
+const MODE_VARIABLE: &str = "GOLDEN";
+const HEADING: &str = "# Written by scripts/golden, at cluster version ";
+const SAMPLE_BYTES_A_LINE: usize = 48;
+
+const ADVICE: &str = "\
+Nodes of two builds share a cluster during an upgrade, and data outlives both. So what is in a golden file must not change.
+To change a format, keep the old form and add a new one, such as a variant at the end of an enum. Add a cluster version in
+crates/protocol/src/version.rs, use the new form only from that version on, and run `scripts/golden`.
+If only names have changed, or the lines are of a version that was never released, run `scripts/golden --rewrite`.";
+
+/// The formats of one golden file, as the code has them now.
+#[derive(Debug, Default)]
+pub struct Formats(BTreeSet<String>);
+
+impl Formats {
+    /// Adds the layout of `T`, which is called `name` here, and of all that is in it.
+    #[must_use]
+    pub fn layout<T: Deserialize<'static>>(mut self, name: &str) -> Self {
+        self.0.extend(layout::lines_of::<T>(name));
+        self
+    }
+
+    /// Adds an example of something that is encoded by hand.
+    #[must_use]
+    pub fn bytes(mut self, name: &str, bytes: &[u8]) -> Self {
+        let is_padding = |at, row: &[u8]| at + row.len() < bytes.len() && row.iter().all(|byte| *byte == 0);
+        let rows = (0..).step_by(SAMPLE_BYTES_A_LINE).zip(bytes.chunks(SAMPLE_BYTES_A_LINE));
+        for (at, row) in rows.filter(|(at, row)| !is_padding(*at, row)) {
+            let hex: String = row.iter().map(|byte| format!("{byte:02x}")).collect();
+            self.0.insert(format!("{name}, from byte {at:04} = {hex}"));
+        }
+        self
+    }
+
+    /// Adds a name or a number that every build must arrive at.
+    #[must_use]
+    pub fn text(mut self, name: &str, text: impl Display) -> Self {
+        self.0.insert(format!("{name} = {text}"));
+        self
+    }
+
+    /// Panics unless they match the file called `name`. `newest` is the newest cluster version that this build speaks.
+    pub fn check(self, name: &str, newest: u16) {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../tests/golden/{name}.txt"));
+        let golden = std::fs::read_to_string(&path).unwrap_or_default();
+        match self.review(&golden, newest, std::env::var(MODE_VARIABLE).ok().as_deref()) {
+            Ok(text) if text == golden => {}
+            Ok(text) => std::fs::write(path, text).expect("the golden file can be written"),
+            Err(difference) => {
+                panic!("tests/golden/{name}.txt does not match the code.\n\n{difference}\n{ADVICE}\n")
+            }
+        }
+    }
+
+    /// What the file should hold from now on, or else how the formats differ from it.
+    fn review(&self, golden: &str, newest: u16, mode: Option<&str>) -> Result<String, String> {
+        let written_at =
+            golden.lines().next().and_then(|it| it.strip_prefix(HEADING)?.parse().ok()).unwrap_or(0);
+        let since: BTreeMap<_, _> =
+            golden.lines().skip(1).filter_map(|line| line.split_once(' ')).map(|(a, b)| (b, a)).collect();
+        let gone: Vec<_> = since.keys().filter(|line| !self.0.contains(**line)).collect();
+        let added: Vec<_> = self.0.iter().filter(|line| !since.contains_key(line.as_str())).collect();
+        let is_allowed = match mode {
+            Some("rewrite") => true,
+            Some(_) if newest > written_at => gone.is_empty(),
+            _ => gone.is_empty() && added.is_empty() && newest == written_at,
+        };
+        let mut text = String::new();
+        if !is_allowed {
+            gone.iter().for_each(|line| _ = writeln!(text, "  was: {line}"));
+            added.iter().for_each(|line| _ = writeln!(text, "  now: {line}"));
+            return Err(format!(
+                "{text}\nThe file is of cluster version {written_at}, and this build's newest is {newest}."
+            ));
+        }
+        let (newest, name_of) =
+            (newest.to_string(), |line: &str| line.split(" = ").next().map(str::to_owned));
+        for line in &self.0 {
+            let rewritten = || gone.iter().find(|old| name_of(old) == name_of(line)).map(|old| &since[**old]);
+            _ = writeln!(text, "{} {line}", since.get(line.as_str()).or_else(rewritten).unwrap_or(&&*newest));
+        }
+        Ok(format!("{HEADING}{newest}\n{text}"))
+    }
+}
+
+#[cfg(test)]
+#[allow(dead_code, reason = "only the types' layouts matter")]
+mod tests {
+    use super::*;
+
+    #[derive(Deserialize)]
+    enum Outer {
+        Nothing,
+        Both(Option<Inner>, Result<u8, Inner>),
+    }
+
+    #[derive(Deserialize)]
+    enum Inner {
+        List(Vec<u64>),
+        Named { count: u32, by_name: BTreeMap<String, bool> },
+    }
+
+    #[test]
+    fn every_variant_is_found_however_deep() {
+        let lines: Vec<_> = Formats::default().layout::<Outer>("root").0.into_iter().collect();
+        let expected = [
+            "Inner 00 List = [u64]",
+            "Inner 01 Named = {count: u32, by_name: {string: bool}}",
+            "Outer 00 Nothing = ()",
+            "Outer 01 Both = (Inner?, Result<u8, Inner>)",
+            "Result<u8, Inner> 00 Ok = u8",
+            "Result<u8, Inner> 01 Err = Inner",
+            "root = Outer",
+        ];
+        assert_eq!(lines, expected);
+    }
+
+    #[test]
+    fn a_format_may_be_added_with_a_new_version_and_never_changed() {
+        let first = || Formats::default().text("a", 1);
+        let golden = first().review("", 1, Some("add")).unwrap();
+        assert_eq!(first().review(&golden, 1, None), Ok(golden.clone()));
+
+        let (longer, changed) = (first().text("b", 2), Formats::default().text("a", 2));
+        assert!(longer.review(&golden, 1, Some("add")).is_err() && longer.review(&golden, 2, None).is_err());
+        assert!(longer.review(&golden, 2, Some("add")).unwrap().ends_with("2\n1 a = 1\n2 b = 2\n"));
+        assert!(changed.review(&golden, 2, Some("add")).unwrap_err().contains("was: a = 1\n  now: a = 2"));
+    }
+}

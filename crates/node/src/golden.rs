@@ -1,0 +1,30 @@
+//! What nodes say to each other, and the logs and notes that a node keeps besides its partitions.
+
+use std::collections::BTreeMap;
+
+use tidelog_control::{Change, Map};
+use tidelog_golden::Formats;
+use tidelog_groups::{Command, CoordinatorShard};
+use tidelog_protocol::{NodeId, Versions};
+
+use crate::message::{Envelope, Hello, PeerMessage, Sighting};
+
+#[test]
+fn golden_formats_between_nodes() {
+    Formats::default()
+        .layout::<Hello>("a hello")
+        .layout::<Envelope>("an envelope")
+        .layout::<PeerMessage>("a message")
+        .check("nodes", Versions::OF_THIS_BUILD.newest.0);
+}
+
+#[test]
+fn golden_formats_of_metadata() {
+    Formats::default()
+        .layout::<Change>("an entry of the metadata group")
+        .layout::<Map>("its snapshot")
+        .layout::<Command>("an entry of a coordinator shard")
+        .layout::<CoordinatorShard>("a coordinator shard's snapshot")
+        .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")
+        .check("metadata", Versions::OF_THIS_BUILD.newest.0);
+}

@@ -1,0 +1,101 @@
+//! What clients and nodes say to each other. Clients are not upgraded with the cluster, so a node may send a new variant
+//! only in answer to a new request.
+
+use tidelog_golden::Formats;
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{
+    AckStatus, Batch, ClientFrame, Greeting, GroupKey, NodeFrame, Role, Tag, WriteAcks, Writes,
+};
+use tidelog_protocol::{
+    BlockWriter, Checkpoint, Digest, HashFunction, HashRange, HeaderBuf, KeyHash, PageWriter, PartitionId,
+    Partitioner, ProducerId, Record, Slots, StreamId, Timestamp, Versions, codec, frame,
+};
+
+fn encoded(record: Record<'_>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    record.encode_into(&mut bytes);
+    bytes
+}
+
+#[test]
+fn golden_formats_of_clients() {
+    Formats::default()
+        .layout::<Role>("a greeting's role")
+        .layout::<ClientFrame>("a frame from a client")
+        .layout::<NodeFrame>("a frame to a client")
+        .layout::<AckStatus>("an ack's status")
+        .bytes("a greeting, framed", &{
+            let mut bytes = Vec::new();
+            frame::write(&Greeting::from(Role::Client), &mut bytes);
+            bytes
+        })
+        .text("a checkpoint", Checkpoint::origin(StreamId(7), HashRange::ALL))
+        .check("clients", Versions::OF_THIS_BUILD.newest.0);
+}
+
+#[test]
+fn golden_formats_of_records() {
+    let (plain, mut headers) =
+        (Record::new(KeyHash(0x0102_0304_0506_0708), b"van", b"reading"), HeaderBuf::default());
+    headers.push(b"unit", Some(b"km"));
+    headers.push(b"null", None);
+    let records = [
+        ("that is plain", plain),
+        ("with a key_seq", Record { key_seq: Some(300), ..plain }),
+        ("with an explicit hash", Record { explicit_hash: true, ..plain }),
+        ("that is a filler", Record::FILLER),
+        ("that may be stored", Record { may_be_stored: true, ..plain }),
+        ("with a null key", Record { null_key: true, key: b"", ..plain }),
+        ("with a null value", Record { null_value: true, value: b"", ..plain }),
+        ("with a time", Record { created_at: Some(Timestamp(1000)), ..plain }),
+        ("with headers", Record { headers: headers.as_headers(), ..plain }),
+        (
+            "with all",
+            Record { key_seq: Some(1), headers: headers.as_headers(), slot_offset: Some(300), ..plain },
+        ),
+    ];
+    let record = encoded(plain);
+    let mut block = BlockWriter::new(300, 0);
+    block.push(&record);
+    block.push_stamped(&record, 5);
+    let block = block.finish(Timestamp(1000));
+    let mut page = PageWriter::new(300, 0);
+    for (offset, time) in [(301, 1000), (302, 1000), (600, 900)] {
+        page.push(offset, Timestamp(time), &record);
+    }
+
+    let batch = Batch {
+        tag: Tag(1, 2),
+        producer: ProducerId(3),
+        stream: StreamId(4),
+        partition: PartitionId(5),
+        epoch: 6,
+        first_seq: 300,
+        unsettled: 7,
+        fresh: true,
+        for_slot: false,
+        records: &record,
+    };
+    let writes = |batch| Writes::one(ConnId(9), &batch);
+    let acks = |status| codec::encode(&WriteAcks::all(&writes(batch), &status));
+    let saved = AckStatus::Committed { first_seq: 300, next_seq: 302, first_offset: 8, skipped: Vec::new() };
+    let topic = |partitioner| HashFunction::Slots(Slots::new(12, partitioner).unwrap());
+    let hashes =
+        [HashFunction::Xxh3, HashFunction::Md5, topic(Partitioner::Murmur2), topic(Partitioner::Crc32)];
+
+    let formats = records
+        .into_iter()
+        .fold(Formats::default(), |all, (name, it)| all.bytes(&format!("a record {name}"), &encoded(it)));
+    hashes
+        .into_iter()
+        .fold(formats, |all, hash| all.text(&format!("a key's hash by {hash:?}"), hash.hash(b"van-1")))
+        .bytes("a block", &block)
+        .text("a block's digest", Digest::default().then(&block).0)
+        .bytes("a page", &page.finish(700).bytes)
+        .bytes("a batch, after its connection", &writes(batch).encoded)
+        .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
+        .bytes("an ack that saves", &acks(saved))
+        .bytes("any other ack", &acks(AckStatus::Busy))
+        .text("a group's shard", GroupKey { stream: StreamId(1), name: "billing".into() }.shard(u32::MAX))
+        .check("records", Versions::OF_THIS_BUILD.newest.0);
+}

@@ -1,0 +1,93 @@
+//! The files in a folder, and a partition's object.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_golden::Formats;
+use tidelog_protocol::{
+    BlockWriter, Digest, Ending, HashRange, KeyHash, LogPosition, NodeId, Partition, PartitionId, ProducerId,
+    Record, StreamId, Timestamp, Version, Versions,
+};
+
+use crate::segment::{self, Appending, Closing, Footer, Index, ProducerCounts, Row, SegmentFile, Stub};
+use crate::wal::{Batch, Location, Manifest, WalFile, sectors};
+use crate::{Disk, Entry, Export, FileName, MemoryDisk, Options};
+
+const ID: PartitionId = PartitionId(3);
+
+/// The first has no records, and the others have so many that they fill more than one bucket.
+fn entry(index: u64) -> Entry {
+    let mut block = BlockWriter::new(index.saturating_sub(2) * 4, 0);
+    for number in 0..4u64 {
+        let (hash, mut record) =
+            (KeyHash((number * 7 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15)), Vec::new());
+        Record::new(hash, b"van", b"a reading").encode_into(&mut record);
+        block.push(&record);
+    }
+    let block = if index == 1 { Bytes::new() } else { block.finish(Timestamp(1000 + index)) };
+    Entry { index, term: 2, command: Bytes::from_static(b"command"), block }
+}
+
+fn seal(disk: &Arc<dyn Disk>) -> Footer {
+    let (position, last_saved_at) = (LogPosition { term: 2, index: 4 }, Timestamp(1004));
+    let ending = Ending { offset: 12, position, digest: Digest(5), bytes: 6, last_saved_at };
+    let (parents, (children, replicas)) = (vec![PartitionId(1)], Default::default());
+    let (stream, range) = (StreamId(7), HashRange::ALL);
+    let partition =
+        Partition { id: ID, stream, range, parents, children, replicas, start: 0, ending: Some(ending) };
+    let appending = Appending {
+        file: SegmentFile::open(disk, ID),
+        previous: None,
+        chunks: vec![(1..4).map(entry).collect(), vec![entry(4)]],
+        locations: vec![None, None],
+        synced_bytes: 0,
+        options: Options::default(),
+    };
+    let closing =
+        Closing { partition, ending, producers: vec![(ProducerId(8), 9)], keys: Bytes::from_static(b"keys") };
+    segment::seal(&appending, Vec::new(), closing).unwrap()
+}
+
+#[test]
+fn golden_formats() {
+    let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+    let read = |name| disk.read(name, 0, usize::MAX).unwrap();
+    let (footer, file) = (seal(&disk), SegmentFile::sealed(&disk, ID));
+    let object: Vec<_> = Export::of_file(file.clone(), 1 << 20).unwrap().flat_map(Result::unwrap).collect();
+    let location = Location { address: 5 << 32 | 600, bytes: 70 };
+    let stub = Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]).encode(&file).unwrap();
+
+    let files = Vec::from_iter(WalFile::new(FileName::Wal(2), 4096, 3));
+    Manifest { version: Version::FIRST, revision: 4, node: NodeId(5), files, next_shared: 6 }
+        .save(&*disk)
+        .unwrap();
+    let mut payload = [&[0; sectors::PREFIX_BYTES][..], b"payload"].concat();
+    let mut write = vec![0; sectors::disk_bytes(payload.len(), 512)];
+    sectors::spread(7, &mut payload, &mut write);
+
+    // Replicas can repair each other's files only if they cut them alike.
+    let Options { chunk_bytes, chunk_entries, large_entry_bytes, .. } = Options::default();
+    let names = [
+        FileName::Manifest(0),
+        FileName::Wal(1),
+        FileName::Shared(1),
+        FileName::Segment(ID),
+        FileName::Sealed(ID),
+        FileName::Snapshot(1),
+    ];
+    Formats::default()
+        .layout::<Manifest>("a manifest")
+        .layout::<Batch>("a write's payload")
+        .layout::<Index>("a chunk's index")
+        .layout::<Row<'_>>("a line of a chunk's entry table")
+        .layout::<ProducerCounts>("a piece of a producer table")
+        .layout::<Footer>("a footer")
+        .bytes("a manifest's file", &read(FileName::Manifest(0)))
+        .bytes("a write's sectors", &write)
+        .bytes("a sealed file", &read(file.name))
+        .bytes("a stub", &stub)
+        .bytes("an object", &object)
+        .text("the limits of a chunk", format_args!("{:?}", [chunk_bytes, chunk_entries, large_entry_bytes]))
+        .text("the names of files", names.map(|name| name.to_string()).join(" "))
+        .check("disk", Versions::OF_THIS_BUILD.newest.0);
+}

@@ -1,0 +1,23 @@
+//! The objects in a store, other than partitions' own, which `storage` makes.
+
+use tidelog_control::{Attempt, MapPage};
+use tidelog_golden::Formats;
+use tidelog_protocol::{ClusterId, NodeId, PartitionId, Versions};
+
+use crate::catalogue::Catalogue;
+use crate::salvage::List;
+use crate::{Name, record};
+
+#[test]
+fn golden_formats() {
+    Formats::default()
+        .layout::<Catalogue>("a catalogue")
+        .layout::<MapPage>("a page of the map")
+        .layout::<List>("a salvage list")
+        .bytes("what each of those is wrapped in", &record::encode(Name::Catalogue(1), &"value"))
+        .text("a catalogue's name", Name::Catalogue(1))
+        .text("a partition's name", Name::Data(PartitionId(1), Attempt(2)))
+        .text("a page's name", Name::Page(Attempt(1)))
+        .text("a salvage list's name", Name::Salvage(ClusterId(1), NodeId(2), Attempt(3)))
+        .check("objects", Versions::OF_THIS_BUILD.newest.0);
+}
