@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Report;
-use tidelog_protocol::wire::{Bootstrap, Call, Caller, Commits, GroupRequest, Request};
+use tidelog_protocol::wire::{Bootstrap, Call, Caller, Commits, GroupRequest, Request, WriteAcks, Writes};
 use tidelog_protocol::{
     Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay, Version,
 };
@@ -126,6 +126,10 @@ pub(crate) enum PeerMessage {
     Archive(tidelog_archive::Message),
     /// "My tables have outgrown my memory."
     Shortage(Shortage),
+    /// A `PartitionRequest` on its first hop, for the sender's own clients. Since [`Version::DIRECT_WRITES`].
+    DirectWrites(Writes),
+    /// An `Answer` for the receiver's own clients. Since [`Version::DIRECT_WRITES`].
+    DirectAcks(WriteAcks),
 }
 
 impl PeerMessage {
@@ -133,9 +137,8 @@ impl PeerMessage {
     pub fn records(&self) -> impl Iterator<Item = &Bytes> {
         let (blocks, writes) = match self {
             Self::Raft(_, message) => (Some(message.blocks()), None),
-            Self::PartitionRequest(PartitionRequest { task: Task::Write(writes), .. }) => {
-                (None, Some(&writes.encoded))
-            }
+            Self::PartitionRequest(PartitionRequest { task: Task::Write(writes), .. })
+            | Self::DirectWrites(writes) => (None, Some(&writes.encoded)),
             _ => (None, None),
         };
         blocks.into_iter().flatten().chain(writes)

@@ -67,6 +67,7 @@ impl Peers {
         };
         let is_reachable = self.detector.want(to, interest);
         if is_reachable && !self.transfers.send_if_large(self.now, to, &message) {
+            let message = self.transport.shorten(to, message);
             self.transport.enqueue(to, &message, self.budget.for_one_peer(carries_records));
         }
         is_reachable

@@ -62,8 +62,9 @@ fn gist(message: PeerMessage) -> Gist {
     match message {
         PeerMessage::Raft(log, message) => Gist::Raft(log, message.purpose()),
         PeerMessage::PartitionRequest(request) => Gist::PartitionRequest(request.partition()),
+        PeerMessage::DirectWrites(writes) => Gist::PartitionRequest(writes.partition),
         PeerMessage::GroupCall(..) => Gist::GroupCall,
-        PeerMessage::Answer(..) => Gist::Answer,
+        PeerMessage::Answer(..) | PeerMessage::DirectAcks(_) => Gist::Answer,
         PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
         PeerMessage::Detour(.., encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),
         PeerMessage::ControllerRequest(_, request) if matches!(*request, ControllerRequest::Outcome(..)) => {

@@ -18,6 +18,8 @@ impl Version {
     pub const NONE: Self = Self(0);
     /// The first formats that later builds keep reading.
     pub const FIRST: Self = Self(1);
+    /// Writes between nodes, and their acks, leave out a return address that the link implies.
+    pub const DIRECT_WRITES: Self = Self(2);
 }
 
 /// The cluster versions that one build can run at.
@@ -31,7 +33,7 @@ pub struct Versions {
 
 impl Versions {
     /// What this build speaks.
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::FIRST };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::DIRECT_WRITES };
 
     /// Whether such a build can run in a cluster, or on a folder, that is at `version`.
     pub fn check(self, version: Version) -> Result<(), UnsupportedVersion> {

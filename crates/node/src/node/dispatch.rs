@@ -114,7 +114,8 @@ impl Node {
         let envelope: Envelope = codec::take(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             while !body.is_empty() {
-                self.on_message(from, codec::take(&mut body)?);
+                let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?)?;
+                self.on_message(from, message);
             }
             self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);
         }
@@ -179,6 +180,8 @@ impl Node {
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
+            // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
+            PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }
     }
 

@@ -3,6 +3,7 @@
 //! A link is made when there is something to say, so there is no all-to-all. The transport has no opinion of any
 //! peer, and no timetable: it is told whom to dial, when to send and whom to drop.
 
+mod direct;
 mod fragments;
 mod handshake;
 mod link;

@@ -1,4 +1,5 @@
-use tidelog_protocol::{BootId, ClusterId, Version, codec};
+use tidelog_protocol::wire::{Caller, WriteAcks};
+use tidelog_protocol::{BootId, ClusterId, PartitionId, Version, codec};
 
 use super::*;
 use crate::message::Hello;
@@ -94,4 +95,17 @@ fn only_dials_that_are_not_urgent_back_off() {
         net.connections()
     };
     assert_eq!([true, false].map(dials_in_3_s), [30, 8]);
+}
+
+#[test]
+fn acks_for_an_earlier_boot_keep_their_return_address() {
+    let (mut transport, mut net) = transport();
+    transport.version = Version::DIRECT_WRITES;
+    accept(&mut transport, 1, 8, &mut net);
+    let is_shortened = |boot| {
+        let caller = Caller { node: PEER, boot: BootId(boot), conn: ConnId::SEVERAL, relay: None };
+        let acks = PeerMessage::Answer(caller, WriteAcks::with_capacity(PartitionId(1), 0).into());
+        matches!(transport.shorten(PEER, acks), PeerMessage::DirectAcks(_))
+    };
+    assert!(is_shortened(8) && !is_shortened(7));
 }

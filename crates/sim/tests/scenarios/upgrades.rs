@@ -6,7 +6,7 @@ use tidelog_protocol::{Version, Versions};
 
 use crate::script::*;
 
-const NEXT: Version = Version(2);
+const NEXT: Version = Version::DIRECT_WRITES;
 const OLD: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
 const NEW: Versions = Versions { oldest: Version::FIRST, newest: NEXT };
 const UNSUPPORTED: &str = "cluster is at a version that this build does not speak";
@@ -85,7 +85,7 @@ fn expect_unsafe(s: &mut Stage, node: usize, why: &str) {
 
 #[test]
 fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
-    old_cluster(3).on_seeds(1).play(|s| {
+    old_cluster(3).on_seeds(1).reaches("writes were sent without a return address").play(|s| {
         s.start_traffic();
         for build in [NEW, OLD, NEW] {
             restart_all_with(s, build);
@@ -96,6 +96,21 @@ fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
         restart_with(s, 0, NEW);
         let goes_back = upgrades(s, Version::FIRST);
         s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
+    });
+}
+
+#[test]
+fn a_new_build_writes_only_old_formats_until_the_switch() {
+    old_cluster(3).play(|s| {
+        let [_, entry, _] = s.members(P1);
+        restart_with(s, entry, NEW);
+        s.until_healthy();
+        let leader = s.leader(P1);
+        s.assume(leader != entry);
+        s.write_through(entry);
+        let write = s.send(s.van_in(P1));
+        let is_answered = s.comes_true(ms(100), |world| world.answer(write).is_some());
+        s.expect(Promise::Majority, is_answered, "an old node could not read what a new one sent");
     });
 }
 
