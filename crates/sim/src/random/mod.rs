@@ -19,6 +19,7 @@ mod kafka_group;
 mod majorities;
 mod nemesis;
 mod topic;
+mod upgrade;
 mod workload;
 
 use rand::{Rng, SeedableRng};
@@ -28,6 +29,7 @@ use self::bad_disks::BadDisks;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
 use self::topic::Topic;
+use self::upgrade::Upgrade;
 use self::workload::Workload;
 use crate::dice::{Dice, secs};
 use crate::{Checked, Setup, World};
@@ -64,7 +66,8 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     tracing::info!("{nodes} nodes, {bootstrap_nodes} bootstrap nodes, {setup:?}");
 
     let mut world = World::new(setup.clone(), random.random());
-    world.bootstrap(nodes, bootstrap_nodes)?;
+    let mut upgrade =
+        Upgrade::bootstrap(&mut world, (nodes, bootstrap_nodes), Random::seed_from_u64(seed ^ 1 << 60))?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
     let mut topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
@@ -79,12 +82,14 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
                 .min(nemesis.next_at())
                 .min(kafka_group.next_at)
                 .min(topic.next_at)
+                .min(upgrade.next_at)
                 .min(storm_ends_at),
         )?;
         nemesis.act(&mut world)?;
         workload.act(&mut world)?;
         kafka_group.act(&mut world);
         topic.act(&mut world);
+        upgrade.act(&mut world)?;
     }
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
     if setup.store.is_some() && store_dice.chance(0.3) {

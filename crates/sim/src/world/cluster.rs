@@ -9,7 +9,7 @@ use tidelog_client::machine::bootstrap_for;
 use tidelog_control::Map;
 use tidelog_node::{Config, Node};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
-use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, Stream, StreamSettings};
+use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, Stream, StreamSettings, Versions};
 
 use super::World;
 use super::object_store::URL;
@@ -59,6 +59,11 @@ impl World {
             require!(Sanity, answer.is_ok(), "the cluster does not take its store: {answer:?}");
         }
         Ok(())
+    }
+
+    /// From now on, new machines run a build that speaks these cluster versions.
+    pub(crate) fn give_new_machines(&mut self, build: Versions) {
+        self.setup.config.storage.versions = build;
     }
 
     /// Starts a node on a new machine, with the first `seeds` nodes as its seeds.
