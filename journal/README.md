@@ -111,6 +111,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Machines that follow the load: count records, and leave the machines to others](following-the-load.md)
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
+- [Versions: one number, which an operator raises](versions.md)
 - [Security](security.md)
 - [No request may cost much more than its size](hostile-requests.md)
 - [Watching a cluster: one figure for health](watching-a-cluster.md)
@@ -131,6 +132,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [One way to route and one to batch: cells, and aligned intervals](cells-and-intervals.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Nodes that stutter](stuttering-nodes.md)
+- [The wire format: postcard, and by hand for what every record pays](wire-format.md)
 - [The write path: move batches, not records](the-write-path.md)
 - [Beside Kafka, like for like](beside-kafka.md)
 - [What a future for each record costs](a-future-for-each-record.md)
