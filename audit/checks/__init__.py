@@ -2,13 +2,14 @@
 
 from collections import namedtuple
 
-from . import groups, libraries, lineage, nodes, readers, store, stories, timing, writes
+from . import groups, kafka, libraries, lineage, nodes, readers, store, stories, timing, writes
 from .registry import CHECKS
 
 __all__ = [
     "CHECKS",
     "groups",
     "judge",
+    "kafka",
     "libraries",
     "lineage",
     "nodes",

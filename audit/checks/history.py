@@ -37,6 +37,8 @@ class Client:
     writes: list = field(default_factory=list)
     output: list = field(default_factory=list)
     notes: list = field(default_factory=list)
+    told: list = field(default_factory=list)
+    said: list = field(default_factory=list)
     signals: dict = field(default_factory=dict)
     exit: dict = field(default_factory=dict)
 
@@ -100,6 +102,9 @@ class History:
             self.clients[event["client"]] = Client(event["client"], event)
         elif kind in ("sent", "received") and client.facts["role"] == "bystander":
             pass  # It uses another stream, which its scenario judges.
+        elif kind in ("sent", "received") and "topic" in client.facts:
+            lines = client.told if kind == "sent" else client.said
+            lines += ({**json.loads(line), "at": event["t"]} for line in event["lines"])
         elif kind == "sent":
             for line in map(json.loads, event["lines"]):
                 client.writes.append(

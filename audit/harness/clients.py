@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 F_SETPIPE_SZ, PAGE_BYTES = 1031, 4096
-PYTHON_DRIVERS = Path(__file__).resolve().parent.parent / "drivers/python"
+DRIVERS = Path(__file__).resolve().parent.parent / "drivers"
 
 
 @dataclass
@@ -47,8 +47,9 @@ class Cli:
         self.variables["PYTHONPATH"] = str(libraries / "python")
         self._programs |= {
             "rust": [libraries / "rust-driver"],
-            "blocking": [sys.executable, PYTHON_DRIVERS / "with_threads.py"],
-            "asyncio": [sys.executable, PYTHON_DRIVERS / "with_asyncio.py"],
+            "blocking": [sys.executable, DRIVERS / "python/with_threads.py"],
+            "asyncio": [sys.executable, DRIVERS / "python/with_asyncio.py"],
+            "kafka": [sys.executable, DRIVERS / "kafka/client.py"],
         }
 
     def argv(self, *args):

@@ -29,7 +29,7 @@ class Node:
         self.host, self.enter = machine
         self.address, self.http = f"{self.host}:{port}", f"{self.host}:{port + 1}"
         self.dir, self.log = folder / "data" / name, folder / f"{name}.log"
-        self.process = None
+        self.process = self.program = None
 
     def fetch(self, path, body=None, headers=None):
         scheme, headers, handlers = "http", dict(headers or {}), [urllib.request.ProxyHandler({})]
@@ -106,6 +106,7 @@ class Cluster:
             *node.flags,
             *flags,
         )
+        argv[0] = node.program or argv[0]
         with open(node.log, "a") as log:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
 
@@ -208,7 +209,7 @@ class Cluster:
         self._network.drop(
             [(other, node.host) for other in others if inbound] + [(node.host, other) for other in others if outbound]
         )
-        self.note("cut", impaired=[node], hosts=others, inbound=inbound, outbound=outbound)
+        self.note("cut", impaired=[node], hosts=others, clients=clients, inbound=inbound, outbound=outbound)
 
     def sever(self, links, spared):
         """Loses all that the first node of each link sends to the second. Clients still reach every node."""

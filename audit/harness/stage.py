@@ -28,6 +28,7 @@ class Scenario:
     api: str = "cli"
     secured: bool = False
     needs_libraries: bool = False
+    needs_previous: bool = False
     has_store: bool = False
     prepare: Callable = None
     epilogue: Callable = None
@@ -44,8 +45,8 @@ def scenario(name=None, **settings):
 
 
 class Stage:
-    def __init__(self, program, libraries, folder, seed):
-        self.folder, self.libraries, self._seed = folder, libraries, seed
+    def __init__(self, program, previous, libraries, folder, seed):
+        self.folder, self.previous, self.libraries, self._seed = folder, previous, libraries, seed
         self.random = random.Random(f"{seed} {folder.name}")
         self.record = Record(folder / "record.jsonl")
         self.cli = Cli(program, self.record)
@@ -55,7 +56,7 @@ class Stage:
         if scenario.must_break:
             self.record.add("control", must_break=scenario.must_break)
         self._bootstrap(scenario)
-        if scenario.api != "cli":
+        if scenario.api != "cli" or scenario.needs_libraries:
             self.cli.use(scenario.api, self.libraries)
         self.traffic = Traffic(self.cli, self._seed)
         self.resharder = Resharder(self.cli, self._seed, scenario.partitions)

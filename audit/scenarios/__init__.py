@@ -9,6 +9,7 @@ from . import (
     cuts,
     disks,
     folders,
+    kafka,
     keys,
     kinesis,
     libraries,
@@ -21,6 +22,7 @@ from . import (
     shared_files,
     slowness,
     store,
+    upgrades,
 )
 
 __all__ = [
@@ -31,6 +33,7 @@ __all__ = [
     "cuts",
     "disks",
     "folders",
+    "kafka",
     "keys",
     "kinesis",
     "libraries",
@@ -43,4 +46,5 @@ __all__ = [
     "shared_files",
     "slowness",
     "store",
+    "upgrades",
 ]

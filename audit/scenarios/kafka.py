@@ -1,0 +1,99 @@
+"""The faults of other scenarios, while Kafka's clients and the command line share a topic that keeps resharding."""
+
+import time
+
+from harness import disks
+from harness.record import within
+from harness.stage import scenario
+from harness.topic import TOPIC, Topic, open_kafka_ports
+
+from .crashes import LONG_S, kills_and_pauses, restarts_of_all, storm
+from .disks import old_copy_and_laggard, old_disks, wipes, wipes_of_three
+from .store import CATCH_UP_S, WITH_A_STORE, sealed
+
+WITH_KAFKA = {"prepare": open_kafka_ports, "needs_libraries": True, "is_long": True}
+
+
+def _strike(s, node, strike, undo, seconds=LONG_S):
+    strike(node)
+    time.sleep(seconds)
+    undo(node)
+    s.cluster.await_healthy()
+
+
+@scenario(**WITH_KAFKA)
+def kafka_kills_and_pauses(s):
+    with Topic(s):
+        kills_and_pauses(s)
+
+
+@scenario(nodes=3, **WITH_KAFKA)
+def kafka_stale_requests(s):
+    """Every node sleeps in turn, until impatient clients have gone on without it, and wakes with their requests."""
+    with Topic(s, assignor="cooperative-sticky"):
+        for node in s.cluster.nodes * 2:
+            _strike(s, node, s.cluster.pause, s.cluster.resume, s.random.uniform(3, 6))
+            time.sleep(2)
+
+
+@scenario(**WITH_KAFKA)
+def kafka_cuts(s):
+    """Clients still reach the node, until its machine vanishes."""
+    with Topic(s, assignor="cooperative-sticky"):
+        for shape in ({}, {"inbound": False}, {"outbound": False}, {"clients": True}):
+            how = {"clients": False} | shape
+            _strike(s, s.victim(), lambda node, how=how: s.cluster.cut(node, **how), s.cluster.heal)
+            time.sleep(2)
+
+
+@scenario(**WITH_KAFKA)
+def kafka_reset_connections(s):
+    """Answers are lost all the time, so producers keep sending again what is stored, across reshards."""
+    with Topic(s):
+        for _ in range(40):
+            s.cluster.reset_connections(s.random.choice(s.cluster.nodes))
+            time.sleep(s.random.uniform(0.1, 1))
+
+
+@scenario(**WITH_KAFKA)
+def kafka_old_and_empty_disks(s):
+    with Topic(s):
+        wipes(s)
+        old_disks(s)
+
+
+@scenario(nodes=3, **WITH_KAFKA)
+def kafka_old_disk_and_laggard(s):
+    with Topic(s):
+        old_copy_and_laggard(s)
+        wipes_of_three(s)
+
+
+@scenario(**WITH_KAFKA)
+def kafka_storm(s):
+    with Topic(s):
+        storm(s)
+        restarts_of_all(s)
+
+
+@scenario(**WITH_KAFKA | WITH_A_STORE)
+def kafka_with_a_store(s):
+    """Readers seek into history that only the store has, while it and the nodes fail."""
+
+    def released():
+        return [each for each in sealed(s, TOPIC) if not each["replicas"]]
+
+    def wipe(node):
+        s.cluster.kill(node)
+        disks.wipe(node.dir)
+
+    with Topic(s, "--local-retention", "5s"):
+        assert within(CATCH_UP_S, lambda: len(released()) >= 3, every_s=1), "too little was released"
+        for fault, strike, undo in (
+            ("erratic", s.cluster.kill, s.cluster.start),
+            ("stopped", s.cluster.pause, s.cluster.resume),
+            ("slow", wipe, s.cluster.start),
+        ):
+            with s.store.failing(fault):
+                _strike(s, s.victim(), strike, undo)
+            time.sleep(3)
