@@ -65,7 +65,7 @@ do hold, and one that overdraws while all are over the limit drops its records a
 ## What is left
 
 - A client waits for a frozen node until its own request times out. Kafka's protocol has no way to tell it sooner.
-- KafkaJS keeps dialling a dead coordinator until it crashes and restarts. Our test first demanded that no consumer repeat anything, and it failed that. It now allows one step back for each restart.
+- KafkaJS keeps dialling a dead coordinator until it crashes and restarts. Our test first demanded that no consumer repeat anything, and it failed that. It now allows one step back for each restart, and no further than a commit that was seen before the kill.
 - franz-go does the same now and then: 6 times when 40 consumers lived through 12 kills, and 9 times with 60 and 15. It asks any broker or seed for its coordinator, and gives up if it picks the dead one twice.
   No live node is asked, so none can prevent it. Committing in `OnPartitionsLost` avoids the repeats.
 - The listener's memory is limited for each credential, and is not part of `--memory`.

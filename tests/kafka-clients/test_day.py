@@ -12,6 +12,7 @@ import time
 from collections import Counter, defaultdict
 
 import pytest
+from confluent_kafka import Consumer, TopicPartition
 from nodes import Nodes
 from programs import CLIENTS, Site, read, wait_for
 
@@ -40,6 +41,7 @@ class Day:
         self.writers["native"] = site.start("native", PROGRAM, "produce", TOPIC, "--json")
         self.readers = {it: site.client(it, "read", TOPIC, {"group.id": it}) for it in CLIENTS}
         self.rate, self.sent = NIGHT, Counter()
+        self.commits = defaultdict(list)
         self.senders = [threading.Thread(target=self.send, args=[it], daemon=True) for it in self.writers]
 
     def send(self, name):
@@ -63,8 +65,17 @@ class Day:
             before = len(program.lines())
             wait_for(lambda it=program, before=before: len(it.lines()) > before + 10, program.complaint)
 
+    def note_commits(self):
+        """What each group has committed, and then how many records its reader has been given."""
+        for group, reader in self.readers.items():
+            onlooker = Consumer(self.site.settings() | {"group.id": group, "enable.auto.commit": False})
+            committed = onlooker.committed([TopicPartition(TOPIC, slot) for slot in range(SLOTS)], 60)
+            self.commits[group].append(({it.partition: it.offset for it in committed}, len(reader.lines())))
+            onlooker.close()
+
     def restart_a_leader(self, how):
         """It stays down until every client has got on without it."""
+        self.note_commits()
         leader = Counter(it["leader"] for it in self.partitions() if it["leader"]).most_common(1)[0][0]
         os.kill(next(it["pid"] for it in self.nodes.nodes if it["listen"] == leader), how)
         time.sleep(3.5)
@@ -150,6 +161,9 @@ def test_every_reader_is_given_each_slot_once_and_in_order(day, log, reader):
     for offsets in by_key((it.slot, it.offset) for it in records).values():
         steps = [after - before for before, after in itertools.pairwise(offsets)]
         assert max(steps) == 1 and len(steps) - steps.count(1) <= restarts
+    for committed, given in day.commits[reader]:
+        assert all(it.offset >= committed[it.slot] for it in set(records[given:]) & set(records[:given]))
+    assert min(committed.values()) > 0
 
 
 def test_a_native_reader_sees_the_same(day, log):
