@@ -11,15 +11,13 @@ use tidelog_protocol::wire::{Call, GroupChange, GroupRequest};
 use tidelog_protocol::{StreamId, codec};
 
 use crate::kafka::{Tenant, tenant_of};
-use crate::shard::{CoordinatorShard, Step};
+use crate::shard::{BYTES_PER_RUN, CoordinatorShard, Step};
 
 pub(crate) const MAX_ENTRY_WEIGHT: usize = 1 << 15;
 const MAX_LINE_WEIGHT: usize = 1 << 18;
 const MAX_WEIGHT: usize = 2 * MAX_LINE_WEIGHT;
 /// What a step weighs however little it names.
 const STEP_WEIGHT: usize = 4;
-/// Kafka's groups have no runs, so their work is counted in bytes.
-pub(crate) const BYTES_PER_RUN: usize = 32;
 
 /// A step, and whom to answer.
 pub(crate) type Waiting = (Option<Call>, Step);

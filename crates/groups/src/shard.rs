@@ -12,12 +12,13 @@ use tidelog_protocol::{MemberId, StreamId};
 
 use crate::group::Group;
 use crate::kafka::{KafkaGroups, Timeout};
-use crate::queue::BYTES_PER_RUN;
 
 const MAX_GROUPS: usize = 10_000;
 const MAX_MEMBERS: usize = 20_000;
 /// The memory of one stream's groups, counted in runs of hashes. The largest group has room to spare.
 const MAX_STREAM_SIZE: usize = 1 << 18;
+/// Kafka's groups have no runs, so their work is counted in bytes.
+pub(crate) const BYTES_PER_RUN: usize = 32;
 /// How many clean leaves, and how many resets and deletions, are remembered for the sake of retries.
 const REMEMBERED: usize = 4096;
 

@@ -20,6 +20,7 @@
 mod admission;
 mod batching;
 mod bootstrap;
+mod brokers;
 mod clients;
 mod config;
 mod context;

@@ -5,10 +5,10 @@ use std::time::Duration;
 use tidelog_consensus::{Group, Peers};
 use tidelog_control::{Capacity, MAX_LACKING, Map, Report};
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::{BootId, Member, NodeId, PartitionId, UnsupportedVersion, Version};
+use tidelog_protocol::{BootId, Brokers, Member, NodeId, PartitionId, UnsupportedVersion, Version};
 
 use super::Node;
-use crate::{DuplicateNode, Metrics, ReplicaView, clients};
+use crate::{DuplicateNode, Metrics, ReplicaView, brokers, clients};
 
 impl Node {
     /// Its incarnation and its boot.
@@ -44,6 +44,16 @@ impl Node {
     /// Look after each turn. If there is one, the process must stop.
     pub fn unsupported_version(&self) -> Option<UnsupportedVersion> {
         self.cx.version.unsupported()
+    }
+
+    /// The cluster's Kafka listeners, once this node has joined it.
+    pub fn brokers(&self) -> Option<Brokers> {
+        brokers::list(self.map(), &self.cx)
+    }
+
+    /// Whether Kafka clients would do better at any other node. They leave only a broker that hangs up on them.
+    pub fn turns_kafka_clients_away(&self) -> bool {
+        brokers::turns_clients_away(self.map(), &self.cx)
     }
 
     /// Whether stopping now would cost no election.

@@ -1,6 +1,5 @@
 //! The node, and the order of things in one turn.
 
-mod brokers;
 mod dispatch;
 mod inspect;
 

@@ -14,6 +14,7 @@ mod trash;
 
 use std::io;
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use memory::MemoryDisk;
 pub use name::FileName;
@@ -23,6 +24,7 @@ use crate::{Fatal, WriteError};
 
 /// The most that a disk is trusted to write all or nothing of.
 pub const SECTOR_BYTES: usize = 512;
+const PAGE_BYTES: usize = 4096;
 
 /// How much room a folder has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,4 +93,8 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use tidelog_protocol::{FastMap, codec};
@@ -14,13 +14,12 @@ use super::drag::Drag;
 use super::quota::{self, Quota};
 use super::staging::Staging;
 use super::trash::Trash;
-use super::{Disk, FileName, Space, stamp, unless_missing};
+use super::{Disk, FileName, PAGE_BYTES, Space, lock, stamp, unless_missing};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError, WriteError};
 
 const CACHED_FILES: usize = 256;
 const MAX_UNSYNCED_FILES: usize = 256;
-pub(super) const PAGE_BYTES: usize = 4096;
 
 /// A data folder, locked against other processes for as long as this lives.
 pub struct RealDisk {
@@ -344,10 +343,6 @@ fn set_len_with_room(file: &File, bytes: u64) -> io::Result<()> {
         }
     }
     file.set_len(bytes)
-}
-
-pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// These calls only make things faster, so a file system that refuses them is used as it is.

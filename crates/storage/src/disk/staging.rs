@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use memmap2::MmapMut;
 
-use super::real::{PAGE_BYTES, lock};
+use super::{PAGE_BYTES, lock};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Each is held for a write and not for its sync, so this is enough to keep a disk busy.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp};
 
-use super::order::{by_hash, by_offset};
+use super::order::{Stored, by_hash, by_offset};
 use super::splice::splice;
 use super::stub::{self, Effort};
 use super::{Pieces, Region, SegmentFile};
@@ -44,15 +44,6 @@ pub struct Index {
     base: (Offset, Timestamp),
     /// Each bucket's first hash and size.
     buckets: Vec<(KeyHash, u32)>,
-}
-
-/// One record of a chunk.
-#[derive(Clone, Copy)]
-pub struct Stored<'a> {
-    pub hash: KeyHash,
-    pub offset: Offset,
-    pub saved_at: Timestamp,
-    pub encoded: &'a [u8],
 }
 
 /// A line of the entry table.

@@ -1,6 +1,15 @@
 //! Putting a chunk's records in the order of their hashes, and back in that of their offsets.
 
-use super::chunk::Stored;
+use tidelog_protocol::{KeyHash, Offset, Timestamp};
+
+/// One record of a chunk.
+#[derive(Clone, Copy)]
+pub struct Stored<'a> {
+    pub hash: KeyHash,
+    pub offset: Offset,
+    pub saved_at: Timestamp,
+    pub encoded: &'a [u8],
+}
 
 /// Sorts by hash and then offset. Plain numbers sort several times faster than records do, so each record is
 /// stood in for by its hash, with its place for the low bits.

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::{Block, HashRange, Offset, Page, PageWriter};
 
-use super::chunk::Stored;
+use super::order::Stored;
 use super::{Chunk, Effort, SegmentFile, Stub};
 use crate::error::{ReadError, if_intact};
 

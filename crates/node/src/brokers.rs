@@ -1,0 +1,28 @@
+//! Where Kafka clients should be sent.
+
+use tidelog_control::{Map, NodeInfo};
+use tidelog_protocol::{Broker, Brokers};
+
+use crate::clients;
+use crate::context::Context;
+
+pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
+    let (cluster, health) = (map.bootstrap()?.cluster, cx.peers.health());
+    let broker = |NodeInfo { member, zone, kafka, draining, .. }: &NodeInfo| {
+        let is_usable = !draining && health.is_reachable(member.id) && !health.is_slow(member.id);
+        Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable })
+    };
+    let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
+    let own = map.node(cx.me).and_then(|node| node.kafka.clone());
+    (!all.is_empty()).then_some(Brokers { cluster, own, all })
+}
+
+pub(crate) fn turns_clients_away(map: &Map, cx: &Context) -> bool {
+    let health = cx.peers.health();
+    // Otherwise it is the metadata group that is down, and partitions can do without that.
+    let has_lost_most_peers = || {
+        let lost = map.nodes().filter(|node| !health.is_reachable(node.member.id));
+        lost.count() > health.connected().filter(|peer| health.is_reachable(*peer)).count()
+    };
+    cx.is_stopping || (clients::is_cut_off(cx) && has_lost_most_peers())
+}
