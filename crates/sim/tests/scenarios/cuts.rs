@@ -209,6 +209,20 @@ fn an_operators_entry_node_is_a_voter_that_cannot_reach_the_controller() {
     });
 }
 
+/// This is why the controller goes by reports, and not by its own node's failure detector.
+#[test]
+fn a_node_that_only_the_controller_cannot_reach_keeps_its_partitions() {
+    Scenario::of(5, 1).play(|s| {
+        let controller = s.leader(METADATA);
+        let members: [_; 3] = s.members(P1);
+        let node = s.cast_one(members.into_iter().filter(|node| *node != controller));
+        s.cut(&[Host::Node(node)], &[Host::Node(controller)]);
+        s.wait(secs(15));
+        let is_kept = matches!(s.map().standing(P1), Standing::Open(_));
+        s.expect(Promise::Recovery, is_kept, "a partition was moved off a node that is well");
+    });
+}
+
 /// Leaves the voters and the replicas together, and every other node with only one to talk to.
 fn cut_off_in_pairs(s: &mut Stage) {
     let needed: [[_; 3]; 2] = [s.members(METADATA), s.members(P1)];
