@@ -409,7 +409,7 @@ impl Node {
             }
             Task::Write(writes) if !request.is_probe() => self.admission.may_lead(
                 writes.encoded.len(),
-                replica.backlog(),
+                replica.backlog(writes.encoded.len()),
                 self.partitions.waiting_bytes(),
                 (&cx.store).into(),
             ),

@@ -33,7 +33,7 @@ const MAX_UNACKNOWLEDGED_DRAFTS: usize = 256;
 pub enum Backlog {
     /// Nothing waits, and nothing is in flight.
     Empty,
-    /// Less than one entry waits.
+    /// Less than one entry would wait, with the new batch.
     Short,
     /// More than that, or it cannot propose.
     Long,
@@ -57,11 +57,11 @@ impl Replica {
         None
     }
 
-    /// How much it has under way.
-    pub fn backlog(&self) -> Backlog {
+    /// How much it has under way, as a batch of this size finds it. Large batches never wait, but make many full entries.
+    pub fn backlog(&self, batch_bytes: usize) -> Backlog {
         match (self.group.can_propose().then(|| self.group.entries_in_flight()), self.waiting_bytes) {
             (Some(0), 0) => Backlog::Empty,
-            (Some(_), ..FULL_ENTRY_BYTES) => Backlog::Short,
+            (Some(_), waiting_bytes) if waiting_bytes + batch_bytes < FULL_ENTRY_BYTES => Backlog::Short,
             _ => Backlog::Long,
         }
     }
