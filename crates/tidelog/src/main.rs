@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "a command line lives in real time")]
 
+mod allocator;
 mod commands;
 mod config_file;
 mod interrupt;
@@ -23,9 +24,6 @@ use commands::{
     salvage, status, stream, upgrade,
 };
 use usage::Usage;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated log that splits and merges its partitions under load, and keeps each key in order.
 #[derive(Debug, Parser)]

@@ -92,6 +92,8 @@ pub fn run(mut args: Args) -> Result<()> {
         return session::block_on(membership::run(action));
     }
     logging::start(&args.log, args.log_format);
+    let config = args.node_config()?;
+    crate::allocator::fit_to(config.memory_bytes);
     if args.exit_with_stdin {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
@@ -99,7 +101,7 @@ pub fn run(mut args: Args) -> Result<()> {
         });
     }
     let options = Options {
-        node: args.node_config()?,
+        node: config,
         security: args.security()?,
         dir: args.dir.expect("it is required unless there is an action"),
         listen: args.listen,
