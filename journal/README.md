@@ -195,6 +195,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
   - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
   - [A forgotten term hid a fork](bugs/a-forgotten-term-hid-a-fork.md)
+  - [A small node outgrew its memory](bugs/a-small-node-outgrew-its-memory.md)
   - [Probes went the same way twice](bugs/probes-went-the-same-way-twice.md)
   - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)
   - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)

@@ -50,5 +50,23 @@ badly overloaded machine. The nodes took 27 to 32 CPU-seconds either way, so tha
 The p99 was 1,647, 108, 506 and 418 ms with them, and 200, 167, 157 and 307 without. So where nodes or clients stall for over 150 ms, a member may wait for a probe or a heartbeat before it delivers,
 and the slowest deliveries get slower. Nobody was expelled in any run.
 
-A member whose machine dies closes nothing, and still takes 6 s. A live member is replaced if both its connections are reset and it reaches no node for 0.2 s or more, which used to take 5 s. It then repeats
-what it had not committed, as any expelled member does.
+A member whose machine dies closes nothing, and still takes 6 s.
+
+## A reset is not a death
+
+As first built, this weakened a guarantee. A live member was replaced, and repeated records, if both its connections were reset and it reached no node for 0.2 s. That used to take 5 s, and a firewall that restarts does just this.
+
+We had taken every close alike, because a dying process may end a connection with a FIN or with a RST. But its kernel sends a RST only if bytes are unread, and a lifeline has none but for the moment between a probe's answer and
+its reading. A firewall, a NAT or a timeout never gives a FIN. So **only a lifeline that ends with a FIN counts**. The connection for heartbeats may end either way.
+
+The shell had a trap: only the first call on a socket learns of a reset, and a later read sees an ordinary end. That first call may be a writer thread's, so a closed socket is not read while a write is out.
+
+Three alternating runs of each, on an idle machine of eight cores. No record was lost, doubled or reordered.
+
+| | p99 ms | p999 ms | deaths that waited for the long lease |
+|---|---|---|---|
+| any close | 100, 115, 75 | 647 to 672 | none of 888 |
+| **a FIN** | 99, 107, 104 | 643 | none of 888 |
+
+Two things are left. A process that dies in that one moment takes 6 s. And **a TCP proxy between a member and its nodes** can send a FIN for a live member, so behind one the 0.2 s still holds, if it closes both connections.
+No node can tell that from a death within the 0.6 s that there are. Nothing is delivered twice at once even then, since the short lease has run out.

@@ -50,4 +50,17 @@ Four of 218 failed at first, apart from one that was about the old beat itself. 
 edges between parts cost more than that: a method for what used to be a field, and two more arguments for each host. `dispatch.rs` is long, because the
 way of a request touches every part.
 
+Nor did the two together get smaller later. These are lines without tests, with comments:
+
+| | `f1b8aec` | before Kafka's API and upgrades (`7ba9255`) | with them |
+|---|---|---|---|
+| node | 5,637 | 8,128 | 8,640 |
+| shell | 2,832 | 3,221 | 3,490 |
+| client | 7,186 | 8,387 | 10,790 |
+
+Most of the client's growth is new work: topics (2,200 lines), lifelines and manual commits, and the exact answers of `flush`. Its producer did shrink, from 2,162 lines to 1,979. The node's is partly new work too, such as the object
+store and cloned folders, but its parts are also simply larger than what they replaced: links and routing had 1,750 lines, and transport, health, peers and routing have 2,350.
+We looked for what could go. No function is unused, but for one of the library's public calls. All but a few rare branches run in 1,500 random seeds, and those few have a scenario or have run in a longer search.
+Each rule against a stall that once had a switch has [a mutant](mutants.md) that its scenario kills. So less code now means fewer cures, or another design.
+
 The detector's measurements are still three: silence, delay and the disk. They answer different questions, and only the status that they lead to is one.

@@ -15,7 +15,11 @@ work, the count fell to 63, new features included. What is left is mostly policy
 They are constants and not flags. We found no cluster that wanted others, once the waits that span a round trip allowed for it: the failure
 detector adds each peer's measured round trip, up to 150 ms, as elections and queues already did for syncs.
 
-The controller keeps its own view of liveness, since it judges by reports and speaks for the whole cluster. Its verdicts reach nodes through the
+Counted again after Kafka's API and upgrades, there are 68 in the crates that had 141, and the two that have joined them. The services and the command line have 21 more, and were not in the first count.
+
+The controller keeps its own view of liveness, since it judges by reports and speaks for the whole cluster. We tried having it heed its own node's failure detector, by dropping the reports of nodes that the detector calls down.
+One cut link then moved partitions off a node that was well, whose reports were coming in through another voter: `a_node_that_only_the_controller_cannot_reach_keeps_its_partitions`. The detector speaks of one link, for
+seconds. The controller needs to know of a node, for up to an hour, and its table is only the time of each report that it has to keep anyway. Its verdicts reach nodes through the
 map, and the detector folds them into its one status. The autoscaler's watch for stalls is about load and not about nodes, so that stays too.
 
 ## Far is not slow
@@ -45,3 +49,13 @@ segments, and up to 600 kB unsent. The restart had seemed to matter, and here it
 The fault was not in our code, but the cure can be. A node now [changes its sockets from BBR](../crates/server/src/net/congestion.rs) to CUBIC, or to
 Reno if it may not, and leaves any other choice alone. Dialling again when the round trip grows would have needed a new threshold. Clients keep their
 machine's setting.
+
+## Measured again, with nothing tuned
+
+The same nine nodes and 20,000 records a second, on an idle machine of eight cores whose TCP is BBR, with every setting at its default. The clients were in one zone, and each run had eight splits and eight merges.
+No record was lost, doubled or reordered, and no node was called slow. In one run, one node once called another down.
+
+| 80 ms between zones | reshard wait p99 | longest pause | longest wait for an ack |
+|---|---|---|---|
+| from the start | 631, 627, 647 ms | 0.36 s | 0.95 s |
+| from 2 ms, under load | 688, 647, 618 ms | 0.35 s | 0.90 s |

@@ -41,7 +41,7 @@ whoever gave the verdict, and one way of starting an election has gone. Each hea
 | Count a peer as down while its answers are old | No change to elections. But a partition that needs that peer for its majority would stop, where now it is slow. Not built. |
 | Followers alone decide | Three of 18 runs still had waits of 4.3 to 4.6 s. In two, clients stayed with the thin node. |
 | **And the node warns its clients** | Kept. |
-| And it hands over what it leads, and is handed nothing | No clear gain. Removed. |
+| And it hands over what it leads, and is handed nothing (`7d2e7af`) | No clear gain. Removed. |
 
 The longest write in each run of `one-thin-link`, on seeds 8001 to 8040, with the three builds taking turns. Eight ran at a time on eight cores, at a load average of about 40.
 
@@ -51,7 +51,7 @@ The longest write in each run of `one-thin-link`, on seeds 8001 to 8040, with th
 | **lag** | **none** | **2.1 s** | **2.9, 2.8, 2.8 s** |
 | lag, and handing over | none | 2.0 s | 4.0, 3.1, 2.8 s |
 
-On seeds 7001 to 7030, on a busy 32-core machine, 5 of 30 failed before and none after, with 3.3 s at worst.
+The build that was kept, after the last changes below, had 2.1 s and at worst 3.3 on 40 fresh seeds. On seeds 7001 to 7030, on a busy 32-core machine, 5 of 30 failed before and none after, with 3.3 s at worst.
 
 **Two wrong guesses.** We first let a follower depose only if it was not slow itself, so a follower that was still in quarantine from an earlier fault left a lagging leader in place. We then
 ranked lag with a stalled disk. The random search soon had two followers that had just lost each other, and so left a stalled leader in place for 3 s. There are three ranks: quarantined, lagging and stalled.
