@@ -98,7 +98,7 @@ Batches that come without an id are joined and numbered by the gateway, under an
   with a small cache every probe made the next wait. A run now makes way as soon as its last reader unsubscribes, and probes fetch nothing ahead.
 - **Three of its own checks were wrong.** It called a node that sent 2,000 tiny pages in a row a spin. It did not know that rows expire after a day,
   which three wrong clocks made seem to have passed. And it gave a consumer with a buffer of 4 KiB only 30 seconds to read megabytes over a slow link.
-  Such a one may now go on, for as long as it is given records in every second.
+  One with under 32 KiB may now go on, for as long as it is given 20 records in every second.
 
 ## What is left
 

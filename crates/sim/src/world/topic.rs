@@ -12,6 +12,9 @@ use crate::clients::{NativeProducer, Sending, SlotConsumer, SlotProducer, TopicC
 use crate::dice::{ms, secs};
 use crate::{Checked, Host, broken, require};
 
+/// A record for each round trip of the slowest link and disk.
+const LEAST_TRICKLE: u64 = 20;
+
 impl World {
     /// Makes the topic, and waits until that is done.
     pub fn create_topic(
@@ -107,7 +110,7 @@ impl World {
     }
 
     /// A consumer with a buffer of a few kilobytes, on a slow link, may need longer than the others. It gets that
-    /// only for as long as it is given records in every second.
+    /// only for as long as it is given [`LEAST_TRICKLE`] records in every second.
     fn finish_topic_clients(&mut self) -> Checked {
         for index in 0..self.topic_clients.len() {
             self.topic_clients[index].finish();
@@ -115,11 +118,12 @@ impl World {
         }
         let deadline = self.now + RECOVERY_TIME;
         while self.topic_clients.iter().any(|client| client.lag(&self.checker).is_some()) {
-            let before: Vec<_> = self.topic_clients.iter().map(|client| client.records_read()).collect();
+            let before: Vec<_> = self.topic_clients.iter().map(|client| client.records_trickled()).collect();
             self.run_for(if self.now < deadline { ms(200) } else { secs(1) })?;
             let is_overdue = self.now > deadline + ms(200);
-            let stuck =
-                self.topic_clients.iter().zip(before).filter(|(it, before)| it.records_read() == *before);
+            let stuck = self.topic_clients.iter().zip(before).filter(|(it, before)| {
+                it.records_trickled() <= before.map(|before| before + LEAST_TRICKLE - 1)
+            });
             if let Some(lag) = stuck.filter(|_| is_overdue).find_map(|(client, _)| client.lag(&self.checker))
             {
                 broken!(Recovery, "long after the last fault, {lag}");

@@ -20,6 +20,7 @@ use crate::{Checked, Host, require};
 
 /// A restless consumer changes its mind within this.
 const RESTLESS_PAUSE: Duration = ms(200);
+const TINY_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) struct SlotConsumer {
     host: Host,
@@ -180,8 +181,8 @@ impl TopicClient for SlotConsumer {
         self.places.iter_mut().for_each(|place| (place.is_paused, place.end) = (false, None));
     }
 
-    fn records_read(&self) -> u64 {
-        self.records_read
+    fn records_trickled(&self) -> Option<u64> {
+        (self.buffer_bytes < TINY_BUFFER_BYTES).then_some(self.records_read)
     }
 
     fn lag(&self, checker: &Checker) -> Option<String> {
