@@ -10,6 +10,7 @@ from .topic import answers, behind, got, grouped, notes, place, topic
 PIPES_APART_S = 0.5
 # What librdkafka itself may wait: for a machine that has vanished, and between attempts to connect.
 REQUEST_TIMEOUT_S, RECONNECT_BACKOFF_S = 60, 10
+LONGEST_REQUEST_S = 8
 
 
 @check("harness")
@@ -22,12 +23,19 @@ def the_topic_was_checked(h):
 
 @check("KA1")
 def an_acknowledged_offset_holds_its_record(h):
-    """The command line is told no slot."""
     t = topic(h)
     for sent in t.saved:
         places = [place(each) for each in t.copies.get(sent.line["value"], [])]
-        if not places or "slot" in sent.answer and place(sent.answer) not in places:
+        if not places or sent.has_place and place(sent.answer) not in places:
             yield f"{sent} is at {places}"
+
+
+@check("KA1")
+def an_ack_has_an_offset(h):
+    """It may lack one only if its request can have timed out."""
+    for sent in topic(h).saved:
+        if "slot" in sent.answer and not sent.has_place and sent.answer["at"] - sent.line["at"] < LONGEST_REQUEST_S:
+            yield str(sent)
 
 
 @check("KA2")
@@ -86,7 +94,7 @@ def an_offset_names_one_record_for_ever(h):
 @check("KA4")
 def a_slot_ends_after_what_was_acknowledged(h):
     t = topic(h)
-    acks = [(each.answer["at"], *place(each.answer)) for each in t.saved if "slot" in each.answer]
+    acks = [(each.answer["at"], *place(each.answer)) for each in t.saved if each.has_place]
     ends = list(answers(h, "slot ends at"))
     yield from behind(acks, ((asked - PIPES_APART_S, slot, end - 1, "the last offset") for asked, _, slot, end in ends))
     yield from (
@@ -163,6 +171,29 @@ def a_groups_offset_is_one_that_was_committed(h):
 def a_kafka_group_gets_everything(h):
     delivered = {place(each) for member in h.in_role("topic-member") for each in got(member)}
     return (f"no member got {each}" for each in topic(h).log if place(each) not in delivered)
+
+
+@check("KA10")
+def a_restore_uses_no_offset_twice(h):
+    """Each slot has a prefix of its old records, and then the new ones. A reader at the old end gets just those."""
+    old = grouped(topic(h).log, "slot")
+    for producer in h.in_role("restored-producer"):
+        acks = (each for each in producer.said if each.get("outcome") == "saved")
+        new = {place(each): producer.told[each["line"]]["value"] for each in acks}
+        if len(new) < len(producer.told):
+            yield f"{len(new)} offsets were acknowledged for {len(producer.told)} records"
+        yield from (f"{where} is used again" for where in new if where[1] < len(old.get(where[0], [])))
+        for reader in h.in_role("restored-reader"):
+            found = {place(each): each["value"] for each in got(reader)}
+            if {where: found.get(where) for where in new} != new or notes(reader, "out of range"):
+                yield f"{reader.name} lacks new records, or was out of range: {notes(reader, 'out of range')[:1]}"
+            kept = grouped((each for each in got(reader) if place(each) not in new), "slot")
+            if not (kept or reader.facts["starts"]):
+                yield "nothing old was restored"
+            for slot, records in kept.items():
+                due = old.get(slot, [])[reader.facts["starts"].get(str(slot), 0) :][: len(records)]
+                if [(place(each), each["value"]) for each in records] != [(place(each), each["value"]) for each in due]:
+                    yield f"{reader.name} has no prefix of slot {slot}"
 
 
 def _excused(h):

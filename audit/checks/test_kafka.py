@@ -52,6 +52,11 @@ def honest():
         "watcher hears": said(5, "kw", asking, note("group is at", 2), asking, note("slot ends at", 3)),
         "last reader": spawn("kf", "reader", is_whole=True, is_final=True),
         "topic's log": said(8, "kf", *log()),
+        "restored producer": spawn("rp", "producer") | {"role": "restored-producer"},
+        "sends again": sent(40, "rp", line(9)),
+        "ack after the gap": said(41, "rp", saved(0, 99)),
+        "restored reader": spawn("rr", "reader", starts={}) | {"role": "restored-reader"},
+        "restored log": said(42, "rr", *log(2), {**line(9), "slot": 0, "slot_offset": 99}),
         "topic": {"t": 9, "kind": "topic", "lineage": [{"children": [2]}]},
     }
 
@@ -79,6 +84,7 @@ def answer_late(e):
 FLAWS = {
     "the_topic_was_checked": [lambda e: e.pop("topic's log"), lambda e: e.pop("watcher hears")],
     "an_acknowledged_offset_holds_its_record": [drop("topic's log", 2), change("acks", 1, slot_offset=0)],
+    "an_ack_has_an_offset": [change("acks", 1, slot_offset=None)],
     "an_idempotent_producer_stores_once": [store_as(0, 1, 2, 1)],
     "an_idempotent_producer_keeps_its_order": [store_as(1, 0, 2), store_as(1, 2)],
     "every_record_is_saved_in_the_end": [drop("acks", 1), change("acks", 1, outcome="unknown")],
@@ -110,6 +116,12 @@ FLAWS = {
     ],
     "a_groups_offset_is_one_that_was_committed": [change("watcher hears", 1, offsets={"0": 3})],
     "a_kafka_group_gets_everything": [drop("second reads", 1)],
+    "a_restore_uses_no_offset_twice": [
+        lambda e: (change("ack after the gap", 0, slot_offset=2)(e), change("restored log", 2, slot_offset=2)(e)),
+        drop("ack after the gap", 0),
+        drop("restored log", 0),
+        drop("restored log", 2),
+    ],
     "kafka_writes_resume_within_5_s": [answer_late],
 }
 

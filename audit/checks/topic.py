@@ -15,6 +15,11 @@ class Sent:
     def is_saved(self):
         return bool(self.answer) and self.answer["outcome"] == "saved"
 
+    @property
+    def has_place(self):
+        """librdkafka infers that a batch which timed out was saved, if a later one is. It then has no offset."""
+        return self.is_saved and "slot" in self.answer and self.answer["slot_offset"] is not None
+
     def __str__(self):
         name = self.line["value"].partition(":")[0]
         return f"{self.client.name}'s {name} (sent at {self.line['at']:.2f} s, answer {self.answer})"

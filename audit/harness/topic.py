@@ -15,10 +15,11 @@ IDEMPOTENT = {"enable.idempotence": "true"}
 # It gives up on a frozen node and asks another, so that the first has a stale request in hand when it wakes.
 IMPATIENT = {"socket.timeout.ms": 1500, "request.timeout.ms": 1500}
 SESSION = {"group.id": GROUP, "session.timeout.ms": 6000, "heartbeat.interval.ms": 500}
+ROLES = {"produce": "topic-producer", "consume": "topic-reader", "member": "topic-member", "watch": "topic-watcher"}
 
 
-def open_kafka_ports(s):
-    for node in s.cluster.nodes:
+def open_kafka_ports(s, nodes=None):
+    for node in nodes or s.cluster.nodes:
         node.flags = ["--kafka", f"{node.host}:{KAFKA_PORT}"]
 
 
@@ -27,7 +28,7 @@ class Topic:
 
     def __init__(self, s, *flags, assignor="range"):
         self._s, self._cli, self._record = s, s.cli, s.record
-        self._brokers = ",".join(f"{node.host}:{KAFKA_PORT}" for node in s.cluster.nodes)
+        self._hosts = [node.host for node in s.cluster.nodes]
         self._member_settings = {**SESSION, "partition.assignment.strategy": assignor, "socket.timeout.ms": 2500}
         self._is_writing = self._is_reading = True
         self._ends, self._committed, self._counts = {}, {}, {}
@@ -65,6 +66,25 @@ class Topic:
             self._stop(client)
         self._record.add("topic", lineage=self._s.cli.call("stream", "describe", TOPIC, "--lineage").json["partitions"])
 
+    def use_restored(self, nodes):
+        """Writes to the topic again. One reader then starts from its beginning, and one from its old end."""
+        self._hosts, old_ends = [node.host for node in nodes], dict(self._ends)
+        producer = self._producer(IDEMPOTENT, role="restored-producer")
+        for _ in range(100):
+            self._send(self._s.random, producer, "r")
+        drain(self._record, producer)
+        for starts in ({}, old_ends):
+            last = {(slot, end - 1) for slot, end in self._ends.items() if end > old_ends.get(slot, 0)}
+
+            def tick_off(line, last=last):
+                last.discard(tuple(map(json.loads(line).get, ("slot", "slot_offset"))))
+
+            reader = self._spawn(
+                "consume", {"starts": json.dumps(starts)}, role="restored-reader", on_line=tick_off, starts=starts
+            )
+            within(PATIENCE_S, lambda last=last: not last)
+            self._stop(reader)
+
     def _are_all_at(self, count):
         kafka_tail, native_tail, newest = self._tails
         counts = [self._counts[kafka_tail.name][0], native_tail.records_received, self._counts[newest.name][0]]
@@ -73,12 +93,11 @@ class Topic:
     def _begin(self, work, *args):
         return self._record.background(work, random.Random(self._s.random.random()), *args)
 
-    def _spawn(self, recipe, settings, **options):
-        role = {"produce": "producer", "consume": "reader", "member": "member", "watch": "watcher"}[recipe]
-        pairs = (f"{name}={value}" for name, value in {"bootstrap.servers": self._brokers, **settings}.items())
-        return self._cli.spawn(
-            f"topic-{role}", recipe, TOPIC, f"slots={SLOTS}", *pairs, api="kafka", topic=TOPIC, **options
-        )
+    def _spawn(self, recipe, settings, role=None, **options):
+        role = role or ROLES[recipe]
+        brokers = ",".join(f"{host}:{KAFKA_PORT}" for host in self._hosts)
+        pairs = (f"{name}={value}" for name, value in {"bootstrap.servers": brokers, **settings}.items())
+        return self._cli.spawn(role, recipe, TOPIC, f"slots={SLOTS}", *pairs, api="kafka", topic=TOPIC, **options)
 
     def _stop(self, client):
         client.signal(signal.SIGTERM)
@@ -102,12 +121,14 @@ class Topic:
         if (answer := json.loads(line)).get("slot_offset") is not None:
             self._ends[answer["slot"]] = answer["slot_offset"] + 1
 
-    def _producer(self, settings):
+    def _producer(self, settings, **options):
         """With no settings it is the command line."""
         if settings is None:
             return self._cli.spawn("topic-producer", "produce", TOPIC, topic=TOPIC, is_once=True)
         settings = {"partitioner": "murmur2_random", **settings}
-        return self._spawn("produce", settings, on_line=self._keep_ends, is_once="enable.idempotence" in settings)
+        return self._spawn(
+            "produce", settings, on_line=self._keep_ends, is_once="enable.idempotence" in settings, **options
+        )
 
     @staticmethod
     def _send(rng, producer, name, has_timestamps=True):

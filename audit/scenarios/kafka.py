@@ -9,6 +9,7 @@ from harness.topic import TOPIC, Topic, open_kafka_ports
 
 from .crashes import LONG_S, kills_and_pauses, restarts_of_all, storm
 from .disks import old_copy_and_laggard, old_disks, wipes, wipes_of_three
+from .restores import let_the_store_fall_behind, note_lineage, start_again, wipe_all
 from .store import CATCH_UP_S, WITH_A_STORE, sealed
 
 WITH_KAFKA = {"prepare": open_kafka_ports, "needs_libraries": True, "is_long": True}
@@ -55,6 +56,21 @@ def kafka_reset_connections(s):
             time.sleep(s.random.uniform(0.1, 1))
 
 
+@scenario(nodes=3, **WITH_KAFKA)
+def kafka_stalled_disks(s):
+    """Syncs outlast the 8 s for which a request waits, so batches fail while they are still on their way."""
+    with Topic(s):
+        for _ in range(2):
+            with s.cluster.slow_syncs(*s.cluster.nodes, delay_ms=10_000):
+                time.sleep(12)
+                # A sync that has just begun takes its ten seconds, whatever happens next.
+                for node in s.cluster.nodes:
+                    (node.dir / "sync-delay-ms").write_text("0")
+                time.sleep(10)
+            s.cluster.await_healthy()
+            time.sleep(LONG_S)
+
+
 @scenario(**WITH_KAFKA)
 def kafka_old_and_empty_disks(s):
     with Topic(s):
@@ -97,3 +113,16 @@ def kafka_with_a_store(s):
             with s.store.failing(fault):
                 _strike(s, s.victim(), strike, undo)
             time.sleep(3)
+
+
+def _restore(s):
+    note_lineage(s)
+    wipe_all(s, s.cluster.nodes)
+    s.topic.use_restored(start_again(s, open_kafka_ports))
+
+
+@scenario(**WITH_KAFKA | WITH_A_STORE, epilogue=_restore)
+def kafka_restore(s):
+    """The restored cluster lacks the last seconds of each slot, whose offsets clients have seen."""
+    with Topic(s, "--local-retention", "5s") as s.topic:
+        let_the_store_fall_behind(s)

@@ -15,7 +15,7 @@ from .crashes import LONG_S, kills_and_pauses
 from .store import WITH_A_STORE, await_releases
 
 
-def _let_the_store_fall_behind(s):
+def let_the_store_fall_behind(s):
     """It ends with uploads failing, so that some sealed partitions are archived, and others are not."""
     await_releases(s)
     with s.store.failing("erratic"):
@@ -28,15 +28,16 @@ def _let_the_store_fall_behind(s):
     time.sleep(LONG_S)
 
 
-def _note_lineage(s):
+def note_lineage(s):
     lineage = s.cli.call("stream", "describe", STREAM, "--lineage").json["partitions"]
     s.record.add("lineage", partitions=lineage)
     return lineage
 
 
-def _start_again(s):
+def start_again(s, prepare=lambda s, nodes: None):
     nodes = [s.cluster.stranger(f"new-{s.record.now()}") for _ in range(3)]
     s.cli.addresses = [node.address for node in nodes]
+    prepare(s, nodes)
     for node in nodes:
         s.cluster.launch(node)
     reply = s.cli.call("init", "--restore", URL)
@@ -45,9 +46,9 @@ def _start_again(s):
 
 
 def _restore(s, lose):
-    old, archived = list(s.cluster.nodes), [each["id"] for each in _note_lineage(s) if each.get("archived")]
+    old, archived = list(s.cluster.nodes), [each["id"] for each in note_lineage(s) if each.get("archived")]
     lose(s, old)
-    _start_again(s)
+    start_again(s)
     s.record.add("replaced", hosts=[node.host for node in old])
     if lose is _pause:
         _wake_and_delete(s, old)
@@ -72,7 +73,7 @@ def _read(s, *flags):
     return [each for each in reply.objects if "key" in each]
 
 
-def _wipe(s, nodes):
+def wipe_all(s, nodes):
     s.cluster.kill(*nodes)
     for node in nodes:
         disks.wipe(node.dir)
@@ -102,15 +103,15 @@ def _wake_and_delete(s, nodes):
     time.sleep(30)
 
 
-for name, lose in (("restore", _wipe), ("restore-with-salvage", _salvage), ("restore-beside-the-old", _pause)):
-    scenario(name, **WITH_A_STORE, epilogue=partial(_restore, lose=lose))(_let_the_store_fall_behind)
+for name, lose in (("restore", wipe_all), ("restore-with-salvage", _salvage), ("restore-beside-the-old", _pause)):
+    scenario(name, **WITH_A_STORE, epilogue=partial(_restore, lose=lose))(let_the_store_fall_behind)
 
 
 def _restore_each_salvage(s):
-    _note_lineage(s)
+    note_lineage(s)
     s.cluster.kill(*s.cluster.nodes)
     for killed_at, s.store.objects in s.salvages:
-        nodes = _start_again(s)
+        nodes = start_again(s)
         s.record.add("salvaged", killed_at=killed_at, log=_read(s))
         s.cluster.kill(*nodes)
 
@@ -137,7 +138,7 @@ def salvage_in_mid_reshard(s):
     is_long=True,
     partitions=range(199, 200),
     stream_flags=("--local-retention", "10s", "--roll-age", "1s"),
-    epilogue=partial(_restore, lose=_wipe),
+    epilogue=partial(_restore, lose=wipe_all),
 )
 def paged_history(s):
     """So many partitions are released that the oldest leave the map. They are read, and restored, from a page."""
