@@ -128,6 +128,7 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 ## Speed and scale
 
 - [The first version](first-version.md)
+- [Earlier runs](earlier-runs.md): the figures of earlier commits
 - [The node as parts that own their state](parts-of-a-node.md)
 - [One way to route and one to batch: cells, and aligned intervals](cells-and-intervals.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)

@@ -37,4 +37,4 @@ hop. But its packets grow with pools times leaders. So it stays, for up to about
 [The rest of those runs.](a-hundred-machines.md)
 
 With 50,000 clients on nine nodes, a cold start at 300,000 records a second had no errors, but a delivery p99 of 470 ms. The
-generator was itself 300 ms late while it dialled. [The whole day](../docs/performance.md#with-50000-separate-clients) has since been carried that way.
+generator was itself 300 ms late while it dialled. [The whole day](earlier-runs.md#with-50000-separate-clients) has since been carried that way.

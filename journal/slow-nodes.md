@@ -91,7 +91,7 @@ The day's counts, at its peak of 300,000 records a second on 250 partitions. Del
 | a leader, by 500 ms | 104 | 2,458 | 1,958 | 991 | 504 | 215 | 115 | 135 |
 | a leader's syncs, by 200 ms | 32 | 33 | 971 | 440 | 53 | 39 | 39 | 68 |
 
-We do not know the cause of the 68. [The whole day](../docs/performance.md#one-slow-node) had 35 there. In both days the node was shunned once, and
+We do not know the cause of the 68. [The whole day](earlier-runs.md#one-slow-node) had 35 there. In both days the node was shunned once, and
 stayed so for the 75 s of its fault.
 
 We had not expected the first row's floor. A workload that slows or cuts the network has all its traffic passed through the benchmark's proxies from the

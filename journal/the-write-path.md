@@ -68,14 +68,51 @@ wait, and to its ack. With nothing in flight it sends at once, so a caller that 
 
 ## What it cost the ordinary day
 
-At a tenth of the real rate, `622f689` is no cheaper than `f1b8aec`, and waits about 3 ms longer ([three alternating runs](../docs/performance.md#the-latest-runs)). We had expected a quarter less CPU. Pacing would account for
+At a tenth of the real rate, `622f689` is no cheaper than `f1b8aec`, and waits about 3 ms longer ([three alternating runs](earlier-runs.md#the-write-path-in-bulk)). We had expected a quarter less CPU. Pacing would account for
 the wait. Other changes of the same time cost CPU: [writing once](shared-files.md) took 0.6 of a core at three times that rate, and [members' probes](lifelines.md) may be why the night takes a tenth more. None of that has been measured apart.
 The next things to try are pacing that ends just before the entry node reads, and fewer probes.
+
+## The second profile
+
+`peak.toml` on the 32-core machine, in cores, at `49fdb4a`. It held 2 million records a second for its 8 s, with a p99 of 46 ms.
+
+| | 150,000 a second, full-size | 2 million, small |
+|---|---|---|
+| the nodes' loops | 2.5, of which the kernel 0.9 | 7.0, of which the kernel 1.5 |
+| their sends to clients, nearly all in the kernel | 1.2 | 2.1 |
+| their disk threads | 0.6 | 2.3 |
+| producers | 1.6 | 6.3 |
+| consumers, with the checker | 2.0 | 4.5 |
+
+No function took over 4%. The lines at the top were nearly all cache misses, and more often stores than loads: a store to a cold line holds up every store behind it.
+
+| change | what it answered |
+|---|---|
+| acks stay encoded from the leader to the client (`0b21b1d`) | each was a 72-byte value, encoded and decoded twice: 1.0 core |
+| a search of a producer's routes starts from a guess | eight misses in a row, in a map that few producers share: 0.65 |
+| one buffer for all of a partition's pages, and prefetches for stores (also `5b389a1`) | about 1 core between them |
+
+Three alternating runs on a quarter, in records a server CPU-second:
+
+| | before | after |
+|---|---|---|
+| `0b21b1d`, at 510,000 a second | 187,700, 189,100, 192,300 | 202,800, 205,100, 198,100 |
+| `5b389a1`, at 750,000 | 249,900, 246,800, 248,500 | 258,600, 259,100, 259,100 |
+| link-time optimisation of the whole program. Not kept: it took 7 minutes to build | 202,800, 205,100, 198,100 | 203,400, 203,100, 219,200 |
+| CUBIC in place of BBR on clients' connections, at 37,500. Kept, though it is within the noise | 29,100, 28,300, 27,800 | 29,800, 28,100, 31,100 |
+
+A quarter of the real rate then ran on 8 cores with a p99 of 48 to 58 ms, and left a third of them idle. The whole does not scale from that, as the last paragraph here says.
+At a tenth of the rate, [none of it shows](../docs/performance.md#a-fleets-day).
+
+We did not build pacing that ends just before the entry node reads. It would save two thirds of the producers' packets, but about 5% of the servers' time, and a send that came late would wait a whole interval.
 
 ## What is left
 
 On the 32-core machine, the servers and the generator each take about 6.5 cores at 300,000 records a second, 9 at 1 million and 10.4 at 1.5 million. The slope puts 3 million at 29 cores between them, which
 is what a saturated run shows. **So 3 million a second at 50 ms is missed.** The fixed part is about 430,000 TCP segments a second: 2,800 subscriptions and 500 clients, each served in every interval. A record's own
 cost is no longer the larger part.
+
+On these virtual machines the disk comes first. Three copies of the real rate are 790 MB/s even with small values, and it [sustains 400](bugs/a-lagging-follower-could-not-lead.md#the-trigger-was-the-disk).
+A small record's stored hash is 13% of it, and would be the first thing to take out.
 
 A wrong guess: we took the quarter times four for the whole, which gave 19 cores. The same work costs about 1.5 times as much when all 32 are busy. We think that they share physical cores, but could not see that from inside.

@@ -13,4 +13,4 @@ A machine with several nodes and a modest disk would do the same after a power c
 
 The simulator's disks have no bandwidth to share, so its scenarios show that the check gives way, and not what writes gain by it:
 `a_node_recovers_before_it_checks_its_files_unless_that_takes_long` and `a_node_checks_its_files_slowly_while_its_syncs_are_slow`.
-[Performance](../../docs/performance.md#faults-at-the-peak) has the runs since. The same three seeds together now take 3.9 to 5.7 s, so **one still misses** the 5 s.
+[Performance](../earlier-runs.md#faults-at-the-peak) has the runs since. The same three seeds together now take 3.9 to 5.7 s, so **one still misses** the 5 s.

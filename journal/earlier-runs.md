@@ -1,0 +1,144 @@
+# Earlier runs
+
+The figures of earlier commits, newest first, each on an otherwise idle virtual machine with 32 cores unless said otherwise. The host was not the same one
+each time, so compare only within a table. [Performance](../docs/performance.md) has the present figures.
+
+## The write path in bulk
+
+`622f689` alternated three times with `f1b8aec`, which relayed and acknowledged each batch by itself, and wrote each record to disk twice.
+
+```sh
+tidelog bench workloads/day.toml --json | scripts/summary
+```
+
+| the day | aim | `f1b8aec` | `622f689` |
+|---|---|---|---|
+| reshard wait p99 | 50 ms | 35, 36, 35 ms | 48, 38, 37 ms |
+| delivery p99 at the peak | 50 ms | 40, 37, 33 ms | 46, 40, 37 ms |
+| ack p99 at the peak | | 47, 42, 36 ms | 51, 44, 40 ms |
+| records a server CPU-second | 45,000 | 26,700, 28,000, 28,900 | 23,900, 27,500, 28,000 |
+| disk bytes a saved byte | | 7.6 | 6.2, 6.2, 6.3 |
+| network bytes a saved byte | | 8.6 | 8.3 |
+| processor time that the host withheld | | 10, 9, 3 s | 168, 5, 4 s |
+
+All six met their `[expect]`. At this rate the new write path is **no cheaper, and waits about 3 ms longer.** What a node pays for each connection and interval is most of the cost, and has not fallen.
+Its gain is at higher rates, and [on many machines](../docs/sizing.md#the-real-day).
+
+Single runs of `7d64241` at higher rates: `day-real-rate.toml` at half its rate waited 47 and 72 ms around reshards, and `day-unpooled.toml` 165 ms.
+`day-triple.toml` **stalled for 103 s**, and `crash-at-peak.toml` for 21 s. [The disk was too slow for the first](bugs/a-lagging-follower-could-not-lead.md), and the second ran straight after it.
+
+## Beside the first version
+
+`2cf653d` alternated three times with the first version, `0f45b46`, and with tuned Kafka, on one machine. The sections after this one are from other commits, on quicker hosts.
+
+```sh
+tidelog bench workloads/day.toml
+peers/setup && peers/suite kafka    # and the fleet and bulk commands further down
+```
+
+| the day | first version | `2cf653d` |
+|---|---|---|
+| reshard wait p99 (the aim is 50 ms) | 295, 88, 85 ms | **57, 75, 50 ms** |
+| records a server CPU-second | 16,300, 15,900, 15,200 | **22,500, 21,600, 24,600** |
+| delivery p99 in the worst phase (the aim is 50 ms) | 485, 93, 89 ms | 90, 74, 53 ms |
+| the longest stall | 785, 520, 520 ms | 133, 191, 105 ms |
+| processor time that the host withheld | 725, 778, 476 s | 348, 461, 113 s |
+
+No record was wrong, but **all six runs missed their `[expect]`.** The host withheld far more than in the runs below.
+
+To tell the host from the code, `5ca52f7` then alternated with `854a256` on a quiet host, on a day cut to 3 s of night, the ramp and 12 s of peak. The reshard waits were **34, 35 and 34 ms**
+against 34, 34 and 34. Records a CPU-second were 32,900, 31,200 and 35,200 against 34,800, 33,800 and 34,400. So the wait is unchanged, and the cost is perhaps 4% higher.
+
+| three nodes on six cores | first version | `2cf653d` | Kafka 4.4.0 |
+|---|---|---|---|
+| fleet, 16 partitions: records/s at p99 ms | 252,000 at 428, 481, 295 | 255,000 at 85, 108, 126 | 27,500 at 32, 23,100 at 23, 19,500 at 24 |
+| fleet, 256 partitions | 149,000 at 141, 126, 130 | 149,000 at 89, 79, 72 | 12,600 at 35, 7,500 at 34, 10,600 at 49 |
+| bulk, 16 partitions: MB/s | 119, 123, 136 | 210, 237, 216 | 207, 369, 300 |
+| bulk, 256 partitions | 113, 114, 100 | 199, 182, 192 | 110, 150, 163 |
+
+Little was withheld in these, and yet both versions were slower than below. tidelog ran at fixed rates, and its waits are to delivery. Kafka's are the highest rates that a search found with
+acknowledgements under 50 ms, so the fleet rows do not compare like with like. At these rates tidelog **misses** 50 ms. In bulk it is 0.7 times Kafka at 16 partitions and 1.3 times at 256, by the
+medians, where we aimed for 1 and 3. At fixed fleet rates it also takes a quarter to a third more CPU than the first version, whose longer waits make larger batches.
+Kafka was driven by the program in `peers/` as it was before it was tidied.
+
+## A fleet's day
+
+Nine nodes, 4 million keys, 50,000 producers and 2,000 consumers in three groups. The load goes from 20,000 to 300,000 records
+a second and back, and the log from 16 to about 250 partitions and back.
+
+```sh
+tidelog bench workloads/day.toml --report day.html    # the report has the plots
+```
+
+Three alternating runs of each, in the order given. The first version is `0f45b46`, and the present one `e2bb556`.
+
+| | aim | first version | `e2bb556` |
+|---|---|---|---|
+| **reshard wait p99** | 50 ms | 84, 49, 60 ms | **34, 34, 35 ms** |
+| **records a server CPU-second** | | 14,400, 14,600, 14,900 | **29,700, 29,300, 29,600** |
+| delivery p99 in the worst phase | 50 ms | 129, 53, 58 ms | 32, 35, 32 ms |
+| delivery p99 at the peak | half the reshard wait, or more | 44, 40, 50 ms | 32, 35, 32 ms |
+| delivery p99 at night | | 11, 13, 11 ms | 24, 24, 24 ms |
+| the longest stall | 1 s | 514, 514, 512 ms | 81, 108, 95 ms |
+| server cores at the peak | | 10.5, 10.3, 10.2 | 7.2, 7.8, 7.2 |
+| server cores at night | | 7.0, 7.0, 7.0 | 1.9, 2.0, 2.1 |
+| second night's CPU over the first's | 1.2 | 1.05, 1.02, 1.04 | 1.08, 0.99, 1.01 |
+| disk bytes a saved byte | | 9.0, 9.0, 8.9 | 7.6 |
+| network bytes a saved byte | | 8.9, 8.9, 8.8 | 8.6 |
+| largest node | 512 MB | 258, 256, 258 MB | 219, 226, 221 MB |
+| processor time that the host withheld | | 14, 11, 203 s | 5, 23, 7 s |
+
+The present version met its `[expect]` in all three runs, and the first version in none. It is slower at night, on purpose: records wait up to
+16 ms for [the batch interval](the-beat.md), which is where most of the saving comes from. [Waves](waves.md) has where the tail went.
+
+![Partitions, delivery times and server cores through the day, for the second run of each version](../docs/images/day.png)
+
+A host that withholds several cores still breaks the limit. A slightly earlier build lost about 100 processor-seconds in half a day, and its
+reshard wait was 60 ms. [With TLS](security.md#what-tls-costs), half a day took 15% more CPU, and the reshard wait was 51 ms.
+
+### With 50,000 separate clients
+
+```sh
+tidelog bench workloads/day.toml --set fleet.clients=50000
+```
+
+One run of `854a256` carried the whole day with no errors, at 20,000 records a CPU-second. It **misses** the waits: the reshard wait was 159 ms, and
+delivery p99 at the peak 146. Servers and generator took 27 of the 32 cores there. An earlier run, with fewer workers, fell 25 s behind in the generator.
+
+## Faults at the peak
+
+| workload | result |
+|---|---|
+| `crash-at-peak.toml`, at 300,000 records a second | Twelve leaders were killed inside their reshards. Writes resumed after 111 to 290 ms (`5ca52f7`, one run). |
+| `pause-at-peak.toml` | The same with paused leaders: 0.9 to 1.1 s. The aim is 2 s. |
+| `cut-at-peak.toml` | The same with leaders cut off: 0.9 to 1.3 s. |
+| `gateway-churn.toml --rate-scale 0.1`, ten seeds at once | All passed. Writes resumed within 640 ms. |
+| `chaos.toml --rate-scale 0.1`, ten seeds, five at once on a busy machine | All passed. Writes resumed within 2.1 s. |
+| the same, ten at once | [Nine **failed**](bugs/starved-clusters-stall.md) their time limits, with no wrong record. Five causes have been repaired since. |
+| `chaos.toml` at the full rate, `1e57c8a`, seeds 3 and 4, one at a time on 8 cores of a busy machine | Both passed. Writes resumed within 3.0 and 2.7 s. The largest node took 238 MB. |
+| the same, `e2bb556`, seeds 4 and 5 | Both passed, within 3.8 and 3.5 s. The largest node took 264 MB. |
+| the same, `e2bb556`, seeds 1 to 3 at once on one disk | [All three **failed**](bugs/checking-files-held-up-a-restart.md) their time limit, with no wrong record. After every node was killed, writes resumed in 17.9, 17.4 and 19.1 s. Seed 2 also took 7.9 s after a wipe. |
+| `chaos.toml` at the full rate on `854a256`, seeds 1 to 10 | **All ten passed.** Writes resumed within 3.4 s, and the largest node took 241 MB. Three ran at a time on a busy machine, begun 88 s apart. |
+| the same, `1a2f674`, seeds 1 to 10, each alone on an eight-core machine | [Nine **failed**](bugs/ports-among-the-ephemeral.md), as the benchmark gave added nodes ports that were in use. |
+| the same, `cf47504` | **All ten passed.** Writes resumed within 3.8 s, and the largest node took 213 MB. |
+| the same, `5ca52f7` | **All ten passed.** Nine resumed within 3.7 s, and one took 4.8 s after every node was killed. |
+| the same, `5ca52f7`, seeds 1 to 3 at once on one disk | Two passed, and **seed 1 failed** its time limit, with no wrong record. After all 27 nodes were killed together, writes resumed in 5.7, 4.8 and 3.9 s. |
+| `overload.toml --pin 2`, offered 1,000,000 a second | [It saved 384,000](overload.md#what-is-left), which is its peak, and the largest node took 261 MB. |
+
+## One slow node
+
+The aim is a delivery p99 under 50 ms again within 5 s. These are p99 in ms, from one run each of `95991b4`.
+
+```sh
+tidelog bench workloads/day-slow-disk.toml --set phase.second-night.seconds=5
+```
+
+| workload | the 5 s before | the first 5 s | the next 10 s | the evening |
+|---|---|---|---|---|
+| `day-slow-disk.toml`: syncs take 200 ms more | 35 | 573 | **35** | 33 |
+| `day-slow-node.toml`: all that it sends is 500 ms late | 107 | 1,589 | **112** | 104 |
+
+The slow disk meets the aim, though [a shorter run](slow-nodes.md#on-an-idle-machine) had 68 ms afterwards. The slow node **misses** it.
+Its waits are back where they were in 5 s, but they were over 50 ms before the fault. To slow or cut the network, the benchmark then passed all traffic
+through proxies, which at this rate tripled the waits. [It no longer does.](checking-every-record.md#cutting-the-network-without-root) With three threads for each proxy it was no better, as the machine was then full.
+At a quarter of the rate, with all 2,000 readers, the same three figures were 32, 1,343 and **29** ms. That run of `854a256` had its evening cut short.
