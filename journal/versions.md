@@ -32,7 +32,7 @@ log to find a note, and it takes what it cannot decode for damage, and checkpoin
 ## The first new format
 
 A write that an entry node relays has a return address of 27 bytes, and so do its acks. On the direct path the link and the envelope say the same, so version 2 leaves it
-out. These are network bytes for each saved byte, in alternating runs of 6 s on a busy machine, at 20,000 records a second from 500 clients:
+out (`9594486`). These are network bytes for each saved byte, in alternating runs of 6 s on a busy machine, at 20,000 records a second from 500 clients:
 
 | | version 1 | version 2 |
 |---|---|---|
@@ -63,8 +63,11 @@ write 30,000 records a second, with a split or a merge each second, and check ev
 | | 3 | about 25 | 0 | 36 ms | 305 ms | 448 ms | 2 ms |
 | just before and after version 2 was added | 6 | about 160 | 0 | 236 ms | 699 ms | 696 ms | 47 ms |
 | | 6 | about 150 | 0 | **2,811 ms** | 2,965 ms | 3,021 ms | 1,761 ms |
+| `3d910d6` and `5f197c8`, the same as merged | 6 | about 55 | 0 | 628 ms | 878 ms | 816 ms | 43 ms |
+| | 6 | about 35 | 0 | 60 ms | 325 ms | 317 ms | 2 ms |
+| | 6 | about 35 | 0 | 78 ms | 373 ms | 361 ms | 5 ms |
 
-The last run failed the limit of a second, on a machine that had five times more work than cores. The map gained a field soon after `22f1c00`, so version 1 is as the
+None of these had an idle machine. One failed the limit of a second, on a machine that had five times more work than cores. The map gained a field soon after `22f1c00`, so version 1 is as the
 golden files first had it, and the script's default is the commit before version 2.
 
 A stopping node had handed over its leaders within 1 to 4 ms. It does not hand over its clients, or wait for what it is relaying. The waits of about 300 ms fit a producer that
