@@ -1,6 +1,6 @@
 # The first version
 
-Commit `0f45b46`, tagged `first-version`, is the first that played the whole day with no errors. Nothing in it is tuned. Later
+Commit `0f45b46` is the first that played the whole day with no errors. Nothing in it is tuned. Later
 versions are measured against it.
 
 All figures are from one idle 32-core virtual machine. They are single runs.

@@ -1,13 +1,58 @@
 # An hour of faults
 
-Twenty days of three minutes on nine nodes, with 216 faults. `soak.toml` kills and wipes nodes. That would hide a slow leak, so `soak-no-restarts.toml` has only faults that a process lives through.
+Nine nodes go through twenty days of three minutes, from 1,000 to 12,000 records a second, and keep 512 MB of the stream. In `soak.toml` twelve kinds of fault
+take turns, 216 in all, and some kill or wipe nodes. That would hide a slow leak, so `soak-no-restarts.toml` has only faults that a process lives through.
 
 ```sh
 tidelog bench workloads/soak.toml --report soak.html
 tidelog bench workloads/soak-no-restarts.toml
 ```
 
-Each ran once on `74e4b5b`, alone on an eight-core machine. Both passed: 23.4 million records, no errors.
+## The first hour, on a busy machine
+
+This is one run of `soak.toml` on `ae9185a`, on four cores of a machine whose load average was 40 to 230.
+
+**No record of 23.4 million was lost, doubled or reordered, through 216 faults.**
+
+**It failed its time limit once.** Writes resumed 6.5 s after one full disk. In that minute three other clusters restarted on the same disk, and
+[held it up for 16 s](bugs/checking-files-held-up-a-restart.md). After every other fault it was at most 2.4 s.
+
+The most in each ten minutes, from a look at `/proc` and the folders every 30 s:
+
+| minutes | 0 | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|---|
+| the largest node, MB | 87 | 86 | 87 | 85 | 85 | 107 |
+| one node's open files | 341 | 370 | 377 | 368 | 379 | 352 |
+| all nodes' folders, MB | 2,009 | 2,280 | 2,112 | 2,126 | 2,330 | 2,116 |
+
+All three level off. But every node is killed once a day here, so a leak that takes longer than three minutes to show would be missed in memory and
+open files. Only the disk's figure covers the whole hour.
+
+## A check that can fail
+
+That table was judged by eye. Now the benchmark samples all three itself, and holds the last third of the run against the middle one. We first meant to compare
+peaks. But the 107 above is a quarter over its neighbours, and even a leak from nothing makes only a half. So it compares means, and the bound is 1.1.
+At 90 MB, that catches a leak of about 30 MB an hour.
+
+`soak-no-restarts.toml` was added then. These runs were all on a machine whose load average was about 100:
+
+| growth of | memory | open files | disk |
+|---|---|---|---|
+| 90 s on three nodes | 1.09 | 1.00 | 0.99 |
+| the same, leaking 400 kB, a descriptor and a file of 1 MB each second | **1.26** | **1.31** | **1.42** |
+| no restarts: 18 minutes of days of 90 s, 60 faults | 1.04 | 0.98 | 1.04 |
+| no restarts: 27 minutes of the usual days, 96 faults | 0.99 | 1.00 | 1.03 |
+
+The last two had no errors, and writes resumed within 2.6 s. The largest node peaked at 114 MB.
+
+To magnify any leak for each partition, we had three nodes roll 4,419 times in 15 minutes. They crept from 44 to 55 MB, which looked like one. So we counted what was
+allocated, through 7,648 rolls. From the third minute on that stayed between 12 and 14 MB, while the process crept as before. The creep is the allocator's.
+Retention in those two runs was so short that it overtook a consumer group, so they say nothing about delivery.
+One such run counted 3 duplicates. [The checker does that when members fail](bugs/duplicates-that-were-not.md#members-that-fail).
+
+## Both hours, on an idle machine
+
+Each workload ran once on `74e4b5b`, alone on an eight-core machine. Both passed: 23.4 million records, no errors.
 
 | | `soak.toml` | `soak-no-restarts.toml` |
 |---|---|---|
@@ -19,4 +64,4 @@ Each ran once on `74e4b5b`, alone on an eight-core machine. Both passed: 23.4 mi
 | all disks, MB | 1,854, 2,162, 2,187 | 1,900, 2,289, 2,343 |
 
 Files and disk level off. **Memory is within the limit of a tenth, but it was still rising,** by 7 to 8% from the second third to the last. It rises as much where nodes restart every three
-minutes, which points away from a leak and towards something that they load. An earlier look at the live heap found it steady through 7,648 rolls. We do not know the cause, and a longer run should settle it.
+minutes, which points away from a leak and towards something that they load. The live heap was steady through the 7,648 rolls above. We do not know the cause, and a longer run should settle it.

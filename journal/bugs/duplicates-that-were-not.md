@@ -44,7 +44,7 @@ We left the 6 s alone, since a longer wait stalls the keys of every member that 
 
 ## Members that fail
 
-**Seen.** A [stress run](../an-hour-of-faults.md) whose retention overtook its group counted 3 `duplicated`.
+**Seen.** A [stress run](../soaks.md#a-check-that-can-fail) whose retention overtook its group counted 3 `duplicated`.
 
 **The cause.** A member that gets an error, here `Expired`, returns without handing in what it left uncommitted. To the group it has died, so its successor
 repeats those records. That is seldom seen, probably because the successor mostly meets the same gap first.
