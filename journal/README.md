@@ -10,13 +10,41 @@ Most timings here were taken on a busy machine: [performance](../docs/performanc
 experiments that came before this code, and *the starting design* is the plan that they led to. A *load average* is that of
 the whole 32-core machine, other work included.
 
-Start with [the seal](the-seal.md), [deduplication](deduplication.md) and [the simulator](simulator.md). Among the worst bugs
-were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) and
-[a voter that had forgotten](bugs/returning-voter-had-forgotten.md).
+## Twelve decisions that matter most
+
+Each says what lost, and where its code is. A design that was only reasoned about, or tried outside this repository, has no commit.
+Every hash is in the history of `main`.
+
+1. **[The seal has one commit point](the-seal.md),** in a parent's own log, so a reshard finishes with the metadata group down.
+   Deciding in the metadata group, and having the controller drive each step, were never built.
+2. **[A partition rolls, and never changes its members](rolling.md).** Repairs and moves are reshards too, so load moves before any record is copied.
+   Changing a partition's members through Raft was never built.
+3. **[A producer asks the sealed parent what it stored](deduplication.md).** Children inherit no table of producers.
+   Inherited tables, and a window of recent record ids, were weighed on small models and never built.
+4. **[Offsets run on from parent to child](offsets-run-on.md),** so a checkpoint names no partition and stays small.
+   Counting each partition from 0 was never built.
+5. **[Every start is treated as if the disk might be old](old-disks.md).**
+   Waiting for every member lost as the default, and is still there as `--strict-recovery`. Trusting the disk exists only as a test's mutant.
+6. **[Autoscaling steers the count by the stream's total](autoscaling.md),** and chooses partitions by their share of it.
+   Thresholds on each partition, and four variants, were run in a model of the cluster and never committed.
+7. **[Decisions are made by state machines without I/O](state-machines.md),** so a simulator runs the code that ships.
+   An async core was never built.
+8. **[The write path moves batches, not records](the-write-path.md).**
+   A sequence for each producer and partition is in `a92b2cb`, and a request and an ack for each batch in `d802499`.
+9. **[Writes are routed through cells, and batched at aligned intervals](cells-and-intervals.md).**
+   Routing straight or through columns, and batching in rounds, are all in `50b4833`, and `16a457e` removed columns and rounds.
+   Before those, the first version (`0f45b46`) sent everything at once, `86831df` left writes waiting in the socket, and `f1b8aec` had a design for each of three sizes of cluster.
+10. **[A busy node leaves its records in the write-ahead log](shared-files.md),** and so writes them once.
+    Writing them twice is in `887cfe8`, and syncing each batch in its partition's file in `7a4ffe2`.
+11. **[Sealed partitions go to an object store](object-store/archiving.md),** under names that are never used twice, with one sweeper.
+    Hand-written machines for its jobs, blocking jobs, and an object for each chunk were never built.
+12. **[Kafka's clients see fixed slots](slots.md),** over partitions that move.
+    Native offsets as Kafka's, and both simple rules for an unknown producer, failed on a stand-in that was never committed. An index of offsets was never built. Producers' rows in an `IndexMap` are in `02041fb`.
+
+The other entries follow by subject. The bugs in bold are among the worst.
 
 ## Resharding and consensus
 
-- [The seal: one commit point, and no acknowledgements afterwards](the-seal.md)
 - [Raft: the `raft` crate, with no ticks](raft-library.md)
 - [A cut in mid-seal: clients forward the signals](a-cut-in-mid-seal.md)
 - [Forcing a seal: in the map, not in the group](force-seal.md)
@@ -37,11 +65,13 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [More ways in which the longest log could not lead](bugs/longest-log-could-not-lead.md)
   - [A burst of heartbeats drew the same entries dozens of times](bugs/heartbeats-drew-the-same-entries.md)
   - [A reshard was rolled back only because every node was slow](bugs/slow-reshard-rolled-back.md)
-  - [A former voter came back with no log, and two histories were committed](bugs/returning-voter-had-forgotten.md)
+  - **[A former voter came back with no log, and two histories were committed](bugs/returning-voter-had-forgotten.md)**
+  - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
+  - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
+  - [A node that lagged as a follower could not lead](bugs/a-lagging-follower-could-not-lead.md)
 
 ## Writing each record once
 
-- [Deduplication: ask the parent, inherit nothing](deduplication.md)
 - [The key table, and how children inherit it](key-table.md)
 - [Fixed limits that a month of load, or a large `--memory`, would pass](fixed-limits.md)
 - [Fifty thousand producers in one process](producer-pool.md)
@@ -61,7 +91,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 ## Reading
 
 - [Reading through lineage](reading-through-lineage.md)
-- [Offsets run on, so a checkpoint names no partition](offsets-run-on.md)
 - [Consumer groups](consumer-groups.md)
 - [Kafka's groups: in the log, with tickets](kafka-groups.md)
 - [A dead member's keys move in half a second](lifelines.md)
@@ -69,45 +98,45 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - Bugs:
   - [A joining member was told that it had been replaced](bugs/joining-member-told-it-was-replaced.md)
   - [A reader used half of a small buffer](bugs/small-buffer-half-used.md)
-  - [The client APIs lost, doubled, skipped and reordered records](bugs/the-client-apis-gave-wrong-answers.md)
+  - **[The client APIs lost, doubled, skipped and reordered records](bugs/the-client-apis-gave-wrong-answers.md)**
   - [A slow pipe held up checkpoints](bugs/a-slow-pipe-held-up-checkpoints.md)
 
 ## Disks
 
 - [How a node lays out its disk](storage-layout.md)
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
-- [Old disks: ask after every start, and have peers remember](old-disks.md)
 - [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
 - [Bulk writes: the disk was quicker than we thought](huge-pages-for-the-disk.md)
-- [Writing small entries once: leave them in the write-ahead log](shared-files.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
 - [Compression: measured, and left out](compression.md)
 - Bugs:
-  - [The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)
+  - **[The cluster called itself healthy with damaged files, and records were lost](bugs/healthy-with-damaged-files.md)**
   - [A group could go on without saved records, and say nothing](bugs/went-on-without-saved-records.md)
   - [A damaged replica took a hollow entry for an empty one](bugs/hollow-entry-taken-for-an-empty-one.md)
   - [An old disk could forget that it had been found out](bugs/exposed-disk-forgot-that-it-was-exposed.md)
   - [A seal carried a flipped bit along, unseen](bugs/rot-carried-into-a-sealed-file.md)
   - [Five flipped bits on three replicas were never repaired](bugs/interleaved-rot-was-never-repaired.md)
   - [A node could not always start on a full disk](bugs/no-start-on-a-full-disk.md)
-  - [A file that could not be read was taken for a damaged one](bugs/unreadable-taken-for-damaged.md)
+  - **[A file that could not be read was taken for a damaged one](bugs/unreadable-taken-for-damaged.md)**
   - [On a busy node the scrub checked nothing](bugs/scrub-read-only-what-was-expiring.md)
   - [Checking files held up a restart](bugs/checking-files-held-up-a-restart.md)
   - [Copying a file took two disk jobs for each step](bugs/copying-took-two-jobs-a-step.md)
+  - [A forgotten term hid a fork](bugs/a-forgotten-term-hid-a-fork.md)
 
 ## History in an object store
 
-- [Archiving: attempts, a chain of catalogues, and one sweeper](object-store/archiving.md)
 - [Pages: a map that does not grow with history](object-store/pages.md)
 - [Reading objects](object-store/reading.md)
 - [Archiving without holding up writes](object-store/sharing-the-disk.md)
 - [A restore is a forced seal of all that the store lacks](object-store/restore.md)
+- Bugs:
+  - [A restore believed old folders](bugs/a-restore-believed-old-folders.md)
+  - [Readers that had gone kept the cache](bugs/readers-that-had-gone-kept-the-cache.md)
 
 ## Running a cluster
 
-- [Autoscaling: steer the count by the total, choose partitions by their share](autoscaling.md)
 - [Machines that follow the load: count records, and leave the machines to others](following-the-load.md)
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
@@ -124,17 +153,17 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [One machine got two of three votes](bugs/one-machine-got-two-votes.md)
   - [One slow clock could have retention delete new records](bugs/one-slow-clock-deleted-history.md)
   - [A newcomer that never joined kept the cluster unhealthy](bugs/unseated-newcomer-kept-the-cluster-unhealthy.md)
+  - [The cluster called itself healthy with two replicas in one zone](bugs/healthy-with-two-replicas-in-a-zone.md)
+  - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)
 
 ## Speed and scale
 
 - [The first version](first-version.md)
 - [Earlier runs](earlier-runs.md): the figures of earlier commits
 - [The node as parts that own their state](parts-of-a-node.md)
-- [One way to route and one to batch: cells, and aligned intervals](cells-and-intervals.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Nodes that stutter](stuttering-nodes.md)
 - [The wire format: postcard, and by hand for what every record pays](wire-format.md)
-- [The write path: move batches, not records](the-write-path.md)
 - [Beside Kafka, like for like](beside-kafka.md)
 - [What a future for each record costs](a-future-for-each-record.md)
 - [Late bursts fed themselves](late-bursts.md)
@@ -162,6 +191,8 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
   - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)
   - [On slow disks, gathering records cost more than the merge](bugs/gathering-cost-more-than-the-merge.md)
   - [The storm of stale producers stalled on slow disks](bugs/stale-maps-on-slow-disks.md)
+  - [A small node outgrew its memory](bugs/a-small-node-outgrew-its-memory.md)
+  - [Probes went the same way twice](bugs/probes-went-the-same-way-twice.md)
 
 ## Other ways in
 
@@ -169,7 +200,6 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
 - [The Kafka listener](kafka-listener.md)
-- [Slots: fixed partitions for Kafka's clients, over partitions that move](slots.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 
 ## Testing
@@ -180,27 +210,16 @@ were [a cluster that called itself healthy](bugs/healthy-with-damaged-files.md) 
 - [Mutants in place of switches](mutants.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
-- [An hour of faults](an-hour-of-faults.md)
+- [Auditing the libraries and the object store](auditing-the-libraries.md)
 - Bugs:
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
   - [Smaller bugs that the first random search found](bugs/small-bugs-of-the-first-search.md)
   - [The benchmark called lawful repeats duplicates, and missed unlawful ones](bugs/duplicates-that-were-not.md)
   - [What the audit found on a starved machine](bugs/what-the-audit-still-finds.md)
-  - [Auditing the libraries and the object store](auditing-the-libraries.md)
   - [186 duplicates in a stalled cluster](bugs/duplicates-in-a-stalled-cluster.md)
   - [What the third search found](bugs/what-the-third-search-found.md)
   - [What the fourth search found](bugs/what-the-fourth-search-found.md)
   - [What the fifth search found](bugs/what-the-fifth-search-found.md)
-  - [A restore believed old folders](bugs/a-restore-believed-old-folders.md)
-  - [Readers that had gone kept the cache](bugs/readers-that-had-gone-kept-the-cache.md)
-  - [A passing cut took voters for good](bugs/a-passing-cut-took-voters-for-good.md)
-  - [Followers lost a leader by turns](bugs/followers-lost-a-leader-by-turns.md)
-  - [A forgotten term hid a fork](bugs/a-forgotten-term-hid-a-fork.md)
-  - [A small node outgrew its memory](bugs/a-small-node-outgrew-its-memory.md)
-  - [Probes went the same way twice](bugs/probes-went-the-same-way-twice.md)
   - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)
-  - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)
-  - [A node that lagged as a follower could not lead](bugs/a-lagging-follower-could-not-lead.md)
-  - [The cluster called itself healthy with two replicas in one zone](bugs/healthy-with-two-replicas-in-a-zone.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)

@@ -7,7 +7,7 @@ machines matter most, but eight cores should give clearly more than two.
 
 ## Options
 
-- **One loop, given more cores.** Only the helper threads can use them.
+- **One loop, given more cores.** Only its other threads can use them.
 - **A loop for each core, sharing nothing.** Each has its own sockets, write-ahead log and partitions. That is the same as several
   nodes on a machine, so we measured it that way, with a zone for each machine. No code had to be written, and none was thrown away.
 - **Several loops in one node, behind one port and one log.** Not built. A record would still cross from the thread that read it to

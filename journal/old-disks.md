@@ -20,7 +20,7 @@ may be dead for good. And from inside, an old disk can look just like an honest 
 
 The third came from the starting design, and has been in the wrapper since its first commit, `a2bf150`. The second is there as
 `--strict-recovery`. The first can be had in the simulator, by switching off "a replica inquires after every start", and
-`the_only_witness_restarts_and_forgets` then fails.
+`the_only_observer_restarts_and_forgets` then fails.
 
 The asking is the [*inquiry*](../crates/consensus/src/inquiry.rs). The replica counts the highest term that it hears as one that it has voted in,
 and backs no log that is behind the best answer. The design allowed two seconds for a silent member, and the code gives one.

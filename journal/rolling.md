@@ -21,7 +21,7 @@ The last is a *roll*. It is [a reshard](../docs/resharding.md) with one parent a
 at a time, and that is the only rule needed to keep a repair and a merge apart.
 
 What the parent holds is then a file that never changes. Restoring its third copy is [plain copying](mending-files.md), which no write waits for. So the two halves of a repair have
-[their own timers](placement-and-repair.md#decisions): open partitions roll off a silent node after 12 s, and its files are copied only after about 30.
+[their own timers](placement-and-repair.md#decisions). In one run a dead node's open partitions rolled after 12 s, and its files were copied after 32.
 
 ## What else it came to do
 
@@ -50,7 +50,7 @@ So rolling did not spare us that code. It keeps the records out of its reach.
 
 - **Writes pause for two commits,** where a change of members need not pause them, and every producer and reader of the range is redirected. A split or merge pauses them for
   [about 4 ms](key-table.md#measured) on an idle machine.
-- **The key table is copied to all three replicas,** even if only one node changes. One of 1 GiB [took 23 s](fixed-limits.md#rolls-of-large-tables-wait-for-progress-not-by-size) in an unoptimized build, before the pause.
+- **The key table is copied to all three replicas,** even if only one node changes. One of 1 GiB [took 23 s](fixed-limits.md#rolls-of-large-tables-wait-for-progress-not-by-size) in an unoptimized build. Writes go on meanwhile.
 - **Lineage grows when load does not change.** Each sealed partition stays in the map until retention deletes it, which is one reason for [pages](object-store/pages.md).
 - **Kinesis's clients see it,** as a shard with one child. A KPL that aggregates [doubles a few records](../docs/kinesis.md#clients) at each. Kafka's clients see only [slots](slots.md).
 - **A roll needs the parent's majority,** as a change of members would. Without one, only an operator's [forced seal](force-seal.md) goes on.

@@ -19,7 +19,7 @@ The starting design gives only the last of these. The case against the others is
 | a model of the protocol, beside the code | small enough to search thoroughly. The seal and deduplication [began that way](../docs/counterexamples.md) | it says nothing of the code |
 | **state machines, which are handed frames, finished disk jobs, the time and a seeded generator** | sockets and the simulator run the same code | every wait is a state to write by hand, and each machine needs a shell |
 
-The models were etcd's Raft, which hands its caller a list of things to do, Quinn, whose protocol is a crate apart from its runtime, and TigerBeetle's simulator.
+The examples that we followed were etcd's Raft, which hands its caller a list of things to do, Quinn, whose protocol is a crate apart from its runtime, and TigerBeetle's simulator.
 
 ## How it is kept
 

@@ -20,7 +20,7 @@ leader also declines when the successor is still catching up, and that passes so
 On the same two seeds no leader was moved while the disks were slow, and the longest writes took 4.7 s and 2.7 s, and 3.6 s and 2.5 s with the last change below. The audit also reshards all the while,
 and that is slow on such disks.
 
-Scenarios: `a_leader_hands_over_while_every_disk_is_slow`, `leaders_are_uneven_while_every_disk_is_slow`, `every_handover_to_one_node_fails`.
+Scenarios: `a_leader_hands_over_while_every_disk_is_slow`, `leaders_are_uneven_while_every_disk_is_slow`, `every_leader_transfer_to_one_node_fails`.
 
 ## A starved node was given more work
 

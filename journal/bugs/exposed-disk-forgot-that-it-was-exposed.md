@@ -32,4 +32,4 @@ The rule is "an exposed disk is silent until that is on disk", and the scenario 
 The random search found this once in some 100,000 seeds. A disk went back, was exposed, caught up and restarted. Then another voter died for
 good, and a peer that had not been in touch showed a mark from before the rollback. The node demoted everything again, and waited for ever for the
 dead voter. It now notes the boots that it has been shown to have lost, after the demotions and on the same disk, and ignores more marks of
-those. A mark of another lost boot still demotes it again. Scenario: `a_witness_comes_forward_after_the_rollback_has_been_made_good`.
+those. A mark of another lost boot still demotes it again. Scenario: `an_observer_comes_forward_after_the_rollback_has_been_made_good`.

@@ -16,4 +16,4 @@ question is repeated for as long as anyone is standing.
 
 **Again, with a leader that had left.** A later search found, once in some 100,000 seeds, a lagging metadata voter that kept asking a leader
 which had since given up its seat. Nobody was there to answer, so it turned the only candidate away for ever. A node with no replica now says
-that it does not lead. Scenario: `a_laggard_follows_a_leader_that_has_given_up_its_seat`.
+that it does not lead. Scenario: `a_laggard_follows_a_leader_that_has_given_up_its_membership`.

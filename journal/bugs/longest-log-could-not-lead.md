@@ -13,7 +13,7 @@ and reach a majority only by counting a stalled node. That is no longer counted:
 
 **A leader that could not read its own log.** Its one follower lagged, the entries were damaged, and the good copy was across a cut link.
 It kept the lead, and the search had left this pair of faults out. It now resigns, and for two seconds neither stands nor is waited for.
-The exception is gone from the search. Scenario: `a_leader_can_neither_read_nor_mend_what_its_only_follower_lacks`.
+The exception is gone from the search. Scenario: `a_leader_can_neither_read_nor_repair_what_its_only_follower_lacks`.
 
 **A majority that counted a replica which may not vote.** With five replicas, the holder reached two others. One had a copied folder, so it had
 to hear every member first, and a cut link kept it from one. The holder still said that it could win, and the other waited for it. That was one
@@ -21,7 +21,7 @@ seed in some 60,000. A doubted replica now says, when it asks, what the least lo
 unless its own will do. Scenario: `the_longest_log_reaches_a_majority_only_with_a_replica_that_may_not_vote`.
 
 We first tried a rule for all such cases: a holder that has failed its trial votes for 1.5 s says that it cannot win. The scenario
-`the_only_witness_restarts_and_forgets` then lost a saved record, because the holder's requests were merely being lost. We took it out.
+`the_only_observer_restarts_and_forgets` then lost a saved record, because the holder's requests were merely being lost. We took it out.
 
 ## Is it safe not to wait?
 A review asked that, since the design said never to vote for a log behind the best answer.

@@ -128,5 +128,5 @@ only after a failure.
 Each scenario normally runs on three seeds. With `TAKES=25`, on `7128f86`, two of 208 failed. Neither is fixed.
 
 - `a_draining_leader_has_one_slow_follower_and_one_that_lags`, seed 3, never got as far as its fault: the slow disk was not shunned.
-- `a_home_reaches_no_other_replica`, one seed: the home was cut off from every node that it had a link to, and does not dial a stranger. It referred its client to
+- `an_entry_node_reaches_no_other_replica`, one seed: the home was cut off from every node that it had a link to, and does not dial a stranger. It referred its client to
   the leader, which a real client would follow. The scenario's is pinned to one node. Trying strangers would keep a home that is wholly cut off from saying so.

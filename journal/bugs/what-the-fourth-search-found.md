@@ -6,7 +6,7 @@ the traces of the slowest. About one seed in 1,500 took over 3 s of the five tha
 **A client tried bad homes one at a time, at about 1.25 s each.** Most of those homes already knew that they reached few others. But only a
 node that reached nobody at all was left early. Now a node says whether it reaches a majority of the metadata group's voters, and tells its
 clients as soon as it does not. A client whose work is stuck leaves such a node after 200 ms, for one that the node could not reach.
-This replaces the rule for a node that is alone. Scenario: `most_homes_are_cut_off_from_the_few_nodes_that_matter`.
+This replaces the rule for a node that is alone. Scenario: `most_entry_nodes_are_cut_off_from_the_few_nodes_that_matter`.
 
 - While the metadata group is down, every node says that it is cut off. So a home that saves records keeps its client, every fourth home gets the
   usual time, and a strained node does not say it at all.
@@ -17,13 +17,13 @@ The rest were good homes that wasted their time.
 
 **Probes were drawn blindly.** A home sent each probe to a random replica, and drew the one that was cut off seven times in a row. It now
 asks last the node that has lately turned an errand away. The choice of a sealed file's holder had the same flaw, and is now the same code.
-Scenario: `a_home_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others`.
+Scenario: `an_entry_node_reaches_one_follower_and_a_replica_that_is_cut_off_from_the_others`.
 
 **A voter that could not reach the controller kept calls for a second, and then refused them.** Only a reshard's outcome went round by another
-voter. Now everything does, once the voter has seen no leader for 400 ms. Scenario: `an_operators_home_is_a_voter_that_cannot_reach_the_controller`.
+voter. Now everything does, once the voter has seen no leader for 400 ms. Scenario: `an_operators_entry_node_is_a_voter_that_cannot_reach_the_controller`.
 
 **A home that reached no replica gave up.** It kept the write for a second, or refused it, though its neighbours could reach the leader. Answers already
-went round a cut link. Now such a home hands the errand to any neighbour. Scenario: `a_home_reaches_no_other_replica`.
+went round a cut link. Now such a home hands the errand to any neighbour. Scenario: `an_entry_node_reaches_no_other_replica`.
 
 **A home was judged only when a lane timed out**, and each refusal put that off by up to half a second. A refusal is now such a moment too.
 

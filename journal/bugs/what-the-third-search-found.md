@@ -12,7 +12,7 @@ Scenario: `many_large_descriptions_are_asked_for_over_the_only_link_that_is_left
 **A home stayed loyal to a leader that had resigned.** With five replicas, a follower could hear the old leader and not the new. It sent every
 write to the old one, which said that it was unavailable, and the follower drew no conclusion. Its other partitions worked, so the client was
 slow to leave. It now asks a leader that turns work away whether it still leads.
-Scenario: `a_home_hears_the_leader_that_has_resigned_and_not_its_successor`.
+Scenario: `an_entry_node_hears_the_leader_that_has_resigned_and_not_its_successor`.
 
 **A client tried the two good nodes last.** Six nodes of eight were cut off or dead. The two had failed it seconds earlier, so they counted as
 tried. When it had tried all, it began again in a random order, with five that had only just failed. It now goes back first to the one that failed
@@ -20,7 +20,7 @@ longest ago. It still tries one node at a time, at up to a second each, so six b
 
 **A cut-off leader said that it was busy.** It was also the client's home. Before it resigned it said "pending", and then "busy", which buys a
 home another 1.5 s. The client stayed for 3.8 s. A home that then finds no leader now loses that grace.
-Test: `having_been_busy_excuses_no_home_that_finds_no_leader`.
+Test: `having_been_busy_excuses_no_entry_node_that_finds_no_leader`.
 
 **Two candidates tied for ever.** Replicas stand in the order of the voters that they can reach. With five replicas and one cut link, two each
 came second. They stood together and split the vote, and each one's request made the other drop its random wait and go by the order again. The
@@ -29,7 +29,7 @@ Scenario: `two_candidates_each_think_that_they_are_second_in_line`.
 
 **A deposed leader kept saying "pending".** Its disk had stalled, so its followers elected another, which it could not hear. They had all its
 entries, so it had nothing to send them, and never learnt. It was a client's home, and kept that client waiting. A stalled leader now sends a
-heartbeat, at most twice a second. Scenario: `a_stalled_leader_is_a_home_and_cannot_hear_its_successor`.
+heartbeat, at most twice a second. Scenario: `a_stalled_leader_is_an_entry_node_and_cannot_hear_its_successor`.
 
 ## Two that were worse
 
