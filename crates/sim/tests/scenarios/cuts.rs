@@ -144,12 +144,18 @@ fn set_up_rivals(s: &mut Stage) -> [usize; 2] {
     s.write_through(a);
     s.save(Van(1));
     s.set_weather(Weather { latency: ms(10), jitter: ms(0), ..Weather::FAIR });
+    // All five hear from each other first. Otherwise each would skip terms, and no two would stand in the same.
+    let campaigns = s.hold(raft_to(Purpose::Campaign, P1));
+    [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
+    [first, a, b, voter, dead].into_iter().for_each(|node| s.start(node));
+    s.wait(secs(1));
     // The first in line takes no part, and only `a` counts it.
     s.hold(raft(P1).from(first).or(raft(P1).to(first)));
     s.hold(raft_to(Purpose::Campaign, P1).from(voter));
     s.cut(&[Host::Node(first)], &[Host::Node(b)]);
-    [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));
-    [first, a, b, voter].into_iter().for_each(|node| s.start(node));
+    s.kill(dead);
+    s.wait(secs(1));
+    s.lift(campaigns);
     [a, b]
 }
 
