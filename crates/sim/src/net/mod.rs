@@ -151,6 +151,8 @@ impl Net {
     }
 
     pub fn process_started(&mut self, host: Host) {
+        // A machine that has never run a process may have been dialled. Those connections' ids are about to be reused.
+        self.process_ended(host);
         *self.port(host) = Port::default();
     }
 
