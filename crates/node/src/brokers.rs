@@ -17,12 +17,12 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     (!all.is_empty()).then_some(Brokers { cluster, own, all })
 }
 
-pub(crate) fn turns_clients_away(map: &Map, cx: &Context) -> bool {
+pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
     let health = cx.peers.health();
     // Otherwise it is the metadata group that is down, and partitions can do without that.
     let has_lost_most_peers = || {
         let lost = map.nodes().filter(|node| !health.is_reachable(node.member.id));
         lost.count() > health.connected().filter(|peer| health.is_reachable(*peer)).count()
     };
-    cx.is_stopping || (clients::is_cut_off(cx) && has_lost_most_peers())
+    clients::is_cut_off(cx) && has_lost_most_peers()
 }

@@ -56,14 +56,25 @@ impl KafkaNode {
 }
 
 /// The port, while it is being served.
-pub(crate) struct Port(watch::Sender<bool>);
+pub(crate) struct Port(watch::Sender<Standing>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Sound,
+    Isolated,
+    Stopping,
+}
 
 impl Port {
-    /// Closing it ends every connection.
-    pub fn set_open(&self, is_open: bool) {
-        if *self.0.borrow() != is_open {
-            tracing::info!("{} the Kafka port", if is_open { "reopening" } else { "closing" });
-            self.0.send_replace(is_open);
+    /// Tells it how the node is.
+    pub fn follow(&self, is_stopping: bool, is_isolated: bool) {
+        let standing = match (is_stopping, is_isolated) {
+            (true, _) => Standing::Stopping,
+            (_, true) => Standing::Isolated,
+            _ => Standing::Sound,
+        };
+        if *self.0.borrow() != standing {
+            self.0.send_replace(standing);
         }
     }
 }
@@ -87,8 +98,9 @@ pub(crate) fn start(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    let (greeter, (port, is_open)) = (Greeter { tls, service, node: KafkaNode(node) }, watch::channel(true));
-    runtime.spawn(serve(socket.local_addr()?, socket, is_open, connections, greeter));
+    let (greeter, (port, standing)) =
+        (Greeter { tls, service, node: KafkaNode(node) }, watch::channel(Standing::Sound));
+    runtime.spawn(serve(socket.local_addr()?, socket, standing, connections, greeter));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(runtime);
     Ok(Port(port))
@@ -97,7 +109,7 @@ pub(crate) fn start(
 async fn serve(
     address: SocketAddr,
     mut socket: TcpListener,
-    mut is_open: watch::Receiver<bool>,
+    mut standing: watch::Receiver<Standing>,
     connections: usize,
     greeter: Greeter,
 ) {
@@ -105,12 +117,13 @@ async fn serve(
         let mut tasks = JoinSet::new();
         tokio::select! {
             () = accept(socket, &mut tasks, connections, &greeter) => {}
-            _ = is_open.wait_for(|is_open| !is_open) => {}
+            () = until_unfit(&mut standing) => {}
         }
         // The port has gone first, so that no client comes straight back.
         drop(tasks);
+        tracing::info!("closed the Kafka port");
         socket = loop {
-            if is_open.wait_for(|is_open| *is_open).await.is_err() {
+            if standing.wait_for(|it| *it == Standing::Sound).await.is_err() {
                 return;
             }
             match net::listen(address).and_then(TcpListener::from_std) {
@@ -119,6 +132,16 @@ async fn serve(
             }
             tokio::time::sleep(BACKOFF).await;
         };
+        tracing::info!("reopened the Kafka port");
+    }
+}
+
+/// Links that are reset come back in a moment, and that is no reason to drop every client.
+async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
+    while standing.wait_for(|it| *it != Standing::Sound).await.is_ok_and(|it| *it == Standing::Isolated) {
+        if timeout(BACKOFF, standing.wait_for(|it| *it != Standing::Isolated)).await.is_err() {
+            return;
+        }
     }
 }
 

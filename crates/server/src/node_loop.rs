@@ -67,7 +67,7 @@ impl NodeLoop {
             self.busy += took;
             wait = self.gate.node.on_turn_ended(took);
             if let Some(port) = &self.kafka_port {
-                port.set_open(!self.node().turns_kafka_clients_away());
+                port.follow(self.is_stopping(), self.node().is_isolated());
             }
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());

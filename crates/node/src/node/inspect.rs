@@ -51,9 +51,9 @@ impl Node {
         brokers::list(self.map(), &self.cx)
     }
 
-    /// Whether Kafka clients would do better at any other node. They leave only a broker that hangs up on them.
-    pub fn turns_kafka_clients_away(&self) -> bool {
-        brokers::turns_clients_away(self.map(), &self.cx)
+    /// Whether it is cut off from most other nodes. Kafka's clients leave such a node only if it hangs up on them.
+    pub fn is_isolated(&self) -> bool {
+        brokers::is_isolated(self.map(), &self.cx)
     }
 
     /// Whether stopping now would cost no election.
