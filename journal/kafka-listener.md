@@ -24,7 +24,7 @@ The list of brokers comes from the node's own map and failure detector, so it ne
 
 A node that was cut off first named the others as the leaders, and answered writes with `REQUEST_TIMED_OUT`. That did nothing: given that error, Java and librdkafka do not ask
 who leads, and an empty fetch makes nobody ask. A third of the slots stood still for the whole of a 50 s cut. `NOT_LEADER_OR_FOLLOWER` would move them, but it tells a producer that its
-batch was not stored, which is not known. So such a node now closes its port and hangs up, as a stopping one does. In the same test all three clients had caught up within 3 s. The audit then found that a reset of its links closed the port too, for a few milliseconds. So it closes only once the cut has lasted half a second.
+batch was not stored, which is not known. So such a node now closes its port and hangs up, as a stopping one does. In the same test all three clients had caught up within 3 s. The audit then found that a reset of its links closed the port too, for a few milliseconds. So it closes only once the cut has lasted half a second, and they catch up within 4 s.
 
 Idempotent librdkafka has five requests in flight to a broker, with one slot in each. At 4,000 records a second over 1,024 slots, in three runs on a busy machine:
 

@@ -121,9 +121,9 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
     let mut connection = Connection::open(&cluster.nodes()[0].listen, &ours).unwrap();
     connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();
     connection.send(&ClientFrame::Subscribe(subscription)).unwrap();
-    let mut next_frame = || format!("{:?}", connection.receive().unwrap());
-    assert!(next_frame().contains("lacks the right produce:s"));
-    assert!(next_frame().contains("Elsewhere"));
+    let Ok(NodeFrame::Acks(acks)) = connection.receive() else { panic!("no acks came") };
+    assert!(format!("{:?}", acks.iter().next()).contains("lacks the right produce:s"));
+    assert!(format!("{:?}", connection.receive().unwrap()).contains("Elsewhere"));
     assert_eq!(cluster.tidelog("consume s --until-end").succeeds(), "van\tprivate");
 }
 
