@@ -26,7 +26,8 @@ def open_kafka_ports(s, nodes=None):
 class Topic:
     """A context: the load runs inside it, and every reader reaches the end as it is left."""
 
-    def __init__(self, s, *flags, assignor="range"):
+    def __init__(self, s, *flags, assignor="range", settings=()):
+        self._settings = dict(settings)
         self._s, self._cli, self._record = s, s.cli, s.record
         self._hosts = [node.host for node in s.cluster.nodes]
         self._member_settings = {**SESSION, "partition.assignment.strategy": assignor, "socket.timeout.ms": 2500}
@@ -96,7 +97,8 @@ class Topic:
     def _spawn(self, recipe, settings, role=None, **options):
         role = role or ROLES[recipe]
         brokers = ",".join(f"{host}:{KAFKA_PORT}" for host in self._hosts)
-        pairs = (f"{name}={value}" for name, value in {"bootstrap.servers": brokers, **settings}.items())
+        settings = {"bootstrap.servers": brokers, **self._settings, **settings}
+        pairs = (f"{name}={value}" for name, value in settings.items())
         return self._cli.spawn(role, recipe, TOPIC, f"slots={SLOTS}", *pairs, api="kafka", topic=TOPIC, **options)
 
     def _stop(self, client):

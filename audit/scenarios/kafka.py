@@ -50,7 +50,8 @@ def kafka_cuts(s):
 @scenario(**WITH_KAFKA)
 def kafka_reset_connections(s):
     """Answers are lost all the time, so producers keep sending again what is stored, across reshards."""
-    with Topic(s):
+    # By default librdkafka waits up to 10 s before it dials a node that keeps dropping it, as docs/kafka.md warns.
+    with Topic(s, settings={"reconnect.backoff.max.ms": 1000}):
         for _ in range(40):
             s.cluster.reset_connections(s.random.choice(s.cluster.nodes))
             time.sleep(s.random.uniform(0.1, 1))
