@@ -52,5 +52,5 @@ The benchmark also deleted the folder of each node that it stopped. A machine th
 ## What it costs in processor time
 
 A record costs about 2 µs to archive: it is read, sorted into a large chunk, written, read back and checked. Half of that is the kernel's copying. On three nodes at 100,000 records
-a second, the threads that do it took a seventh of the nodes' time while the evening's history went up. Two alternating pairs of runs could not confirm a total, since the machine's speed
+a second, the threads that do it took 16 processor-seconds in the 32 s in which most of a run's 10 million records went up. Two alternating pairs of runs could not confirm a total, since the machine's speed
 changed by a quarter between them: 183 and 225 processor-seconds without a store, and 257 and 220 with one. Scaled by each run's own peak, in which nothing is uploaded, the store added 14%.
