@@ -33,7 +33,7 @@ just the chance that evens things out, which needs no count of anyone's clients.
 
 ## The ten-minute day
 
-One run on an idle 32-core machine. [Performance](../docs/performance.md#a-day-on-machines-that-come-and-go) has the table: 62% of the node-seconds, no errors, and **two wait limits missed**.
+The first run, of `ec38436` on an idle 32-core machine, used 62% of the node-seconds with no errors, and **missed two wait limits**: p99 was 219 ms in the evening, and the reshard wait 166.
 Two fifths of this day are night, at a fifteenth of the peak. A trial of 135 s on a busy machine used 76%, since the 30 s delay and a drain weigh more in a short day.
 
 | second | | worst p99 of a second |
@@ -43,7 +43,19 @@ Two fifths of this day are night, at a fifteenth of the peak. A trial of 135 s o
 | 341 to 346, 372 to 375 | nine nodes, none coming or going | 266 and 803 ms |
 | 382 to 395, 438 to 452 | three nodes drain, each time | 111 and 81 ms |
 
-So the miss is not the drains'. By the autoscaler's dead band, the evening's first merges fall at about second 340, and they seal some hundred partitions that have been filling
-since the ramp. Nothing paces uploads, and here the store shared the nodes' one disk. That is a guess: we have not run it with the store elsewhere, nor with uploads paced.
+So the miss was not the drains'. It was [bursts of uploads, and of deletions](object-store/sharing-the-disk.md). With both spread out, we ran it once more.
+[Performance](../docs/performance.md#a-day-on-machines-that-come-and-go) has the table.
 
-A drain took about 13 s both here and in the trial, which wrote a hundred and fiftieth as much. Ten of those are the time for which a sealed partition stays on its nodes, so that producers in doubt need not ask the store.
+| | `ec38436` | `ea90126` |
+|---|---|---|
+| evening's p99, and its worst second | 219 and 803 ms | 55 and 152 ms |
+| reshard wait p99 | 166 ms | 82 ms |
+| ramp's p99 | 43 ms | **89 ms** |
+| peak's p99 | 35 ms | 44 ms |
+| the longest drain | 13.6 s | 22.8 s |
+
+**It still misses, and the ramp is worse.** From second 128 to 200, something held writes for 200 to 300 ms about every six seconds. That began on three nodes, before any had joined.
+The disk's mean write took 0.2 ms, little was being trimmed, and the guest saw no time stolen until second 180. We do not know the cause. Much else changed between the two commits, and a smaller day on
+eight cores does not show it. The next run should be the same ramp without a store.
+
+A drain is slower because it waits for the spread of uploads, and then for a catalogue.

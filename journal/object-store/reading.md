@@ -19,25 +19,39 @@ While a reader waits for the store it is sent an empty page every 100 ms. That n
 
 An object of up to 256 KiB is fetched whole with its footer, in one request. Deep lineage is mostly those.
 
-## Measured
+## One wide reader: a miss
 
-All on a machine that was busy with other work, so the counts can be trusted and the times cannot.
+`scripts/replay 10000000` puts 2,173 MB in 16 objects in SeaweedFS, on the same machine as three nodes and the reader. Plain GETs are of 16 MiB, 16 at once.
+The reader's rate is in keys and values, which are 92% of the objects' bytes. The aim was half.
 
-`scripts/replay 5000000` puts 1,085 MB in 16 objects in SeaweedFS, on the same machine as three nodes and the reader.
+| machine | plain GETs, MB/s | one reader of every key | |
+|---|---|---|---|
+| 8 idle cores | 2,585, 2,430, 2,473 | 967, 941, 1,036 | 37 to 42% |
+| the same, placing records by their offsets instead of sorting them, and touching them before they are copied | 2,430, 2,568, 2,597 | 1,038, 1,054, 925 | 36 to 43% |
+| the same, with eight times the memory, so that every partition is fetched ahead | 2,482 | 891 | 36% |
+| 32 idle cores, `ea90126` | 3,869, 4,065 | 1,021, 880 | 26 and 22% |
 
-| | |
+It fetches each byte once, in 129 to 144 GETs. One key of 100,000 takes 17 GETs of 210 to 260 KB.
+
+On eight cores the store took 5.5 processor-seconds, decoding 3.6, the nodes' loops 1.5 and the reader 1.6, so we took it for a lack of cores. Four times the cores gave nothing, so that was wrong.
+The limit is about 1 GB/s for one reader, with its task about 60% busy. We have not found what it waits for. The untried suspects are its window of half a MiB for each partition, and the one
+page that a subscription is sent in each turn. Touching records first gained nothing and was taken out: gathering them costs only 1.3 times a plain copy.
+
+## Many narrow readers
+
+With 2,000 readers in 45,000 small objects, the nodes' loops did four things that they need not.
+
+| | now |
 |---|---|
-| Plain GETs of 16 MiB, 16 at once | 779, 1,015, 1,355 and 1,359 MB/s |
-| One reader of every key, in keys and values | 396, 465, 439 and 561 MB/s, or 51%, 46%, 32% and 41% of that. The aim was half, and is missed. |
-| What that reader cost | 80 GETs of 1,085 MB, each byte once |
-| One key of 100,000 | 9 GETs of 118 KB |
+| A few records of an object that was in memory were decoded on another thread. | They are decoded at once. |
+| Every subscription that ended led to a search of all the reads under way. | Only one that had a read does. |
+| A partition was found in its page by a binary search, several times for each step of each reader. | The page's bitmap gives its place. |
+| A turn answered 64 questions. | It answers 16. |
 
-`workloads/deep-history-archived.toml` has yet to be run on an idle machine. With a lineage 96 deep, 405 readers and no fault, its exports
-took 6.7 s from a folder against 2.8 s from the nodes' own files, and live p99 was 94 ms against 81. At the full depth, with 2,000 readers, a slow node
-and 0.3 of the rate, it missed all its limits: exports took 97 s, and live p99 was 33 s. Nothing was lost. An overloaded run without a store fell as far behind, so
-that does not tell whether the store was to blame.
+On three nodes with a core each, 1,500 readers then took 5.3 s instead of 10.5, and live p99 was 30 ms instead of 33. That is one run of each.
 
-A 40 s `day.toml` at 0.3 of the rate saved 14,018 records a CPU-second with a store and 13,395 without. So archiving's cost was lost in the noise of those two runs.
+`workloads/deep-history-archived.toml` passed its one run on an idle 32-core machine, with a live p99 of 38 ms. On eight cores at half the rate it fails: p99 was 297 ms before these changes and 672 after.
+There the readers leave no core idle, and the generator itself was 67 and 138 ms late. Nothing was lost in any run.
 
 ## A bug that the random search found
 

@@ -27,7 +27,8 @@ One run of each, on a machine with noisy neighbours.
 | **the same, with the store on the disk, and large files freed in steps** | **42** | **38** |
 
 So moving the store, which was the plan, would not have been enough. With nodes coming and going, at 34,000 records a second, the evening went from 56 ms to 23 and the
-reshard wait from 57 to 24. The worst second of any drain went from 133 ms to 28. So the second guess was wrong: nothing about moving clients had to change.
+reshard wait from 57 to 24. The worst second of any drain went from 133 ms to 28. So nothing about moving clients had to change.
+At full size the evening went from 219 ms to 55, which [still misses](../following-the-load.md#the-ten-minute-day).
 
 ## Spreading uploads
 
@@ -54,3 +55,5 @@ The benchmark also deleted the folder of each node that it stopped. A machine th
 A record costs about 2 µs to archive: it is read, sorted into a large chunk, written, read back and checked. Half of that is the kernel's copying. On three nodes at 100,000 records
 a second, the threads that do it took 16 processor-seconds in the 32 s in which most of a run's 10 million records went up. Two alternating pairs of runs could not confirm a total, since the machine's speed
 changed by a quarter between them: 183 and 225 processor-seconds without a store, and 257 and 220 with one. Scaled by each run's own peak, in which nothing is uploaded, the store added 14%.
+
+In the ten-minute day at full size, those threads took 167 of the nodes' 2,566 processor-seconds, which is 7% on top of the rest. `day.toml` itself has not been run at full size with a store.
