@@ -73,4 +73,15 @@ packets of a *busy* node: one for each peer in an interval.
 - An ack waits for a ride on each link, about 2.5 intervals in all. Readers do not wait for that, but a producer that sends one record at a
   time gets about 20 a second from a large cluster. `--batch-interval 0s` suits such a load.
 - Cells are runs of a sorted list, so a node that joins gives about half of the others a new relay. That costs a dial, and perhaps a batch sent again.
-- Two differences remain between one cell and several. In one, acks and late requests go at once.
+
+## One cell is not a special case
+
+The first version still asked in four places whether the cluster had relays, which was a switch at 16 nodes under another name. `4ecf6f1` removed them.
+
+- **The router** skipped looking for a relay. That was only a short cut: a node's own cell has none. A test shows that `√(N − 12)` is within half a peer of the cheapest number of cells at every size from 3 to 1,000.
+- **Leaders waited for [their usual senders](late-bursts.md)** only in one cell, and **late requests shared the next step** only in several. Both are cures for the same thing, and now both apply everywhere.
+- **Acks** went at once in one cell, and waited for a ride in several. Having all wait would add an interval to a small cluster's acks. Having direct ones go at once would, by arithmetic, add a third to a large cluster's packets. So a direct ack now
+  goes at once *unless others are waiting for its link*. In one cell none ever are, and in a busy large cluster some nearly always are.
+
+In the simulator, 10, 30 and 100 nodes have 5.26, 1.03 and 1.57 packets a record, against 5.25, 1.00 and 1.58, and the same p99. The number of hops now only says which step is which. We tried to time the change on twelve real nodes,
+but the host was so crowded that both builds had a p99 of anything from 40 ms to 3 s.
