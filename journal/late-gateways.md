@@ -41,6 +41,8 @@ So once acks were late, 50,000 gateways cost three times the packets, on machine
 Now the pool says how many acks it is waiting for in all. The node sends what it has after 150 ms, or with a redirect, and goes on gathering the rest. The count is absolute, so each send corrects it
 for any acks that were lost. There is no new timer.
 
+That was not the whole cure. [On 132 servers](on-many-machines.md#50000-connections), 50,000 gateways that linger 200 ms still fill the machines, and the benchmark's own buffers made a tail too.
+
 ## Not built
 
 - **Answer a lingering pool only once in each 150 ms, and drop the count.** It is simpler, but adds 100 ms to every ack when all is well.

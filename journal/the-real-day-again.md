@@ -27,7 +27,7 @@ The aims were 100 ms for the first, and the linger plus 100 ms for the second. *
 - With pools, the wait hardly depends on the load: 87 ms at a fifteenth of the peak, and 112 at the peak. So it is the hops and their intervals, and perhaps these machines' noise, and not a queue.
   We have not measured the floor that a program passing the same packets would get.
 - With 50,000 connections the aim held up to about 1.5 million a second. Near the peak the median machine was at 100% CPU, tunnels included, and the waits went on growing into the evening's merges.
-  Some merges held their range for over 9 s with every node up. We did not find out why, and it is the first thing to look at.
+  Some merges held their range for over 9 s with every node up. We did not find out why then. [It was the benchmark's arithmetic.](late-gateways.md)
 
 ## Power loss
 
