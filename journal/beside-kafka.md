@@ -29,6 +29,14 @@ Then one search of each, two at a time on an idle 32-core machine, in trials of 
 The host withheld 287 processor-seconds from the first two rows, and 70 from the last two, so those are too low, and the choice is not proved the best. We did not try Java 21's generational ZGC, nor a linger,
 which gathers little from a client that sends 20 records a second.
 
+## The result
+
+In [three alternating runs](../docs/performance.md#beside-kafka-and-nats) of `f48a677`, tidelog carried 7.9 times Kafka's rate at 16 partitions, which **misses** the 12, and 21 times at 256.
+Kafka's 8,100 to 10,700 at 256 is below the 12,600 to 15,000 of the earlier measurement, which was on another machine and with other settings. Against those, the ratio would be 13 to 15.
+Twelve times at 16 partitions needs 454,000 a second. At 424,000, delivery p99 was 73 and 86 ms.
+
+One search of `7ba9255` with no warm-up had given 240,000 and 183,000. We cannot say how much of the rise at 16 partitions is the warm-up, and how much is later work on the data path.
+
 ## What limits tidelog
 
 No thread is full. At 300,000 records a second, a node's loop takes 0.3 to 0.55 of a core, and nearly half of that is the kernel reading 667 sockets twice in an interval. Sending acks takes 0.12, encoding

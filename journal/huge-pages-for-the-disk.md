@@ -46,3 +46,18 @@ Only the huge pages stand out from the noise, so only they were kept. A node map
 goes from ordinary pages and does not wait. [Huge pages for the whole heap](writing-once.md#the-disk-is-the-limit) had cost 70 to 130 MB a node, and we had missed that what they helped was the disk.
 
 A wrong guess: the C program promised that larger writes would give a third more. They gave nothing, and cost CPU, probably because 1 MiB no longer fits the core's cache.
+
+## Where it stands
+
+Three alternating runs of `f48a677`, against the same with no huge pages in the nodes or in the ceiling:
+
+| | MB/s | the ceiling, MB/s | reached | server cores | largest node, MB |
+|---|---|---|---|---|---|
+| ordinary pages | 275, 300, 301 | 524, 548, 526 | 52, 55, 57% | 3.3, 3.4, 3.3 | 167, 171, 155 |
+| huge pages | **366, 378, 367** | 1,104, 984, 970 | **33, 38, 38%** | 4.1, 4.0, 3.9 | 195, 182, 187 |
+
+So it carries 22% more, and **misses 85% by far.** Against the old ceiling it would be 70%.
+
+The disk is no longer the only limit. A node's loop now takes 0.7 to 0.8 of a core, and every byte passes through it, so it would be full near 500 MB/s. 85% is 840 MB/s, which at 430,000 records a
+CPU-second needs nine cores where there are six. The loop's profile is flat: a fifth is copies, in seven places, a sixth the kernel's copies, and a sixth checksums. To get there, records would have to bypass the loop, and
+chunks of many partitions would have to share a write and a sync. We built neither.

@@ -139,6 +139,8 @@ cold memory, and one small entry could keep a whole read's buffer alive.
 
 ## The disk is the limit
 
+We later found that [it takes much more from huge pages](huge-pages-for-the-disk.md).
+
 One run each, in this order, on an idle AMD EPYC. Each is 2 s at half the rate and 4 s at the rate, which is 2.4 million a second at 16
 partitions and 1.8 million at 256. *Before* is `11e8a10`.
 
