@@ -76,6 +76,12 @@ impl Options {
         versions: Versions::OF_THIS_BUILD,
     };
 
+    /// The same, for a store that writes every chunk out. It still reads any shared files that it has.
+    #[must_use]
+    pub fn without_shared_files(self) -> Self {
+        Self { least_shared_percent: 101, ..self }
+    }
+
     /// How much of the disk is kept for votes, seals and the map.
     pub(crate) fn reserve_of(&self, space: Space) -> u64 {
         self.reserve_bytes.min(space.total_bytes / 4)

@@ -59,6 +59,9 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "16ms")]
     batch_interval: Duration,
+    /// Write small records to disk once when busy, not twice. It halves the writes, but restarts under load can stall for seconds
+    #[arg(long, env = "TIDELOG_WRITE_ONCE", value_parser = BoolishValueParser::new())]
+    write_once: bool,
     /// After a restart, wait for every other replica before voting, rather than for a majority
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
@@ -147,6 +150,9 @@ impl Args {
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
         config.batch_interval = self.batch_interval;
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
+        if !self.write_once {
+            config.storage = config.storage.without_shared_files();
+        }
         config.strict_recovery = self.strict_recovery;
         config.suspect_disk = self.restored;
         Ok(config)
