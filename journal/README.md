@@ -34,7 +34,7 @@ Every hash is in the history of `main`.
 9. **[Writes are routed through cells, and batched at aligned intervals](cells-and-intervals.md).**
    Routing straight or through columns, and batching in rounds, are all in `50b4833`, and `16a457e` removed columns and rounds.
    Before those, the first version (`0f45b46`) sent everything at once, `86831df` left writes waiting in the socket, and `f1b8aec` had a design for each of three sizes of cluster.
-10. **[A busy node leaves its records in the write-ahead log](shared-files.md),** and so writes them once.
+10. **[A busy node leaves its records in the write-ahead log](shared-files.md),** and so writes them once. It is off by default, since restarts then stall.
     Writing them twice is in `887cfe8`, and syncing each batch in its partition's file in `7a4ffe2`.
 11. **[Sealed partitions go to an object store](object-store/archiving.md),** under names that are never used twice, with one sweeper.
     Hand-written machines for its jobs, blocking jobs, and an object for each chunk were never built.

@@ -36,6 +36,6 @@ Before either, the longest stall was 11 s. Now it is 4.5, which is that node's q
 
 ## Wrong guesses
 
-- We suspected [shared files](../shared-files.md), which were new. They write fewer bytes than the old design, and as many that are new.
+- We suspected [shared files](../shared-files.md), which were new. They write fewer bytes than the old design, and as many that are new. We did not play this day without them, though, and they did cause [another stall](../shared-files.md#why-it-is-off-by-default).
 - The report's stalls of 66 and 103 s were one old record's age, charged to a partition that had only just opened. The first reproduction showed only that.
 - The first fix passed its scenario and did nothing on real processes, where a small node has two entries in flight.
