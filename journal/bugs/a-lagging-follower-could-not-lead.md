@@ -18,7 +18,7 @@ An overload should slow everybody alike, and this one did not. Some records wait
   a cluster alone that was short of processor time, but a node did not count its disk.
 
 A partition with less than one entry waiting now has room beyond where followers stop. That widens the rule for idle partitions, and adds no limit. A node whose disk has held
-producers back reports itself overloaded, which stops merges.
+producers back reports itself overloaded, which stops merges. That is not yet enough: in a later run of the day, 238 partitions still became 141 at the peak.
 
 Nine nodes with 128 MiB were offered 64,000 records a second, with syncs of 150 ms, and of 280 ms on one node. One run of each, on a busy machine:
 
@@ -36,6 +36,6 @@ Before either, the longest stall was 11 s. Now it is 4.5, which is that node's q
 
 ## Wrong guesses
 
-- We suspected [shared files](../shared-files.md), which were new. They write fewer bytes than the old design, and as many that are new. We did not play this day without them, though, and they did cause [another stall](../shared-files.md#why-it-is-off-by-default).
+- We suspected [shared files](../shared-files.md), which were new. They write fewer bytes than the old design, and as many that are new. The day fell behind without them too, by 27 s, as the disk dropped to 450 MB/s. But they did cause [another stall](../shared-files.md#why-it-is-off-by-default).
 - The report's stalls of 66 and 103 s were one old record's age, charged to a partition that had only just opened. The first reproduction showed only that.
 - The first fix passed its scenario and did nothing on real processes, where a small node has two entries in flight.
