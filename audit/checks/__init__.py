@@ -2,7 +2,7 @@
 
 from collections import namedtuple
 
-from . import groups, kafka, libraries, lineage, nodes, readers, store, stories, timing, writes
+from . import groups, kafka, key_histories, libraries, lineage, nodes, readers, store, timing, writes
 from .registry import CHECKS
 
 __all__ = [
@@ -10,12 +10,12 @@ __all__ = [
     "groups",
     "judge",
     "kafka",
+    "key_histories",
     "libraries",
     "lineage",
     "nodes",
     "readers",
     "store",
-    "stories",
     "timing",
     "writes",
 ]

@@ -35,7 +35,7 @@ def readers_agree_on_each_key(h):
     """Each reader gets an unbroken run of each key's records, at the same partitions and offsets as the log."""
     log = _places(h.log)
     index = {place: n for places in log.values() for n, place in enumerate(places)}
-    for reader in h.in_role("reader", "newcomer", "latecomer", "historian"):
+    for reader in h.in_role("reader", "from-end", "from-time", "replay"):
         for key, places in _places(reader.deliveries).items():
             start = index.get(places[0], 0)
             if places != log.get(key, [])[start : start + len(places)]:
@@ -82,7 +82,7 @@ def checkpoints_come_every_second_and_at_exit(h):
 
 @check("I7")
 def until_end_reaches_the_end(h):
-    for readers in [*h.chains().values(), *([reader] for reader in h.in_role("historian"))]:
+    for readers in [*h.chains().values(), *([reader] for reader in h.in_role("replay"))]:
         kept = set()
         for reader in readers:
             kept.update(each.value for each in _covered(reader))
@@ -101,7 +101,7 @@ def from_end_starts_at_the_end(h):
     """It gets nothing that was saved before it started, and skips nothing that was sent after its first line."""
     writes = {write.value: write for write in h.writes if write.key_seq is None}
     before = {b.value: a.value for records in by_key(h.log).values() for a, b in zip(records, records[1:])}
-    for reader in h.in_role("newcomer"):
+    for reader in h.in_role("from-end"):
         for first, *_ in by_key(each for each in reader.deliveries if each.value in writes).values():
             write, skipped = writes[first.value], writes.get(before.get(first.value))
             if write.outcome == "saved" and write.answered_at < reader.facts["t"]:
@@ -114,7 +114,7 @@ def from_end_starts_at_the_end(h):
 def from_a_time_starts_there(h):
     """All clocks are one here. A record's time lies between its sending and its answer."""
     writes = [write for write in h.saved if write.key_seq is None]
-    for reader in h.in_role("latecomer"):
+    for reader in h.in_role("from-time"):
         since, got = reader.facts["since"], {each.value for each in reader.deliveries}
         for write in writes:
             if write.answered_at < since - ROUNDING_S and write.value in got:

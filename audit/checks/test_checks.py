@@ -55,24 +55,24 @@ def honest():
     def call(t, args, out):
         return {"t": t, "began": t - 0.1, "kind": "call", "args": args.split(), "via": "A", "code": 0, "out": out}
 
-    def story(outcomes, stored):
+    def key_history(outcomes, stored):
         facts = {"stream": "fleet", "keys": 9, "may_lack_room": True, "sent": [1, 1, 2]}
-        return {"t": 9, "kind": "story", **facts, "outcomes": outcomes, "stored": stored}
+        return {"t": 9, "kind": "key_history", **facts, "outcomes": outcomes, "stored": stored}
 
     return {
         "producer": spawn(0, "p", "producer", ["--deadline", "9"]),
         "gateway": spawn(0, "g", "gateway"),
         "member": spawn(0, "m", "member", group="billing"),
         "idle member": spawn(0, "i", "member", group="billing"),
-        "first stint": spawn(0, "r1", "reader", chain="whole"),
+        "first run": spawn(0, "r1", "reader", chain="whole"),
         "before": call(0.5, "stream describe vans", {"partitions": [partition(1, 0, None, [], [])]}),
         "send 0": lines(1, "sent", "p", {"key": KEY, "value": "v0"}),
         "answer 0": lines(1.1, "received", "p", saved(0, 1, 0)),
-        "newcomer": spawn(1.5, "n", "newcomer"),
-        "newcomer begins": lines(1.6, "received", "n", TOKEN),
+        "from-end": spawn(1.5, "n", "from-end"),
+        "from-end begins": lines(1.6, "received", "n", TOKEN),
         "send 1": lines(2, "sent", "p", {"key": KEY, "value": "v1"}),
         "answer 1": lines(2.1, "received", "p", saved(1, 1, 1)),
-        "first stint reads": lines(2.2, "received", "r1", log()[0], TOKEN, log()[1]),
+        "first run reads": lines(2.2, "received", "r1", log()[0], TOKEN, log()[1]),
         "roll": call(3, "partition roll vans 1", {"outcome": "done", "children": [2]}),
         "after": call(3.5, "stream describe vans", {"partitions": lineage()}),
         "later": call(3.7, "stream describe vans", {"partitions": lineage()}),
@@ -83,9 +83,9 @@ def honest():
         "relayed": lines(5.1, "received", "g", saved(0, 2, 3), saved(1, 2, None), saved(2, 2, 4)),
         "member reads": lines(6, "received", "m", *log()),
         "idle member reads": lines(9, "received", "i"),
-        "newcomer reads": lines(6, "received", "n", *log()[1:]),
-        "latecomer": spawn(7, "c", "latecomer", since=1.5),
-        "latecomer reads": lines(7.5, "received", "c", *log()[1:]),
+        "from-end reads": lines(6, "received", "n", *log()[1:]),
+        "from-time": spawn(7, "c", "from-time", since=1.5),
+        "from-time reads": lines(7.5, "received", "c", *log()[1:]),
         "follower": spawn(0, "w", "follower"),
         "follower reads": lines(6, "received", "w", *log()[:4]),
         "loader": spawn(0, "l", "loader", api="rust"),
@@ -98,8 +98,8 @@ def honest():
         "counted": {"t": 6, "kind": "counted", "records": log()},
         "tail": spawn(0, "t", "reader", chain="tail"),
         "tail reads": lines(6, "received", "t", *log(), TOKEN),
-        "second stint": spawn(7, "r2", "reader", ["--until-end"], chain="whole"),
-        "second stint reads": lines(7.1, "received", "r2", *log()[1:], TOKEN),
+        "second run": spawn(7, "r2", "reader", ["--until-end"], chain="whole"),
+        "second run reads": lines(7.1, "received", "r2", *log()[1:], TOKEN),
         "final": spawn(8, "f", "reader", ["--until-end"], chain="final"),
         "log": lines(8.1, "received", "f", *log(), TOKEN),
         "upload": {"t": 3.2, "kind": "put", "name": f"data/{1:020}-1", "etag": "x", "by": "A"},
@@ -117,8 +117,8 @@ def honest():
         "memory": {"t": 9, "kind": "memory", "node": "A", "peak_mib": 128, "limit_mib": 128},
         "drain": call(9, "node drain D", {}),
         "after the drain": {**call(9.5, "stream describe vans", {"partitions": lineage()}), "via": None},
-        "known key": story(["saved", "saved", "saved"], [1, 2]),
-        "new key": story(["refused", "refused", "saved"], [2]),
+        "known key": key_history(["saved", "saved", "saved"], [1, 2]),
+        "new key": key_history(["refused", "refused", "saved"], [2]),
         "files": {"t": 9, "kind": "files", "copies": {"1": {"A": "x", "B": "x", "C": "x"}}},
         **{
             f"{name} exits": {"t": 30, "kind": "exit", "client": name, "code": 0, "err": ""}
@@ -141,7 +141,7 @@ def swap(items, a, b):
 
 
 def late_record(e):
-    e["more"] = {**e["first stint reads"], "t": 4, "lines": [log()[2]]}
+    e["more"] = {**e["first run reads"], "t": 4, "lines": [log()[2]]}
 
 
 FLAWS = {
@@ -156,13 +156,13 @@ FLAWS = {
     "a_producer_keeps_input_order": lambda e: swap(e["log"]["lines"], 0, 1),
     "acknowledged_first_comes_first": lambda e: swap(e["log"]["lines"], 1, 2),
     "numbered_readings_run_on": lambda e: e["log"]["lines"].append(log()[4]),
-    "readers_agree_on_each_key": lambda e: swap(e["newcomer reads"]["lines"], 0, 1),
+    "readers_agree_on_each_key": lambda e: swap(e["from-end reads"]["lines"], 0, 1),
     "followers_skip_nothing": lambda e: e["follower reads"]["lines"].pop(0),
-    "checkpoints_cover_exactly_the_lines_above": lambda e: swap(e["first stint reads"]["lines"], 1, 2),
+    "checkpoints_cover_exactly_the_lines_above": lambda e: swap(e["first run reads"]["lines"], 1, 2),
     "checkpoints_come_every_second_and_at_exit": late_record,
-    "until_end_reaches_the_end": lambda e: e["second stint reads"]["lines"].pop(-2),
-    "from_end_starts_at_the_end": lambda e: e["newcomer reads"]["lines"].pop(0),
-    "from_a_time_starts_there": lambda e: e["latecomer reads"]["lines"].pop(0),
+    "until_end_reaches_the_end": lambda e: e["second run reads"]["lines"].pop(-2),
+    "from_end_starts_at_the_end": lambda e: e["from-end reads"]["lines"].pop(0),
+    "from_a_time_starts_there": lambda e: e["from-time reads"]["lines"].pop(0),
     "clients_wait_out_outages": lambda e: e["f exits"].update(code=1),
     "the_group_gets_everything": lambda e: e["member reads"]["lines"].pop(),
     "only_a_death_repeats": lambda e: e["idle member reads"]["lines"].append(log()[0]),
@@ -219,10 +219,10 @@ class Checks(unittest.TestCase):
 
     def test_a_clean_exit_needs_a_checkpoint(self):
         events = honest()
-        events["second stint reads"]["lines"].pop()
+        events["second run reads"]["lines"].pop()
         self.assertIn(["r2 ended without one"], [finding.breaches for finding in judge(history(events))])
 
-    def test_a_story_shows_a_loss_a_stored_refusal_and_a_needless_refusal(self):
+    def test_a_key_history_shows_a_loss_a_stored_refusal_and_a_needless_refusal(self):
         for name, flaw in (
             ("known key", {"stored": [2]}),
             ("new key", {"stored": [1, 2]}),
@@ -245,7 +245,7 @@ class Checks(unittest.TestCase):
             ("I14", lambda e: e["files"]["copies"]["1"].update(dict.fromkeys("ABC", "damaged: alike"))),
             ("L7", lambda e: e["counted"]["records"].pop()),
             ("H1", lambda e: e["after"]["out"]["partitions"][0].update(archived=False, replicas=[])),
-            ("I19", lambda e: e["latecomer reads"]["lines"].insert(0, log()[0])),
+            ("I19", lambda e: e["from-time reads"]["lines"].insert(0, log()[0])),
             ("H4", lambda e: e["blocked exits"].update(err="expired")),
             ("R1", lambda e: e["restored"]["log"].pop(1)),
             ("R1", lambda e: e["restored"]["log"].pop()),

@@ -1,7 +1,7 @@
 """Numbered readings from many vans, on a stream of their own.
 
-They are too many for the record. So it has each key's *story*, which is what the key sent, was told and has stored,
-and how many keys share that story. A child process writes, parses and tallies the lines. A thread that did so, even a
+They are too many for the record. So it has each key's *history*, which is what the key sent, was told and has stored,
+and how many keys share that history. A child process writes, parses and tallies the lines. A thread that did so, even a
 line at a time, would starve the others of Python's lock: the usual load would stall, and be recorded late.
 """
 
@@ -32,14 +32,14 @@ class Fleet:
         self._rounds.append((seq, outcomes))
         return counts
 
-    def record_stories(self, may_run_out_of_room=False):
+    def record_histories(self, may_run_out_of_room=False):
         sent, told = zip(*self._rounds)
         with tempfile.NamedTemporaryFile() as sink:
             self._run("consume", self._stream, "--until-end", sink=sink)
-            stories = self._in_child(_tally_stories, sink.name, told)
-        for (outcomes, numbers), keys in stories.items():
-            story = {"sent": sent, "outcomes": outcomes, "stored": numbers}
-            self._cli.record.add("story", stream=self._stream, keys=keys, may_lack_room=may_run_out_of_room, **story)
+            histories = self._in_child(_tally_histories, sink.name, told)
+        for (outcomes, numbers), keys in histories.items():
+            history = {"sent": sent, "outcomes": outcomes, "stored": numbers, "may_lack_room": may_run_out_of_room}
+            self._cli.record.add("key_history", stream=self._stream, keys=keys, **history)
 
     def _in_child(self, work, *args):
         return self._child.submit(work, self._vans, *args).result()
@@ -63,7 +63,7 @@ def _tally_outcomes(vans, path):
     return Counter(outcomes), json.dumps(outcomes)
 
 
-def _tally_stories(vans, path, told):
+def _tally_histories(vans, path, told):
     stored = [()] * vans
     for line in _parse(path):
         if "key" in line:

@@ -73,7 +73,7 @@ class Traffic:
     def add_eager_reader(self):
         self._readers.append(self._begin(self._read_in_stints, "eager", 0, LAST_HASH, "--eager"))
 
-    def add_picky_readers(self):
+    def add_filtered_readers(self):
         """One reads a single key, and one stops after so many records."""
         key = "all-00000007"
         self._readers += [
@@ -166,11 +166,11 @@ class Traffic:
 
     def _read_from_end(self, rng):
         while not self._stop_reading.wait(rng.uniform(1, 3)):
-            reader = self._cli.spawn("newcomer", "consume", STREAM, "--from", "end")
+            reader = self._cli.spawn("from-end", "consume", STREAM, "--from", "end")
             time.sleep(1)
             reader.kill()
 
-    def read_everything(self, role="historian", **facts):
+    def read_everything(self, role="replay", **facts):
         await_exit(self._record, self._cli.spawn(role, "consume", STREAM, "--until-end", **facts), 2 * PATIENCE_S)
 
     def end_writing(self):

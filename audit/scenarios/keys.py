@@ -66,8 +66,8 @@ def _with_a_wrong_clock(s, error_s):
     _set_clock(s, wrong, 0)
     time.sleep(3)
     relay(1, 5)
-    still.record_stories()
-    moving.record_stories()
+    still.record_histories()
+    moving.record_histories()
 
 
 @scenario(nodes=3, prepare=_fit_clocks, stream_flags=LASTING)
@@ -108,7 +108,7 @@ def wrong_clocks_at_a_start(s):
         _set_clock(s, wrong, 0)
         time.sleep(2)
     fleet.relay(1)
-    fleet.record_stories()
+    fleet.record_histories()
 
 
 @scenario(prepare=_fit_clocks, stream_flags=LASTING)
@@ -149,4 +149,4 @@ def too_many_keys(s):
         s.expect("P8", reply.json.get("outcome") != "unknown", "a reshard of full tables ends", reply)
         _restart(s, s.victim())
     resending.join()
-    fleet.record_stories(may_run_out_of_room=True)
+    fleet.record_histories(may_run_out_of_room=True)

@@ -43,7 +43,7 @@ def store_outages(s):
     await_releases(s)
     for fault in ("stopped", "refusing", "late", "slow", "losing answers"):
         with s.store.failing(fault):
-            historian = s.cli.spawn("historian", "consume", STREAM, "--until-end")
+            replay = s.cli.spawn("replay", "consume", STREAM, "--until-end")
             node = s.victim()
             s.cluster.kill(node)
             time.sleep(2)
@@ -53,7 +53,7 @@ def store_outages(s):
                 is_told = within(20, lambda: "store" in str(s.cluster.status().get("warnings")), every_s=1)
                 s.expect("H2", is_told, "status gives the store's error", (fault, s.cluster.status()))
                 s.cluster.await_healthy("H2")
-        await_exit(s.record, historian, 2 * PATIENCE_S)
+        await_exit(s.record, replay, 2 * PATIENCE_S)
         s.cluster.await_healthy()
     _expect_to_catch_up(s)
 
@@ -75,14 +75,14 @@ def erratic_store(s):
 @scenario(**WITH_A_STORE)
 def ways_to_read(s):
     """By key, by count and from a time, which may lie in an open partition, a sealed one, or the store."""
-    s.traffic.add_picky_readers()
+    s.traffic.add_filtered_readers()
     faults = s.record.background(kills_and_pauses, s)
     while faults.is_alive():
         time.sleep(2)
         unix_time, now = time.time(), s.record.now()
         second = int(unix_time - s.random.uniform(0, s.random.choice([3, now])))
         flags = ("--from", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(second)), "--until-end")
-        reader = s.cli.spawn("latecomer", "consume", STREAM, *flags, since=now - (unix_time - second))
+        reader = s.cli.spawn("from-time", "consume", STREAM, *flags, since=now - (unix_time - second))
         await_exit(s.record, reader, PATIENCE_S)
 
 

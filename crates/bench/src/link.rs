@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 
 use crate::check::Findings;
 use crate::clock::Micros;
-use crate::fleet::{Lane, Shard};
+use crate::fleet::{Series, Shard};
 use crate::measure::{Seal, Tick};
 
 /// A worker has only one, so that busy readers cannot make the load late.
@@ -95,10 +95,10 @@ pub enum News {
     Done,
     Tick(Box<Tick>),
     Findings(AuditId, Findings),
-    /// How many records each lane had sent, at these readers' mark or else in the end.
-    Sent(Option<usize>, Vec<(Lane, u32)>),
-    /// The lanes and numbers of the records that have no acknowledgement, and how many were never tried.
-    Unanswered(Vec<(Lane, u32)>, u64),
+    /// How many records each series had sent, at these readers' mark or else in the end.
+    Sent(Option<usize>, Vec<(Series, u32)>),
+    /// The series and numbers of the records that have no acknowledgement, and how many were never tried.
+    Unanswered(Vec<(Series, u32)>, u64),
     Failed(String),
 }
 

@@ -19,8 +19,8 @@ mod inquiry;
 mod log;
 mod membership;
 mod message;
+mod replay;
 mod replicated;
-mod wreck;
 
 use tidelog_protocol::{LogId, NodeId, Now, Random};
 use tidelog_storage::Store;
@@ -29,8 +29,8 @@ pub use group::{Committed, Group, Round};
 pub use inquiry::Trust;
 pub use membership::Membership;
 pub use message::{Message, Purpose};
+pub use replay::replay_uncommitted;
 pub use replicated::{Replicated, StateMachine, Transition};
-pub use wreck::replay_wreck;
 
 /// The other nodes, as a group sees them.
 pub trait Peers {

@@ -1,9 +1,9 @@
 //! Which brokers a client is told to use.
 //!
-//! Any node serves any slot, so each client is given a few *homes*, and told that those lead a share each of every
-//! topic's slots. It needs only a few connections however large the cluster is, and a reshard changes nothing that
-//! it knows. Homes are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its own
-//! share moves.
+//! Any node serves any slot, so each client is given a few entry nodes, and told that those lead a share each of
+//! every topic's slots. It needs only a few connections however large the cluster is, and a reshard changes nothing
+//! that it knows. They are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its
+//! own share moves.
 
 use std::net::IpAddr;
 
@@ -14,9 +14,9 @@ use twox_hash::XxHash3_64;
 use uuid::Uuid;
 
 /// With one, clients that share an address and a `client.id` would all load one node.
-const HOMES: usize = 3;
+const ENTRY_NODES: usize = 3;
 /// Idempotent librdkafka has five requests in flight to a broker, of one slot each. A client whose id ends in this is
-/// shown each home as several brokers. That is no default, since it costs a connection for each.
+/// shown each entry node as several brokers. That is no default, since it costs a connection for each.
 const WIDE_SUFFIX: &str = "-wide";
 const WIDE_ALIASES: usize = 10;
 
@@ -37,7 +37,7 @@ pub(crate) struct Cluster {
     /// This node's place in `brokers`.
     own: Option<usize>,
     /// Places in `brokers`, which may repeat.
-    homes: Vec<usize>,
+    entry_nodes: Vec<usize>,
 }
 
 impl Cluster {
@@ -49,37 +49,38 @@ impl Cluster {
             all.iter_mut().for_each(|it| it.is_usable = true);
         }
         let mut brokers: Vec<_> = all.iter().filter(|it| it.is_usable).map(Broker::from).collect();
-        let first = &all[..all.len().min(HOMES)];
+        let first = &all[..all.len().min(ENTRY_NODES)];
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
-        let homes = first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
+        let entry_nodes =
+            first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
         let own = all.iter().filter(|it| it.is_usable).position(|it| Some(&it.address) == own.as_ref());
-        let mut homes: Vec<_> = homes.map(|place| place % brokers.len()).collect();
+        let mut entry_nodes: Vec<_> = entry_nodes.map(|place| place % brokers.len()).collect();
         if client_id.ends_with(WIDE_SUFFIX) {
-            homes = with_aliases(&homes, &mut brokers);
+            entry_nodes = with_aliases(&entry_nodes, &mut brokers);
         }
-        Self { id: cluster, own, homes, brokers }
+        Self { id: cluster, own, entry_nodes, brokers }
     }
 
     /// The broker for whatever concerns no slot.
-    pub fn home(&self) -> &Broker {
-        &self.brokers[self.homes[0]]
+    pub fn entry_node(&self) -> &Broker {
+        &self.brokers[self.entry_nodes[0]]
     }
 
-    /// Has the first home lead every slot, unless the client has asked for many brokers.
-    pub fn keep_one_home(&mut self) {
-        if self.homes.len() <= HOMES {
-            self.homes.truncate(1);
+    /// Has the first entry node lead every slot, unless the client has asked for many brokers.
+    pub fn keep_one_entry_node(&mut self) {
+        if self.entry_nodes.len() <= ENTRY_NODES {
+            self.entry_nodes.truncate(1);
         }
     }
 
-    /// Whether the client may take this node for its home. One that finds itself unusable cannot tell.
-    pub fn may_be_home(&self) -> bool {
-        self.own.is_none_or(|own| own == self.homes[0])
+    /// Whether the client may take this node for its entry node. One that finds itself unusable cannot tell.
+    pub fn may_be_entry_node(&self) -> bool {
+        self.own.is_none_or(|own| own == self.entry_nodes[0])
     }
 
-    /// Neighbouring slots share a home, so that each home writes to few partitions.
+    /// Neighbouring slots share an entry node, so that each entry node writes to few partitions.
     pub fn leader(&self, slot: u32, slots: u32) -> &Broker {
-        &self.brokers[self.homes[slot as usize * self.homes.len() / slots as usize]]
+        &self.brokers[self.entry_nodes[slot as usize * self.entry_nodes.len() / slots as usize]]
     }
 
     pub fn topic_id(&self, stream: StreamId) -> Uuid {
@@ -87,15 +88,15 @@ impl Cluster {
     }
 }
 
-/// Puts a run of aliases in each home's place, and adds them to `brokers`.
-fn with_aliases(homes: &[usize], brokers: &mut Vec<Broker>) -> Vec<usize> {
+/// Puts a run of aliases in each entry node's place, and adds them to `brokers`.
+fn with_aliases(entry_nodes: &[usize], brokers: &mut Vec<Broker>) -> Vec<usize> {
     let mut aliases = Vec::new();
-    for &home in homes {
-        aliases.push(home);
+    for &entry_node in entry_nodes {
+        aliases.push(entry_node);
         for _ in 1..WIDE_ALIASES {
-            let id = BrokerId(brokers[home].id.0 ^ aliases.len() as i32);
+            let id = BrokerId(brokers[entry_node].id.0 ^ aliases.len() as i32);
             aliases.push(brokers.len());
-            brokers.push(Broker { id, ..brokers[home].clone() });
+            brokers.push(Broker { id, ..brokers[entry_node].clone() });
         }
     }
     aliases
@@ -132,10 +133,10 @@ mod tests {
     }
 
     #[test]
-    fn only_the_slots_of_a_failed_home_move() {
+    fn only_the_slots_of_a_failed_entry_node_move() {
         for nodes in [2, 3, 20] {
             let before = leaders(nodes, &[], "van");
-            assert_eq!(BTreeSet::from_iter(&before).len(), HOMES.min(nodes as usize));
+            assert_eq!(BTreeSet::from_iter(&before).len(), ENTRY_NODES.min(nodes as usize));
             for &failed in &before {
                 let after = leaders(nodes, &[failed], "van");
                 assert!(before.iter().zip(after).all(|(old, new)| (*old == failed) == (*old != new)));

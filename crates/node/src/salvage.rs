@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidelog_control::{Attempt, Folder, Map, Remains, Salvaged, Standing};
 use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random};
-use tidelog_replica::{Spec, Wreck};
+use tidelog_replica::{Spec, SurvivingLog};
 use tidelog_storage::{Disk, Export, FileName, OpenError, Store};
 use tidelog_tiering::{Bucket, Catalogue, salvage};
 
@@ -143,14 +143,14 @@ impl Salvage {
         let Partition { stream, range, .. } = partition;
         let (hash, (replicas, forgotten_producers)) = (map.stream(stream)?.hash, Default::default());
         let spec = Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers };
-        let wreck = Wreck::read(&spec, u64::MAX, store);
-        let (start, ending) = (wreck.start(), wreck.ending());
-        let committed = Wreck::read(&spec, log.committed(), store).ending();
-        let remains = Remains { partition: id, start, is_sealed: wreck.is_sealed(), ending };
+        let survivor = SurvivingLog::read(&spec, u64::MAX, store);
+        let (start, ending) = (survivor.start(), survivor.ending());
+        let committed = SurvivingLog::read(&spec, log.committed(), store).ending();
+        let remains = Remains { partition: id, start, is_sealed: survivor.is_sealed(), ending };
         let export = start
             .and_then(|start| store.export_log(&Partition { start, ..partition }, ending, self.chunk_bytes));
         let is_intact = !log.is_demoted() && ending.position.index == log.last_index();
-        let (stopped_for, parents_endings) = (wreck.stopped_for(), wreck.parents_endings().to_vec());
+        let (stopped_for, parents_endings) = (survivor.stopped_for(), survivor.parents_endings().to_vec());
         Some((Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None }, export))
     }
 }

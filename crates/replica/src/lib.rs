@@ -21,7 +21,7 @@ mod signal;
 mod slots;
 mod spec;
 mod state;
-mod wreck;
+mod surviving_log;
 
 pub use feeds::{Feeds, Source, Supply};
 pub use load::Load;
@@ -30,4 +30,4 @@ pub use request::{Answer, Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;
 pub use spec::{Outlook, Spec, Tuning};
 pub use state::Phase;
-pub use wreck::Wreck;
+pub use surviving_log::SurvivingLog;

@@ -20,7 +20,7 @@ pub struct Piece {
     pub(crate) slot_rows: SlotRows,
 }
 
-/// A place in that stream, which has a lane for each table. One place is at or before another only if it is in both.
+/// A place in that stream, which has a count for each table. One place is at or before another only if it is in both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     pub(crate) keys: u64,
@@ -28,7 +28,7 @@ pub struct Reach {
 }
 
 impl Reach {
-    /// The further of the two in each lane.
+    /// The further of the two for each table.
     pub(crate) fn max(self, other: Self) -> Self {
         Self { keys: self.keys.max(other.keys), slots: self.slots.max(other.slots) }
     }

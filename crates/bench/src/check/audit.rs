@@ -2,28 +2,28 @@
 
 use tidelog_protocol::FastMap;
 
-use super::lanes::Lanes;
+use super::by_series::BySeries;
 use super::repeats::Repeats;
 use super::{Errors, Findings, Run};
-use crate::fleet::Lane;
+use crate::fleet::Series;
 
 /// What the producers did.
 #[derive(Debug, Default)]
 pub struct Written {
-    /// How many records each lane sent.
+    /// How many records each series sent.
     pub sent: Vec<u32>,
-    /// For the lanes that have any, the first record that was not acknowledged.
-    pub in_doubt_from: FastMap<Lane, u32>,
+    /// For the series that have any, the first record that was not acknowledged.
+    pub in_doubt_from: FastMap<Series, u32>,
 }
 
 #[derive(Debug, Default)]
 pub struct Audit {
     /// The most by which two workers' clocks can differ.
     clock_error_ns: u64,
-    /// Each lane's lowest span. A span is runs that have been joined.
-    spans: Lanes<Run>,
+    /// Each series's lowest span. A span is runs that have been joined.
+    spans: BySeries<Run>,
     /// Its others, while there are gaps between them.
-    beyond: FastMap<Lane, Vec<Run>>,
+    beyond: FastMap<Series, Vec<Run>>,
     repeats: Repeats,
     errors: Errors,
     pub order_digest: u64,
@@ -37,8 +37,8 @@ impl Audit {
     pub fn add(&mut self, findings: Findings) {
         self.errors += findings.errors;
         self.order_digest = self.order_digest.wrapping_add(findings.order_digest);
-        findings.orphans.into_iter().for_each(|(lane, seq)| self.repeats.allow(lane, seq));
-        findings.runs.into_iter().for_each(|(lane, run)| self.add_run(lane, run));
+        findings.orphans.into_iter().for_each(|(series, seq)| self.repeats.allow(series, seq));
+        findings.runs.into_iter().for_each(|(series, run)| self.add_run(series, run));
     }
 
     /// Repeats of what a dead member had delivered and not committed.
@@ -46,29 +46,29 @@ impl Audit {
         self.repeats.lawful()
     }
 
-    fn add_run(&mut self, lane: Lane, run: Run) {
-        let lowest = self.spans.get_mut(lane);
+    fn add_run(&mut self, series: Series, run: Run) {
+        let lowest = self.spans.get_mut(series);
         if lowest.is_empty() {
             *lowest = run;
             return;
         }
-        let mut spans = self.beyond.remove(&lane).unwrap_or_default();
+        let mut spans = self.beyond.remove(&series).unwrap_or_default();
         spans.extend([*lowest, run]);
         spans.sort_by_key(|span| span.first);
-        spans.dedup_by(|high, low| self.join(lane, low, *high));
-        *self.spans.get_mut(lane) = spans.remove(0);
+        spans.dedup_by(|high, low| self.join(series, low, *high));
+        *self.spans.get_mut(series) = spans.remove(0);
         if !spans.is_empty() {
-            self.beyond.insert(lane, spans);
+            self.beyond.insert(series, spans);
         }
     }
 
     /// Makes `high` part of `low`, unless there is a gap between them.
-    fn join(&mut self, lane: Lane, low: &mut Run, high: Run) -> bool {
+    fn join(&mut self, series: Series, low: &mut Run, high: Run) -> bool {
         if high.first > low.next {
             return false;
         }
         let repeated = high.first..low.next.min(high.next);
-        repeated.clone().for_each(|seq| self.repeats.count(lane, seq));
+        repeated.clone().for_each(|seq| self.repeats.count(series, seq));
 
         // The record before `high.first` had to be delivered first, and was delivered no sooner than this.
         let previous_ns = if repeated.is_empty() { low.ended_ns } else { low.began_ns };
@@ -88,15 +88,15 @@ impl Audit {
     pub fn verdict(&self, written: &Written, owed_from: &[u32]) -> Errors {
         let mut errors = self.errors;
         errors.duplicated += self.repeats.unlawful();
-        for (lane, &sent) in (0..).zip(&written.sent) {
-            let saved = written.in_doubt_from.get(&lane).map_or(sent, |first| *first);
-            let lowest = self.spans.get(lane);
-            let mut reached = owed_from.get(lane as usize).map_or(0, |from| *from);
+        for (series, &sent) in (0..).zip(&written.sent) {
+            let saved = written.in_doubt_from.get(&series).map_or(sent, |first| *first);
+            let lowest = self.spans.get(series);
+            let mut reached = owed_from.get(series as usize).map_or(0, |from| *from);
             if !lowest.is_empty() {
                 // Wherever a reader begins, it may skip nothing from there on.
                 reached = reached.min(lowest.first);
             }
-            for run in std::iter::once(&lowest).chain(self.beyond.get(&lane).into_iter().flatten()) {
+            for run in std::iter::once(&lowest).chain(self.beyond.get(&series).into_iter().flatten()) {
                 errors.lost += u64::from(run.first.min(saved).saturating_sub(reached));
                 errors.phantom += u64::from(run.next.saturating_sub(run.first.max(sent)));
                 reached = reached.max(run.next);

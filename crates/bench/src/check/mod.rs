@@ -1,12 +1,12 @@
 //! Checks every record, in memory that follows the number of keys and not the length of the run.
 //!
-//! Each reader keeps a [`Trail`]: for each lane, the unbroken [`Run`] of numbers that it has delivered.
+//! Each reader keeps a [`Trail`]: for each series, the unbroken [`Run`] of numbers that it has delivered.
 //! It does not judge a jump, since another member of its group may have had the key meanwhile. It hands
 //! the run in and starts a new one. The coordinator's [`Audit`] then lays all the runs of one reading of
 //! the stream end to end, and they must tile exactly what was saved, in the order of time.
 
 mod audit;
-mod lanes;
+mod by_series;
 mod repeats;
 #[cfg(test)]
 mod tests;

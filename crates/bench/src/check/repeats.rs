@@ -5,25 +5,25 @@
 
 use tidelog_protocol::FastMap;
 
-use crate::fleet::Lane;
+use crate::fleet::Series;
 
 #[derive(Debug, Default)]
 pub struct Repeats {
     total: u64,
     /// Each record's repeats less its excuses, where that is not zero.
-    balances: FastMap<(Lane, u32), i32>,
+    balances: FastMap<(Series, u32), i32>,
 }
 
 impl Repeats {
     /// The record has been delivered again.
-    pub fn count(&mut self, lane: Lane, seq: u32) {
+    pub fn count(&mut self, series: Series, seq: u32) {
         self.total += 1;
-        self.post((lane, seq), 1);
+        self.post((series, seq), 1);
     }
 
     /// A member has died with the record uncommitted.
-    pub fn allow(&mut self, lane: Lane, seq: u32) {
-        self.post((lane, seq), -1);
+    pub fn allow(&mut self, series: Series, seq: u32) {
+        self.post((series, seq), -1);
     }
 
     pub fn lawful(&self) -> u64 {
@@ -34,7 +34,7 @@ impl Repeats {
         self.balances.values().filter_map(|balance| u64::try_from(*balance).ok()).sum()
     }
 
-    fn post(&mut self, record: (Lane, u32), amount: i32) {
+    fn post(&mut self, record: (Series, u32), amount: i32) {
         let balance = self.balances.entry(record).or_default();
         *balance += amount;
         if *balance == 0 {

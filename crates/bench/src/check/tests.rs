@@ -5,11 +5,11 @@ use std::ops::Range;
 use tidelog_protocol::{HashRange, KeyHash, RangeMap, Record, SavedRecord, Timestamp};
 
 use super::*;
-use crate::fleet::{Lane, Reading, Stamp};
+use crate::fleet::{Reading, Series, Stamp};
 
 const KEY: &[u8] = b"van";
-/// With one key, this is the lane of its second producer.
-const SECOND_LANE: Lane = 1;
+/// With one key, this is the series of its second producer.
+const SECOND_SERIES: Series = 1;
 
 /// Three members of a group, reading a key of which ten records were saved.
 struct Story {
@@ -30,9 +30,9 @@ impl Story {
         Self { stamp: Stamp::new(&workload), members, written, owed_from: Vec::new(), now_ns: 0 }
     }
 
-    fn value(&self, lane: Lane, seq: u32, after: Option<u32>) -> Vec<u8> {
+    fn value(&self, series: Series, seq: u32, after: Option<u32>) -> Vec<u8> {
         let mut value = Vec::new();
-        self.stamp.write(KEY, Reading { lane, seq, after, intended: 0 }, &mut value);
+        self.stamp.write(KEY, Reading { series, seq, after, intended: 0 }, &mut value);
         value
     }
 
@@ -43,8 +43,8 @@ impl Story {
         self
     }
 
-    fn reads_one(self, member: usize, lane: Lane, seq: u32, after: Option<u32>) -> Self {
-        let value = self.value(lane, seq, after);
+    fn reads_one(self, member: usize, series: Series, seq: u32, after: Option<u32>) -> Self {
+        let value = self.value(series, seq, after);
         self.gets(member, Record::new(KeyHash(7), KEY, &value))
     }
 
@@ -149,7 +149,7 @@ fn a_later_death_does_not_excuse_a_repeat_in_a_handover() {
 #[test]
 fn a_later_death_does_not_excuse_a_range_that_was_given_up_uncommitted() {
     let mut story = Story::new().reads(0, 0..6).reads(1, 4..10);
-    let (kept, value) = (KeyHash(6), story.value(SECOND_LANE, 0, None));
+    let (kept, value) = (KeyHash(6), story.value(SECOND_SERIES, 0, None));
     story = story.gets(0, Record::new(kept, KEY, &value));
     story.written.sent[1] = 1;
     let mut confirmed = RangeMap::default();
@@ -175,7 +175,7 @@ fn a_swap_is_a_reorder_even_between_members() {
 #[test]
 fn a_shared_key_keeps_what_was_acknowledged_before_what_was_sent_later() {
     let story = |after| {
-        let mut story = Story::new().reads_one(0, SECOND_LANE, 0, Some(after)).reads_one(0, 0, 0, Some(0));
+        let mut story = Story::new().reads_one(0, SECOND_SERIES, 0, Some(after)).reads_one(0, 0, 0, Some(0));
         story.written.sent = vec![1, 1];
         story
     };
@@ -185,11 +185,11 @@ fn a_shared_key_keeps_what_was_acknowledged_before_what_was_sent_later() {
 
 #[test]
 fn readers_that_disagree_on_a_shared_keys_order_have_different_digests() {
-    let digest = |lanes: [Lane; 2]| {
-        let mut story = Story::new().reads_one(0, lanes[0], 0, Some(0)).reads_one(0, lanes[1], 0, Some(0));
+    let digest = |series: [Series; 2]| {
+        let mut story = Story::new().reads_one(0, series[0], 0, Some(0)).reads_one(0, series[1], 0, Some(0));
         story.members[0].take_findings().unwrap().order_digest
     };
-    assert_ne!(digest([0, SECOND_LANE]), digest([SECOND_LANE, 0]));
+    assert_ne!(digest([0, SECOND_SERIES]), digest([SECOND_SERIES, 0]));
 }
 
 #[test]

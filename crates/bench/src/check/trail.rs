@@ -5,11 +5,11 @@ use tidelog_protocol::{FastMap, HashRange, KeyHash, Offset, RangeMap, SavedRecor
 use twox_hash::XxHash3_64;
 
 use super::Errors;
-use super::lanes::Lanes;
-use crate::fleet::{Lane, Reading, Stamp};
+use super::by_series::BySeries;
+use crate::fleet::{Reading, Series, Stamp};
 use crate::workload::Workload;
 
-/// The records `first..next` of one lane, delivered in order by one reader.
+/// The records `first..next` of one series, delivered in order by one reader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub first: u32,
@@ -31,9 +31,9 @@ impl Run {
 pub struct Findings {
     /// Those that a reader can see by itself.
     pub errors: Errors,
-    pub runs: Vec<(Lane, Run)>,
+    pub runs: Vec<(Series, Run)>,
     /// Records that a group's member had delivered and not committed when it died. Each may come once more.
-    pub orphans: Vec<(Lane, u32)>,
+    pub orphans: Vec<(Series, u32)>,
     /// Sums up which offset each record of a shared key had.
     pub order_digest: u64,
 }
@@ -43,7 +43,7 @@ pub struct Trail {
     stamp: Stamp,
     keys: u32,
     range: HashRange,
-    runs: Lanes<Run>,
+    runs: BySeries<Run>,
     shared: FastMap<KeyHash, SharedKey>,
     /// What a group's member has delivered, and is not known to have committed. Other readers have none.
     uncommitted: Option<Vec<Delivered>>,
@@ -52,7 +52,7 @@ pub struct Trail {
 
 #[derive(Debug)]
 struct Delivered {
-    lane: Lane,
+    series: Series,
     seq: u32,
     hash: KeyHash,
     offset: Offset,
@@ -66,10 +66,10 @@ pub struct Genuine {
     offset: Offset,
 }
 
-/// A key that has two lanes.
+/// A key that has two series.
 #[derive(Debug, Default)]
 struct SharedKey {
-    /// How many records of each lane are known to precede something that has been delivered.
+    /// How many records of each series are known to precede something that has been delivered.
     overtaken: [u32; 2],
     next_offset: Offset,
 }
@@ -100,8 +100,8 @@ impl Trail {
                 None => self.findings.errors.corrupt += 1,
                 Some(_) if !self.range.contains(record.hash) => self.findings.errors.phantom += 1,
                 Some(reading) => {
-                    // Nearly every lane is out of the cache. It comes while the other records are read.
-                    self.runs.prefetch(reading.lane);
+                    // Nearly every series is out of the cache. It comes while the other records are read.
+                    self.runs.prefetch(reading.series);
                     genuine.push(Genuine { reading, hash: record.hash, offset });
                 }
             }
@@ -111,20 +111,20 @@ impl Trail {
 
     #[inline]
     fn follow(&mut self, &Genuine { reading, hash, offset }: &Genuine, now_ns: u64) {
-        let run = self.runs.get_mut(reading.lane);
+        let run = self.runs.get_mut(reading.series);
         if (run.first..run.next).contains(&reading.seq) {
             self.findings.errors.duplicated += 1;
             return;
         }
         if run.is_empty() || reading.seq != run.next {
             self.findings.errors.reordered += u64::from(reading.seq < run.first);
-            self.findings.runs.extend((!run.is_empty()).then_some((reading.lane, *run)));
+            self.findings.runs.extend((!run.is_empty()).then_some((reading.series, *run)));
             (run.first, run.began_ns) = (reading.seq, now_ns);
         }
         (run.next, run.ended_ns) = (reading.seq + 1, now_ns);
         if let Some(uncommitted) = &mut self.uncommitted {
-            let Reading { lane, seq, .. } = reading;
-            uncommitted.push(Delivered { lane, seq, hash, offset });
+            let Reading { series, seq, .. } = reading;
+            uncommitted.push(Delivered { series, seq, hash, offset });
         }
         if let Some(after) = reading.after {
             self.interleave(hash, offset, reading, after);
@@ -134,12 +134,12 @@ impl Trail {
     /// A record that was acknowledged before another was sent comes first, whoever sent them.
     fn interleave(&mut self, hash: KeyHash, offset: Offset, reading: Reading, after: u32) {
         let key = self.shared.entry(hash).or_default();
-        let side = usize::from(reading.lane >= self.keys);
+        let side = usize::from(reading.series >= self.keys);
         let late = reading.seq < key.overtaken[side] || offset < key.next_offset;
         self.findings.errors.reordered += u64::from(late);
         key.overtaken[1 - side] = key.overtaken[1 - side].max(after);
         key.next_offset = offset + 1;
-        let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
+        let identity = u64::from(reading.series) << 32 | u64::from(reading.seq);
         let digest = &mut self.findings.order_digest;
         *digest = digest.wrapping_add(XxHash3_64::oneshot_with_seed(offset, &identity.to_le_bytes()));
     }
@@ -148,7 +148,7 @@ impl Trail {
     /// have gone to other members, and is harmless otherwise.
     pub fn end_runs(&mut self, idle_since_ns: u64) {
         let runs = &mut self.findings.runs;
-        let take = |lane, run: Run| runs.extend((!run.is_empty()).then_some((lane, run)));
+        let take = |series, run: Run| runs.extend((!run.is_empty()).then_some((series, run)));
         self.runs.remove(|run| run.ended_ns < idle_since_ns, take);
     }
 
@@ -165,7 +165,7 @@ impl Trail {
     pub fn die(&mut self, confirmed: &RangeMap<Offset>) {
         self.on_confirmed(confirmed);
         let uncommitted = self.uncommitted.iter_mut().flat_map(std::mem::take);
-        self.findings.orphans.extend(uncommitted.map(|record| (record.lane, record.seq)));
+        self.findings.orphans.extend(uncommitted.map(|record| (record.series, record.seq)));
         self.end_runs(u64::MAX);
         self.shared.clear();
     }

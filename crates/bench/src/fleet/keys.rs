@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::HashFunction;
 
-use super::{Lane, Stamp};
+use super::{Series, Stamp};
 use crate::workload::{Fleet, Workload};
 
 /// One of several workers that share a job.
@@ -23,10 +23,10 @@ impl Shard {
 pub struct Key {
     /// Its rank by load: the busiest is 0.
     pub serial: u32,
-    pub lane: Lane,
+    pub series: Series,
     /// Which of this worker's producers sends it.
     pub producer: u32,
-    /// How many records its lane has had.
+    /// How many records its series has had.
     pub sent: u32,
 }
 
@@ -37,7 +37,7 @@ pub struct Keys {
     pub own: Vec<Key>,
     /// For each of the worker's producers, which of its clients it uses.
     pub client_of: Vec<u32>,
-    /// The hash of every key in the fleet, by lane. It is needed only to lay out the load.
+    /// The hash of every key in the fleet, by series. It is needed only to lay out the load.
     pub hashes: Vec<u64>,
 }
 
@@ -56,16 +56,16 @@ impl Keys {
         let hash_of = |serial| HashFunction::Xxh3.hash(&stamp.key(serial)).0;
         let mut ranked: Vec<(u64, u32)> = (0..keys).map(|serial| (hash_of(serial), serial)).collect();
         ranked.sort_unstable();
-        let own = ranked.iter().zip(0..).filter_map(|(&(_, serial), lane)| {
-            Some(Key { serial, lane, producer: own_number[(serial % producers) as usize]?, sent: 0 })
+        let own = ranked.iter().zip(0..).filter_map(|(&(_, serial), series)| {
+            Some(Key { serial, series, producer: own_number[(serial % producers) as usize]?, sent: 0 })
         });
         let mut own: Vec<Key> = own.collect();
         own.sort_unstable_by_key(|key| key.serial);
         Self { own, client_of, hashes: ranked.iter().map(|(hash, _)| *hash).collect() }
     }
 
-    /// Where in `own` the keys are whose lanes are `chosen`.
+    /// Where in `own` the keys are whose series are `chosen`.
     pub fn positions(&self, chosen: impl Fn(usize) -> bool) -> Vec<usize> {
-        (0..self.own.len()).filter(|at| chosen(self.own[*at].lane as usize)).collect()
+        (0..self.own.len()).filter(|at| chosen(self.own[*at].series as usize)).collect()
     }
 }

@@ -86,9 +86,9 @@ impl Mix {
 impl PhaseMix {
     fn heat_keys(&mut self, hot: HotKeys, keys: &Keys, random: &mut Random) -> f64 {
         let count = keys.hashes.len().min(hot.keys as usize);
-        let lanes = rand::seq::index::sample(random, keys.hashes.len(), count);
-        let lanes: FastSet<usize> = lanes.into_iter().collect();
-        self.hot_keys = keys.positions(|lane| lanes.contains(&lane));
+        let chosen = rand::seq::index::sample(random, keys.hashes.len(), count);
+        let chosen: FastSet<usize> = chosen.into_iter().collect();
+        self.hot_keys = keys.positions(|series| chosen.contains(&series));
         self.hot_keys_share = hot.share * self.hot_keys.len() as f64 / count as f64;
         hot.share
     }
@@ -99,7 +99,7 @@ impl PhaseMix {
         // A slice so thin that it holds no key gets the nearest one.
         let first = lane_at(start).min(keys.hashes.len() - 1);
         let end = lane_at(start + hot.width).max(first + 1);
-        self.hot_range = keys.positions(|lane| (first..end).contains(&lane));
+        self.hot_range = keys.positions(|series| (first..end).contains(&series));
         self.hot_range_share = hot.share * self.hot_range.len() as f64 / (end - first) as f64;
         hot.share
     }
@@ -120,11 +120,11 @@ mod tests {
             let (mix, mut random) = (Mix::new(&workload, &keys), random_for(1, "test", 0));
             total += mix.share(Some(0));
             for _ in 0..(mix.share(Some(0)) * 1e5) as usize {
-                drawn[keys.own[mix.draw(Some(0), &mut random)].lane as usize] += 1;
+                drawn[keys.own[mix.draw(Some(0), &mut random)].series as usize] += 1;
             }
         }
         assert!((total - 1.0).abs() < 1e-9);
         assert_eq!(drawn.iter().filter(|count| **count > 3_000).count(), 3, "three keys share a tenth");
-        assert!(drawn.windows(80).any(|lanes| lanes.iter().sum::<u32>() > 30_000), "a slice has 30%");
+        assert!(drawn.windows(80).any(|slice| slice.iter().sum::<u32>() > 30_000), "a slice has 30%");
     }
 }

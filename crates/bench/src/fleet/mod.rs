@@ -13,11 +13,11 @@ pub use keys::{Key, Keys, Shard};
 pub use mix::Mix;
 pub use reading::{KEY_BYTES, Reading, Stamp};
 
-/// One producer's sequence of one key's records.
+/// Names one producer's series of one key's records.
 ///
-/// A key's lane is its rank in hash order, so a reader's lanes lie side by side. The second producers of
+/// A key's series is its rank in hash order, so a reader's series lie side by side. The second producers of
 /// shared keys have theirs after all those.
-pub type Lane = u32;
+pub type Series = u32;
 
 /// Randomness that is the same in every process that asks for the same purpose.
 pub fn random_for(seed: u64, purpose: &str, number: usize) -> Random {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! key:    12 hex digits
-//! value:  check: 4 bytes | lane: 4 | seq: 4 | after: 4 | intended: 8 | random bytes
+//! value:  check: 4 bytes | series: 4 | seq: 4 | after: 4 | intended: 8 | random bytes
 //! ```
 
 use bytes::{Buf, BufMut};
@@ -10,7 +10,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use tidelog_protocol::Random;
 use twox_hash::XxHash3_64;
 
-use super::{Lane, random_for};
+use super::{Series, random_for};
 use crate::clock::Micros;
 use crate::workload::{Between, Workload};
 
@@ -21,10 +21,10 @@ const NOT_SHARED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reading {
-    pub lane: Lane,
-    /// Counts the lane's records from 0.
+    pub series: Series,
+    /// Counts the series's records from 0.
     pub seq: u32,
-    /// For a shared key: how many records of its other lane had been acknowledged when this one was sent.
+    /// For a shared key: how many records of its other series had been acknowledged when this one was sent.
     pub after: Option<u32>,
     /// When it should have been sent.
     pub intended: Micros,
@@ -51,13 +51,13 @@ impl Stamp {
 
     /// Appends the reading's value to `out`. It is the same each time that it is sent.
     pub fn write(&self, key: &[u8], reading: Reading, out: &mut Vec<u8>) {
-        let identity = u64::from(reading.lane) << 32 | u64::from(reading.seq);
+        let identity = u64::from(reading.series) << 32 | u64::from(reading.seq);
         let mut random = Random::seed_from_u64(self.salt ^ identity);
         let start = out.len();
         out.resize(start + random.random_range(self.bytes.0..=self.bytes.1).max(HEADER_BYTES), 0);
         let value = &mut out[start..];
         let mut rest = &mut value[CHECK_BYTES..];
-        rest.put_u32_le(reading.lane);
+        rest.put_u32_le(reading.series);
         rest.put_u32_le(reading.seq);
         rest.put_u32_le(reading.after.unwrap_or(NOT_SHARED));
         rest.put_u64_le(reading.intended);
@@ -71,7 +71,7 @@ impl Stamp {
     pub fn read(&self, key: &[u8], value: &[u8]) -> Option<Reading> {
         let (check, mut body) = value.split_first_chunk()?;
         (value.len() >= HEADER_BYTES && *check == self.check(key, body)).then(|| Reading {
-            lane: body.get_u32_le(),
+            series: body.get_u32_le(),
             seq: body.get_u32_le(),
             after: Some(body.get_u32_le()).filter(|after| *after != NOT_SHARED),
             intended: body.get_u64_le(),

@@ -35,15 +35,15 @@ impl Evidence {
         match news {
             News::Findings(id, findings) => self.audits.entry(id).or_default().add(findings),
             News::Sent(mark, counts) => {
-                let lanes = self.written.sent.len();
-                let marked = mark.map(|readers| self.marks.entry(readers).or_insert_with(|| vec![0; lanes]));
+                let count = self.written.sent.len();
+                let marked = mark.map(|readers| self.marks.entry(readers).or_insert_with(|| vec![0; count]));
                 let sent = marked.unwrap_or(&mut self.written.sent);
-                counts.into_iter().for_each(|(lane, count)| sent[lane as usize] = count);
+                counts.into_iter().for_each(|(series, count)| sent[series as usize] = count);
             }
             News::Unanswered(records, untried) => {
                 self.unanswered += records.len() as u64 + untried;
-                for (lane, seq) in records {
-                    let first = self.written.in_doubt_from.entry(lane).or_insert(seq);
+                for (series, seq) in records {
+                    let first = self.written.in_doubt_from.entry(series).or_insert(seq);
                     *first = seq.min(*first);
                 }
             }

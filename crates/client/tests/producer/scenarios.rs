@@ -185,13 +185,13 @@ fn a_stream_made_again_under_its_name_is_looked_up_afresh() {
 fn a_busy_partition_is_probed_gently_and_a_full_buffer_pushes_back() {
     let (mut world, producer) =
         start_with(1, PoolOptions { buffer_bytes: 100_000, ..PoolOptions::default() });
-    world.weather.busy = 1.0;
+    world.conditions.busy = 1.0;
     let taken = std::iter::from_fn(|| world.submit(producer, Write::new("van", &[0; 1000]))).count();
     assert!((50..=100).contains(&taken));
     world.run_ms(10_000);
     assert_eq!(world.batches().filter(|(_, batch)| !batch.records.is_empty()).count(), 1);
     assert!(world.batches().count() < 50);
-    world.weather.busy = 0.0;
+    world.conditions.busy = 0.0;
     world.run_ms(1000);
     assert_eq!(world.model.log.len(), taken);
     assert!(world.pool.all_answered() && !world.pool.is_full());
@@ -246,10 +246,10 @@ fn the_waits_of_a_long_outage_excuse_no_later_silence() {
     while world.batches().count() < 100 {
         world.run_ms(1);
     }
-    world.weather.loss = 1.0;
+    world.conditions.loss = 1.0;
     world.run_ms(60_000);
     assert_eq!((world.model.log.len(), world.outcomes.len()), (100, 0));
-    world.weather.loss = 0.0;
+    world.conditions.loss = 0.0;
     while world.outcomes.len() < 100 {
         world.run_ms(1);
     }
@@ -307,9 +307,9 @@ fn a_bounce_does_not_speak_for_an_attempt_that_overtook_it() {
     while !world.batches().any(|(_, batch)| batch.tag != tag && !batch.records.is_empty()) {
         world.run_ms(1);
     }
-    world.weather.loss = 1.0;
+    world.conditions.loss = 1.0;
     world.run_ms(1);
-    world.weather.loss = 0.0;
+    world.conditions.loss = 0.0;
     world.model.reshard(&[PartitionId(4)], vec![world.model.open()[3].0]);
     world.paused.clear();
     world.run_ms(1000);

@@ -1,4 +1,4 @@
-//! Random traffic in random weather, with every outcome held against the log.
+//! Random traffic on a network of random quality, with every outcome held against the log.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use tidelog_client::{Outcome, PoolOptions, Reason, Write};
 use tidelog_protocol::marks;
 
 use crate::model::STREAM;
-use crate::world::{Weather, World};
+use crate::world::{Conditions, World};
 
 const SEEDS: u64 = 1000;
 const KEYS: usize = 12;
@@ -26,10 +26,10 @@ fn storm(seed: u64) -> Result<(), String> {
     let mut up_to =
         |most: f64| if world.random.random() { world.random.random_range(0.0..most) } else { 0.0 };
     let (loss, doubling, delay, busy) = (up_to(0.3), up_to(0.3), up_to(0.5), up_to(0.2));
-    let weather = Weather { loss, doubling, delay, busy, reset: up_to(0.02), stale_map: up_to(1.0) };
+    let conditions = Conditions { loss, doubling, delay, busy, reset: up_to(0.02), stale_map: up_to(1.0) };
     let (deadlines, reshards, skips, longest_gap_ms) =
         (up_to(0.5), up_to(0.3), up_to(0.1), 2.0 + up_to(200.0));
-    world.weather = weather;
+    world.conditions = conditions;
 
     let producers = [world.pool.open(STREAM), world.pool.open(STREAM), world.pool.open(STREAM)];
     let (mut sent, mut next_key_seq) = (Vec::new(), [0; KEYS]);
@@ -49,7 +49,7 @@ fn storm(seed: u64) -> Result<(), String> {
         let gap_ms = world.random.random_range(0..longest_gap_ms as u64);
         world.run_ms(gap_ms);
     }
-    world.weather = Weather::default();
+    world.conditions = Conditions::default();
     world.run_ms(5000);
     check_order(&world).and_then(|()| check_outcomes(&world, &sent))
 }

@@ -22,7 +22,7 @@ pub const NODES: [&str; 3] = ["a:1", "b:1", "c:1"];
 
 /// The chance of each mishap, for each batch or ack.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct Conditions {
     pub loss: f64,
     pub doubling: f64,
     pub delay: f64,
@@ -47,7 +47,7 @@ enum Event {
 pub struct World {
     pub pool: Pool,
     pub model: Model,
-    pub weather: Weather,
+    pub conditions: Conditions,
     pub random: Random,
     pub net: Connections,
     /// Nodes that leave what they are sent unread.
@@ -70,13 +70,13 @@ impl World {
     pub fn new(seed: u64, partitions: u32, options: PoolOptions) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let endpoints = Endpoints::new([Address::from(NODES[0])], Random::from_rng(&mut random));
-        let (weather, net, paused, cut_off, unreachable, outcomes, heard, now, wake, events) =
+        let (conditions, net, paused, cut_off, unreachable, outcomes, heard, now, wake, events) =
             Default::default();
         let (pool, model) = (Pool::new(endpoints, options), Model::new(partitions));
         Self {
             pool,
             model,
-            weather,
+            conditions,
             random,
             net,
             paused,
@@ -186,7 +186,7 @@ impl World {
 
     fn relay(&mut self, conn: ConnId, batch: Batch<'_>) {
         if let Some(status) =
-            self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.weather.stale_map))
+            self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.conditions.stale_map))
         {
             // Slow, but not doubled: it never left the client's connection.
             let ms = self.delay_ms();
@@ -200,17 +200,17 @@ impl World {
         match event {
             Event::AtLeader(conn, one) => {
                 let batch = each(&one).next().unwrap();
-                let status = match self.random.random_bool(self.weather.busy) {
+                let status = match self.random.random_bool(self.conditions.busy) {
                     true if self.random.random() => AckStatus::Unavailable,
                     true => AckStatus::Busy,
-                    false => self.model.append(&batch, !self.random.random_bool(self.weather.stale_map)),
+                    false => self.model.append(&batch, !self.random.random_bool(self.conditions.stale_map)),
                 };
                 self.between_nodes(|| Event::AtClient(conn, ack(batch.tag, status.clone())));
             }
             Event::AtClient(conn, _) if !self.net.open.contains_key(&conn) => {}
             Event::AtClient(conn, frame) => {
                 self.wake = self.now;
-                if self.random.random_bool(self.weather.reset) {
+                if self.random.random_bool(self.conditions.reset) {
                     self.net.close(conn);
                     self.pool.on_closed(self.clock(), conn, &mut self.net);
                 } else {
@@ -221,8 +221,8 @@ impl World {
     }
 
     fn between_nodes(&mut self, event: impl Fn() -> Event) {
-        for _ in 0..1 + u8::from(self.random.random_bool(self.weather.doubling)) {
-            if !self.random.random_bool(self.weather.loss) {
+        for _ in 0..1 + u8::from(self.random.random_bool(self.conditions.doubling)) {
+            if !self.random.random_bool(self.conditions.loss) {
                 let ms = self.delay_ms();
                 self.after_ms(ms, event());
             }
@@ -230,7 +230,7 @@ impl World {
     }
 
     fn delay_ms(&mut self) -> u64 {
-        if self.random.random_bool(self.weather.delay) { self.random.random_range(2..900) } else { 1 }
+        if self.random.random_bool(self.conditions.delay) { self.random.random_range(2..900) } else { 1 }
     }
 
     fn after_ms(&mut self, ms: u64, event: Event) {

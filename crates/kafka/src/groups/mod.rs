@@ -1,6 +1,6 @@
 //! Consumer groups, under Kafka's classic protocol.
 //!
-//! A client's home is named as the coordinator of all its groups, and relays to the real one. So that one can fail or
+//! A client's entry node is named as the coordinator of all its groups, and relays to the real one. So that one can fail or
 //! move without the client hearing of it. KIP-848 and share groups are refused.
 
 pub(crate) mod admin;
@@ -43,8 +43,11 @@ pub(crate) async fn find_coordinator(
     };
     let found = match request.key_type {
         GROUP_KEY => {
-            let home = cx.cluster().await.home().clone();
-            Coordinator::default().with_node_id(home.id).with_host(home.host).with_port(home.port)
+            let entry_node = cx.cluster().await.entry_node().clone();
+            Coordinator::default()
+                .with_node_id(entry_node.id)
+                .with_host(entry_node.host)
+                .with_port(entry_node.port)
         }
         // It is the one error that a transactional producer does not retry.
         TRANSACTION_KEY => {

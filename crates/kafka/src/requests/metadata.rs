@@ -32,7 +32,7 @@ type Found = Result<Topic, MetadataResponseTopic>;
 pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
     let mut cluster = cx.cluster().await;
     if cx.version <= LATEST_OF_KAFKAJS {
-        cluster.keep_one_home();
+        cluster.keep_one_entry_node();
     }
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
         Some(named) => find(cx, &cluster, named).await,
@@ -48,7 +48,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     MetadataResponse::default()
         .with_topics(topics.collect())
         .with_cluster_id(Some(cluster.id.to_string().into()))
-        .with_controller_id(cluster.home().id)
+        .with_controller_id(cluster.entry_node().id)
         .with_brokers(cluster.brokers.into_iter().map(broker).collect())
 }
 
@@ -59,7 +59,7 @@ pub(super) async fn describe_cluster(cx: &Context, _: DescribeClusterRequest) ->
     };
     DescribeClusterResponse::default()
         .with_cluster_id(cluster.id.to_string().into())
-        .with_controller_id(cluster.home().id)
+        .with_controller_id(cluster.entry_node().id)
         .with_brokers(cluster.brokers.into_iter().map(broker).collect())
 }
 

@@ -5,7 +5,7 @@
 
 use tidelog_control::{Map, Remains, Standing};
 use tidelog_protocol::{LogId, PartitionId};
-use tidelog_replica::Wreck;
+use tidelog_replica::SurvivingLog;
 use tidelog_storage::Store;
 
 use super::Partitions;
@@ -18,8 +18,8 @@ impl Partitions {
         let Some((spec, _)) = self.spec_of(id, map, cx) else { return };
         let store = &mut cx.store;
         let Standing::Sealed(partition) = map.standing(id) else {
-            let wreck = Wreck::read(&spec, u64::MAX, store);
-            let (start, is_sealed, ending) = (wreck.start(), wreck.is_sealed(), wreck.ending());
+            let survivor = SurvivingLog::read(&spec, u64::MAX, store);
+            let (start, is_sealed, ending) = (survivor.start(), survivor.is_sealed(), survivor.ending());
             let remains = Remains { partition: id, start, is_sealed, ending };
             self.remains.insert(id, (store.written(), remains));
             return;
@@ -29,7 +29,7 @@ impl Partitions {
             // No log survived, so there is no file to fetch: every holder makes an empty one.
             store.remove(LogId::Partition(id));
         }
-        if !Wreck::read(&spec, last_index, store).finalize(partition, store) {
+        if !SurvivingLog::read(&spec, last_index, store).finalize(partition, store) {
             self.files.fetch(id, map);
         }
     }

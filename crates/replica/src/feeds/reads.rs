@@ -47,9 +47,9 @@ impl Reads {
 
     /// Says whom a read was for, if the ticket is one of these.
     pub fn end(&mut self, ticket: u64) -> Option<Key> {
-        let mut lanes =
+        let mut kinds =
             [&mut self.live_in_flight, &mut self.history_in_flight, &mut self.released_in_flight].into_iter();
-        lanes.find_map(|in_flight| in_flight.remove(&ticket))
+        kinds.find_map(|in_flight| in_flight.remove(&ticket))
     }
 }
 

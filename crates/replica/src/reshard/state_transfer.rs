@@ -30,8 +30,8 @@ pub(super) struct StateTransfer {
     intent: Intent,
     source: Source,
     /// The key table's base is measured in bytes, and the slot table's in rows.
-    keys: Lane,
-    slots: Lane,
+    keys: Baseline,
+    slots: Baseline,
     heirs: Vec<Heir>,
     /// Asked for as it began, and answered while the children elect their leaders.
     round: Round,
@@ -40,12 +40,12 @@ pub(super) struct StateTransfer {
 }
 
 /// One table's size, and the number of its changes that had been noted, when the stream began.
-struct Lane {
+struct Baseline {
     base: usize,
     earlier_changes: usize,
 }
 
-impl Lane {
+impl Baseline {
     /// The places of the base, and the `changes`, that lie beyond `reached`.
     fn left<'a>(&self, reached: u64, changes: &'a [u32]) -> (Range<usize>, &'a [u32]) {
         let reached = reached as usize;
@@ -94,8 +94,8 @@ impl StateTransfer {
         Self {
             intent: intent.clone(),
             source: Source(turn.spec.id, turn.term),
-            keys: Lane { base: keys.encoded().len(), earlier_changes: keys.changes().len() },
-            slots: Lane { base: slots.row_count(), earlier_changes: slots.changes().len() },
+            keys: Baseline { base: keys.encoded().len(), earlier_changes: keys.changes().len() },
+            slots: Baseline { base: slots.row_count(), earlier_changes: slots.changes().len() },
             heirs: intent.children.iter().map(heir).collect(),
             round: turn.group.confirm_leadership(),
             least_left_bytes: turn.state.heritable_bytes(),

@@ -41,7 +41,7 @@ const _: () = assert!(size_of::<Row>() == 64);
 
 /// What to do with a batch that is not refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum Decision {
     Append,
     /// It is stored, from this slot offset on.
     Repeat(u64),
@@ -91,7 +91,7 @@ impl Row {
 
 impl Claim {
     /// Judges the batch by its producer's row. Ids up to `forgotten` may have had one that is gone.
-    pub fn judge(self, known: Option<&Row>, forgotten: u64) -> Result<Verdict, AckStatus> {
+    pub fn judge(self, known: Option<&Row>, forgotten: u64) -> Result<Decision, AckStatus> {
         let Self { sequence, count, follows } = self;
         let expected = match known {
             Some(row) if sequence.epoch < row.epoch => return Err(AckStatus::StaleEpoch),
@@ -99,7 +99,7 @@ impl Claim {
             Some(row) => {
                 if let Some(slot_offset) = row.find(sequence.first, sequence.after(count).first) {
                     marks::reached("slot recognised a repeated batch");
-                    return Ok(Verdict::Repeat(slot_offset));
+                    return Ok(Decision::Repeat(slot_offset));
                 }
                 if sequence.first != row.next && !sequence.is_past(row.next) {
                     return Err(AckStatus::Behind);
@@ -119,7 +119,7 @@ impl Claim {
         };
         // Whoever chose its own id may give batches up, and says so by having none in flight.
         if sequence.first == expected || !sequence.is_issued() && !follows {
-            Ok(Verdict::Append)
+            Ok(Decision::Append)
         } else {
             marks::reached("batch left a gap in a slot");
             Err(AckStatus::Gap { expected_seq: expected.into() })
@@ -131,13 +131,13 @@ impl Claim {
 mod tests {
     use super::*;
 
-    const APPEND: Result<Verdict, AckStatus> = Ok(Verdict::Append);
+    const APPEND: Result<Decision, AckStatus> = Ok(Decision::Append);
 
     fn claim(epoch: u16, first: u32, count: u32) -> Claim {
         Claim { sequence: Sequence { producer: 7, epoch, first }, count, follows: false }
     }
 
-    fn gap(expected_seq: u64) -> Result<Verdict, AckStatus> {
+    fn gap(expected_seq: u64) -> Result<Decision, AckStatus> {
         Err(AckStatus::Gap { expected_seq })
     }
 
@@ -156,7 +156,7 @@ mod tests {
     fn only_the_last_five_batches_are_called_stored() {
         let row = after(&[0, 10, 20, 30, 40, 50]);
         let judge = |first, count| claim(1, first, count).judge(row.as_ref(), 0);
-        assert_eq!([judge(10, 10), judge(50, 10)], [Ok(Verdict::Repeat(1000)), Ok(Verdict::Repeat(5000))]);
+        assert_eq!([judge(10, 10), judge(50, 10)], [Ok(Decision::Repeat(1000)), Ok(Decision::Repeat(5000))]);
         assert_eq!([judge(0, 10), judge(50, 11)], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
         assert_eq!([judge(60, 1), judge(61, 1)], [APPEND, gap(60)]);
     }
@@ -177,7 +177,7 @@ mod tests {
     fn numbers_wrap() {
         let row = after(&[(1 << 31) - 4]);
         let judge = |first| claim(1, first, 10).judge(row.as_ref(), 0);
-        assert_eq!([judge((1 << 31) - 4), judge(6), judge(16)], [Ok(Verdict::Repeat(0)), APPEND, gap(6)]);
+        assert_eq!([judge((1 << 31) - 4), judge(6), judge(16)], [Ok(Decision::Repeat(0)), APPEND, gap(6)]);
     }
 
     #[test]

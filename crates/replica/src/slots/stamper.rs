@@ -3,7 +3,7 @@
 use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
 use tidelog_protocol::{FastMap, Records, Slots, marks};
 
-use super::row::{Claim, Placed, Row, RowKey, Verdict};
+use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotTable};
 use crate::Spec;
 
@@ -70,8 +70,8 @@ impl Stamper {
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
         let claim = Claim { sequence, count, follows: batch.unsettled > 0 };
         let next = sequence.after(count).first;
-        let verdict = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 })?;
-        if let Verdict::Repeat(slot_offset) = verdict {
+        let decision = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 })?;
+        if let Decision::Repeat(slot_offset) = decision {
             return Ok(Placement { status: committed(slot_offset, next), is_new: false });
         }
         if known.is_none() && refuses_new_rows {

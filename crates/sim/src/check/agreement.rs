@@ -3,7 +3,7 @@
 use tidelog_protocol::{Digest, FastMap, LogId, LogPosition, NodeId, Offset};
 
 use super::Checked;
-use crate::{Glimpse, require};
+use crate::{ReplicaState, require};
 
 #[derive(Default)]
 pub(crate) struct Agreement {
@@ -11,14 +11,14 @@ pub(crate) struct Agreement {
     leaders: FastMap<(LogId, u64), NodeId>,
     /// By group and index: the term of the entry, and the content up to it.
     applied: FastMap<(LogId, u64), (u64, (Offset, Digest))>,
-    furthest: FastMap<LogId, Glimpse>,
+    furthest: FastMap<LogId, ReplicaState>,
     /// The metadata group's voters, and while they are changing, the earlier ones too.
     pub electorates: Vec<Vec<NodeId>>,
 }
 
 impl Agreement {
-    pub fn observe(&mut self, node: NodeId, replica: &Glimpse) -> Checked {
-        let Glimpse { log, applied, content, .. } = *replica;
+    pub fn observe(&mut self, node: NodeId, replica: &ReplicaState) -> Checked {
+        let ReplicaState { log, applied, content, .. } = *replica;
         if let Some(term) = replica.leading_term {
             let leader = *self.leaders.entry((log, term)).or_insert(node);
             require!(Agreement, leader == node, "{leader} and {node} both lead {log:?} in term {term}");
@@ -66,7 +66,7 @@ impl Agreement {
     }
 
     /// The most that any replica of `log` has been seen to apply.
-    pub fn furthest(&self, log: LogId) -> Option<&Glimpse> {
+    pub fn furthest(&self, log: LogId) -> Option<&ReplicaState> {
         self.furthest.get(&log)
     }
 }

@@ -36,7 +36,7 @@ pub(crate) use self::kafka_groups::SlotOffsets;
 pub(crate) use self::lineage::{Fate, Lineage};
 pub(crate) use self::topic::{BatchId, value_of};
 use crate::objects::ObjectStore;
-use crate::{Checked, Glimpse, History, Violation, WriteId};
+use crate::{Checked, History, ReplicaState, Violation, WriteId};
 
 /// Everything that has been observed, from above.
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl Checker {
     }
 
     /// One of a node's replicas has changed.
-    pub fn on_replica(&mut self, node: NodeId, replica: &Glimpse) -> Checked {
+    pub fn on_replica(&mut self, node: NodeId, replica: &ReplicaState) -> Checked {
         self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
         if let LogId::Partition(id) = replica.log { self.check_seals(id, replica) } else { Ok(()) }
     }

@@ -4,7 +4,7 @@ use tidelog_node::Phase;
 use tidelog_protocol::{Ending, FastMap, FastSet, IntentId, LogId, Partition, PartitionId};
 
 use super::{Checked, Checker, Fate};
-use crate::{Glimpse, require};
+use crate::{ReplicaState, require};
 
 /// The seals that some replica has applied. The map hears of them only later.
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(crate) struct Seals {
 }
 
 impl Checker {
-    pub(super) fn check_seals(&mut self, id: PartitionId, replica: &Glimpse) -> Checked {
+    pub(super) fn check_seals(&mut self, id: PartitionId, replica: &ReplicaState) -> Checked {
         if let Some(Phase::Sealed(intent, endings)) = &replica.phase {
             self.seals.children.extend(intent.children.iter().map(|child| child.id));
             for (parent, ending) in intent.parents().zip(endings) {

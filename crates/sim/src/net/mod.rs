@@ -7,10 +7,10 @@
 //! Between nodes whole frames are also lost, repeated and reordered. TCP does none of that, but a node
 //! that reconnects or relays does, and this makes it common.
 
+mod conditions;
 mod pipe;
 mod transit;
 mod traps;
-mod weather;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,12 +20,12 @@ use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Greeting, NodeFrame};
 use tidelog_protocol::{Address, FastMap, FastSet, Instant, Random, codec};
 
+pub use self::conditions::Conditions;
 pub use self::pipe::Closing;
 use self::pipe::{Pipe, PipeId, Segment};
 use self::transit::Transit;
 use self::traps::Snare;
 pub use self::traps::{Catch, Letter, Trap};
-pub use self::weather::Weather;
 use crate::Host;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
@@ -68,7 +68,7 @@ pub struct Packets {
 }
 
 pub(crate) struct Net {
-    pub weather: Weather,
+    pub conditions: Conditions,
     /// Sums up everything that was sent, and when. Two runs of a seed must agree on it.
     pub fingerprint: u64,
     pub packets: Packets,
@@ -91,7 +91,7 @@ pub(crate) struct Net {
 }
 
 impl Net {
-    pub fn new(weather: Weather, random: Random) -> Self {
+    pub fn new(conditions: Conditions, random: Random) -> Self {
         let (
             fingerprint,
             packets,
@@ -107,7 +107,7 @@ impl Net {
             to_wake,
         ) = Default::default();
         Self {
-            weather,
+            conditions,
             fingerprint,
             packets,
             handicaps,

@@ -41,7 +41,7 @@ impl Net {
 
     /// From now on frames arrive once and in order. Those that were being held back are lost.
     pub fn calm(&mut self) {
-        self.weather = self.weather.calmed();
+        self.conditions = self.conditions.calmed();
         self.handicaps.clear();
         self.agenda.retain(|event| !matches!(event, Transit::Straggler(..)));
     }
@@ -52,7 +52,7 @@ impl Net {
         let count =
             if between_nodes { &mut self.packets.between_nodes } else { &mut self.packets.of_clients };
         *count += u64::from(!self.pipes[id.0].outbox.is_empty());
-        while let Some(frame) = self.pipes[id.0].take_frame(self.weather.window_bytes) {
+        while let Some(frame) = self.pipes[id.0].take_frame(self.conditions.window_bytes) {
             let header = &frame[..frame::HEADER_BYTES];
             self.fingerprint = XxHash3_64::oneshot_with_seed(self.fingerprint ^ self.now.0, header);
             self.pipes[id.0].frames_sent += 1;
@@ -90,7 +90,7 @@ impl Net {
     fn distance(&self, id: PipeId) -> Duration {
         let [from, to] = [id, id.reverse()].map(|pipe| self.zones.get(&self.pipes[pipe.0].from));
         if from.zip(to).is_some_and(|(from, to)| from != to) {
-            self.weather.between_zones
+            self.conditions.between_zones
         } else {
             Duration::ZERO
         }
@@ -104,26 +104,26 @@ impl Net {
         }
         let bytes = if let Segment::Frame(frame) = &segment { frame.len() } else { 0 };
         let handicap = self.handicaps.get(&pipe.from).copied().unwrap_or_default();
-        let unhindered = self.now + handicap + distance + self.weather.delay(&mut self.random);
+        let unhindered = self.now + handicap + distance + self.conditions.delay(&mut self.random);
         let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
-        pipe.in_flight.push_back((unhindered.max(behind) + self.weather.time_to_send(bytes), segment));
+        pipe.in_flight.push_back((unhindered.max(behind) + self.conditions.time_to_send(bytes), segment));
         pipe.unread_bytes += bytes;
         self.schedule(id, self.now);
     }
 
     fn send_unreliably(&mut self, id: PipeId, frame: Vec<u8>) {
-        if self.random.chance(self.weather.duplication) {
+        if self.random.chance(self.conditions.duplication) {
             self.hold_back(id, frame.clone());
         }
-        if self.random.chance(self.weather.reordering) {
+        if self.random.chance(self.conditions.reordering) {
             self.hold_back(id, frame);
-        } else if !self.random.chance(self.weather.loss) {
+        } else if !self.random.chance(self.conditions.loss) {
             self.send(id, Segment::Frame(frame));
         }
     }
 
     fn hold_back(&mut self, id: PipeId, frame: Vec<u8>) {
-        let at = self.now + self.random.span(ms(1), self.weather.lateness);
+        let at = self.now + self.random.span(ms(1), self.conditions.lateness);
         self.has_held_up = true;
         self.agenda.add(at, Transit::Straggler(id, frame));
     }

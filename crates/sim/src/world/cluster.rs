@@ -16,7 +16,7 @@ use super::object_store::URL;
 use super::server::Server;
 use crate::clients::Progress;
 use crate::dice::{ms, secs};
-use crate::{Checked, Glimpse, Host, broken, require};
+use crate::{Checked, Host, ReplicaState, broken, require};
 
 /// How long a cluster without faults has to answer, deliver and repair everything.
 pub(super) const RECOVERY_TIME: Duration = secs(30);
@@ -153,12 +153,12 @@ impl World {
     }
 
     /// A node's replicas, as of its last turn. None if it is not running.
-    pub fn replicas_on(&self, node: usize) -> &[Glimpse] {
+    pub fn replicas_on(&self, node: usize) -> &[ReplicaState] {
         self.servers[node].process.as_ref().map_or(&[], |process| &process.replicas)
     }
 
     /// The running nodes that have a replica of `log`.
-    pub fn replicas_of(&self, log: LogId) -> impl Iterator<Item = (usize, &Glimpse)> {
+    pub fn replicas_of(&self, log: LogId) -> impl Iterator<Item = (usize, &ReplicaState)> {
         self.nodes()
             .filter_map(move |node| Some((node, self.replicas_on(node).iter().find(|it| it.log == log)?)))
     }

@@ -70,7 +70,7 @@ impl World {
     /// A world without machines.
     pub fn new(setup: Setup, seed: u64) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let net = Net::new(setup.weather, random.fork());
+        let net = Net::new(setup.conditions, random.fork());
         let (now, turns, cpus, servers, gateways, consumers, workers, operator, checker, milestone_on) =
             Default::default();
         let objects = ObjectStore::new(setup.store.unwrap_or(Service::GOOD), Random::seed_from_u64(!seed));

@@ -15,7 +15,7 @@ use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
 use crate::net::{Arrival, Sockets};
-use crate::{Checked, Glimpse, Host, require};
+use crate::{Checked, Host, ReplicaState, require};
 
 pub(super) struct Server {
     pub config: Config,
@@ -39,7 +39,7 @@ pub(super) struct Process {
     pub node: Node,
     pub id: NodeId,
     /// As of its last turn.
-    pub replicas: Vec<Glimpse>,
+    pub replicas: Vec<ReplicaState>,
     pub is_stopping: bool,
     map_index: u64,
     turn_ends_at: Instant,
@@ -132,7 +132,7 @@ impl Process {
     }
 
     /// Brings `replicas` up to date. Gives the place of each that has changed, and what it was before.
-    fn look_again(&mut self) -> Vec<(usize, Option<Glimpse>)> {
+    fn look_again(&mut self) -> Vec<(usize, Option<ReplicaState>)> {
         let room = Vec::with_capacity(self.replicas.len());
         let (mut earlier, mut changes) =
             (VecDeque::from(std::mem::replace(&mut self.replicas, room)), Vec::new());
@@ -141,7 +141,7 @@ impl Process {
                 Some(before) if before.shows(view) => self.replicas.push(before),
                 before => {
                     changes.push((self.replicas.len(), before));
-                    self.replicas.push(Glimpse::of(view));
+                    self.replicas.push(ReplicaState::of(view));
                 }
             }
         }

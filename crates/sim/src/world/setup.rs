@@ -8,13 +8,13 @@ use tidelog_protocol::Random;
 use tidelog_storage::Options;
 
 use crate::dice::{Dice, ms, secs};
-use crate::{Host, Service, Weather};
+use crate::{Conditions, Host, Service};
 
 /// The machines and their settings.
 #[derive(Clone, Debug)]
 pub struct Setup {
     /// The network.
-    pub weather: Weather,
+    pub conditions: Conditions,
     /// The disks.
     pub disk_speed: DiskSpeed,
     /// The longest that a process takes to get round to something.
@@ -54,7 +54,7 @@ impl Default for Setup {
     /// Good hardware, and sizes so small that a few records reach every part of storage.
     fn default() -> Self {
         Self {
-            weather: Weather::FAIR,
+            conditions: Conditions::FAIR,
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },
             reaction_time: Duration::from_micros(50),
 
@@ -112,7 +112,7 @@ impl Setup {
         control.max_producers = random.magnitude(8, 1000) as usize;
         control.max_copies = random.magnitude(2, 64) as usize;
         Self {
-            weather: Weather::draw(random),
+            conditions: Conditions::draw(random),
             disk_speed: DiskSpeed {
                 fastest,
                 slowest: fastest + random.span(Duration::from_micros(50), ms(25)),

@@ -2,7 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_node::Purpose;
-use tidelog_sim::Weather;
+use tidelog_sim::Conditions;
 
 use crate::script::*;
 
@@ -143,7 +143,7 @@ fn set_up_rivals(s: &mut Stage) -> [usize; 2] {
     let [first, a, b, voter, dead] = s.nodes_of(&partition.replicas)[..] else { unreachable!() };
     s.write_through(a);
     s.save(Van(1));
-    s.set_weather(Weather { latency: ms(10), jitter: ms(0), ..Weather::FAIR });
+    s.set_conditions(Conditions { latency: ms(10), jitter: ms(0), ..Conditions::FAIR });
     // All five hear from each other first. Otherwise each would skip terms, and no two would stand in the same.
     let campaigns = s.hold(raft_to(Purpose::Campaign, P1));
     [first, a, b, voter, dead].into_iter().for_each(|node| s.kill(node));

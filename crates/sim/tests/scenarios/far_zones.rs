@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidelog_protocol::wire::{AdminChange, Reshard};
 use tidelog_protocol::{Instant, PartitionId};
-use tidelog_sim::{Producer, Weather, WriteId};
+use tidelog_sim::{Conditions, Producer, WriteId};
 
 use crate::script::*;
 
-const FAR: Weather = Weather { between_zones: ms(40), ..Weather::FAIR };
+const FAR: Conditions = Conditions { between_zones: ms(40), ..Conditions::FAIR };
 
 /// A gateway at every node, each writing all over the stream.
 struct Load {
@@ -52,7 +52,7 @@ fn open_partitions(s: &Stage) -> Vec<PartitionId> {
 fn reshards_delay_no_write_by_a_second() {
     for nodes in [9, 24] {
         Scenario::of(nodes, 4).in_zones(3).variant(format!("{nodes} nodes")).play(|s| {
-            s.set_weather(FAR);
+            s.set_conditions(FAR);
             let mut load = Load::start(s);
             load.run(s, secs(3));
 
@@ -84,7 +84,7 @@ fn reshards_delay_no_write_by_a_second() {
 fn no_node_is_quarantined_because_its_zone_is_far() {
     for partitions in [4, 24] {
         Scenario::of(24, partitions).in_zones(3).variant(format!("{partitions} partitions")).play(|s| {
-            s.set_weather(FAR);
+            s.set_conditions(FAR);
             Load::start(s).run(s, secs(6));
             s.expect(Promise::Sanity, s.map().slow().is_empty(), format_args!("{:?} are", s.map().slow()));
         });

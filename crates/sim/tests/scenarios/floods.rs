@@ -2,7 +2,7 @@
 
 use tidelog_protocol::Autoscale;
 use tidelog_protocol::wire::{AdminRequest, Request};
-use tidelog_sim::Weather;
+use tidelog_sim::Conditions;
 
 use crate::script::*;
 
@@ -45,7 +45,7 @@ fn many_large_descriptions_are_asked_for_over_the_only_link_that_is_left() {
         (0..100).fold(P1, |parent, _| s.rolled(parent));
         let [leader, entry_node, other] = s.members(METADATA);
         s.kill(other);
-        s.set_weather(Weather { bytes_per_ms: 500, window_bytes: 64 << 10, ..Weather::FAIR });
+        s.set_conditions(Conditions { bytes_per_ms: 500, window_bytes: 64 << 10, ..Conditions::FAIR });
         s.connect_operator(Some(entry_node));
         for _ in 0..400 {
             s.call(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));

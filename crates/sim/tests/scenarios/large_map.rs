@@ -2,7 +2,7 @@
 
 use tidelog_protocol::StreamSettings;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::Weather;
+use tidelog_sim::Conditions;
 
 use crate::script::*;
 
@@ -15,7 +15,7 @@ fn inflate_the_map(s: &mut Stage) {
         s.administer(AdminChange::CreateStream { name, partitions: 1, hash, settings });
     }
     s.wait(secs(1));
-    s.set_weather(Weather { bytes_per_ms: 500, ..Weather::FAIR });
+    s.set_conditions(Conditions { bytes_per_ms: 500, ..Conditions::FAIR });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Connections that mislead. The random search found each of these; see `journal/bugs/`.
 
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Request};
-use tidelog_sim::{Damage, Progress, Weather};
+use tidelog_sim::{Conditions, Damage, Progress};
 use tidelog_storage::FileName;
 
 use crate::script::*;
@@ -57,7 +57,7 @@ fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: us
         s.write_through(leader);
         s.kill(laggard);
         (0..missed_entries).for_each(|_| _ = s.save(Reading { padding_bytes, ..Van(1).into() }));
-        s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+        s.set_conditions(Conditions { bytes_per_ms: 600, ..Conditions::FAIR });
         let answers = s.hold(acks(P1).from(laggard));
         s.start(laggard);
         s.wait(ms(200));
@@ -79,7 +79,7 @@ fn a_lagging_follower_answers_a_heartbeat_every_tick_over_a_slow_link() {
         s.write_through(leader);
         s.kill(laggard);
         (0..60).for_each(|_| _ = s.save(Reading { padding_bytes: 4_000, ..Van(1).into() }));
-        s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+        s.set_conditions(Conditions { bytes_per_ms: 600, ..Conditions::FAIR });
         let mut answers = vec![s.hold(acks(P1).from(laggard))];
         s.start(laggard);
         s.wait(ms(200));
@@ -106,7 +106,7 @@ fn a_reader_catches_up_over_a_slow_link() {
         for _ in 0..16 {
             s.save(Reading { padding_bytes: 60_000, ..Van(1).into() });
         }
-        s.set_weather(Weather { bytes_per_ms: 600, ..Weather::FAIR });
+        s.set_conditions(Conditions { bytes_per_ms: 600, ..Conditions::FAIR });
         let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
         let progress = s.stopped(reader);
         s.expect(Promise::Recovery, progress == Progress::Finished, format_args!("{progress:?}"));
@@ -124,7 +124,7 @@ fn the_same_with_fewer_and_larger_answers() {
 }
 
 fn describe_over_a_slow_link(s: &mut Stage, times: usize) {
-    s.set_weather(Weather { bytes_per_ms: 500, ..Weather::FAIR });
+    s.set_conditions(Conditions { bytes_per_ms: 500, ..Conditions::FAIR });
     let describe = Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true });
     let calls: Vec<_> = (0..times).map(|_| s.call(describe.clone())).collect();
     let all = s.comes_true(secs(20), |world| calls.iter().all(|call| world.reply(*call).is_some()));

@@ -14,7 +14,7 @@ fn numbered(van: u32, key_seq: u64) -> Reading {
 }
 
 /// Its leader has plenty, and so knows of the shortage only if it is told.
-fn stint_a_follower(s: &mut Stage) -> usize {
+fn limit_a_followers_memory(s: &mut Stage) -> usize {
     let [_, follower, _] = s.members(P1);
     s.kill(follower);
     s.reconfigure(follower, |node| node.memory_bytes = LITTLE_MEMORY_BYTES);
@@ -36,7 +36,7 @@ fn fill_with_keys(s: &mut Stage) -> u32 {
 #[test]
 fn a_follower_has_no_memory_for_more_keys() {
     Scenario::of(3, 1).reaches("new key refused for want of memory").play(|s| {
-        stint_a_follower(s);
+        limit_a_followers_memory(s);
         fill_with_keys(s);
         for reading in [numbered(1, 0), numbered(1, 1), Van(5000).into()] {
             s.save(reading);
@@ -138,7 +138,7 @@ fn an_aborted_reshard_stays_in_the_map_while_writes_go_on() {
 #[test]
 fn keys_that_expire_make_room_for_new_ones() {
     Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(10))).play(|s| {
-        stint_a_follower(s);
+        limit_a_followers_memory(s);
         let newcomer = fill_with_keys(s);
         s.wait(secs(20));
         s.save(numbered(newcomer, 0));
@@ -148,7 +148,7 @@ fn keys_that_expire_make_room_for_new_ones() {
 #[test]
 fn a_follower_has_no_memory_for_more_producers() {
     Scenario::of(3, 1).play(|s| {
-        let follower = stint_a_follower(s);
+        let follower = limit_a_followers_memory(s);
         let producers = s.add_gateway(&[STREAM; 2000], PoolOptions::default(), None);
         let writes: Vec<_> = (0..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)).collect();
         writes.into_iter().for_each(|write| _ = s.saved(write));

@@ -161,7 +161,7 @@ impl Producers {
         }
         let tickets = [in_flight, state.vans.abandon(), std::mem::take(&mut state.refused)].concat();
         let readings = tickets.into_iter().map(|ticket| state.vans.reading(ticket).1);
-        let unanswered = readings.map(|reading| (reading.lane, reading.seq)).collect();
+        let unanswered = readings.map(|reading| (reading.series, reading.seq)).collect();
         let (burst, mut untried) = (u64::from(self.worker.workload.fleet.burst), 0);
         for (phase, _) in state.arrivals.take().into_iter().flatten() {
             tick.phase(Some(phase)).offered += burst;

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use tidelog_protocol::{FastMap, Random, prefetch};
 
 use crate::clock::Micros;
-use crate::fleet::{Key, Lane, Reading, Shard};
+use crate::fleet::{Key, Reading, Series, Shard};
 use crate::link::Cohort;
 use crate::workload::Fleet;
 
@@ -23,13 +23,13 @@ pub struct Ticket {
 
 /// The second producer of a shared key.
 ///
-/// It writes a lane of its own. But under `key_seq` a key has only one sequence, so there it *echoes*
+/// It writes a series of its own. But under `key_seq` a key has only one sequence, so there it *echoes*
 /// each record of the first, and only one of the two may be stored.
 #[derive(Debug)]
 struct Second {
     producer: u32,
     sent: u32,
-    /// Of the first lane and the second.
+    /// Of the first series and the second.
     acknowledged: [u32; 2],
 }
 
@@ -122,11 +122,11 @@ impl Vans {
     /// The key's serial number, and the reading as it would be sent now.
     #[inline]
     pub fn reading(&self, ticket: Ticket) -> (u32, Reading) {
-        let Key { serial, lane, .. } = self.keys[ticket.key as usize];
-        let two_lanes = serial < self.fleet.shared_keys && !self.fleet.key_seq;
-        let after = two_lanes.then(|| self.seconds[&ticket.key].acknowledged[usize::from(!ticket.second)]);
-        let lane = if two_lanes && ticket.second { self.fleet.keys + serial } else { lane };
-        (serial, Reading { lane, seq: ticket.seq, after, intended: ticket.intended })
+        let Key { serial, series, .. } = self.keys[ticket.key as usize];
+        let is_shared = serial < self.fleet.shared_keys && !self.fleet.key_seq;
+        let after = is_shared.then(|| self.seconds[&ticket.key].acknowledged[usize::from(!ticket.second)]);
+        let series = if is_shared && ticket.second { self.fleet.keys + serial } else { series };
+        (serial, Reading { series, seq: ticket.seq, after, intended: ticket.intended })
     }
 
     #[inline]
@@ -174,13 +174,13 @@ impl Vans {
         self.due.drain(..).chain(std::mem::take(&mut self.held).into_values().flatten()).collect()
     }
 
-    /// How many records each lane has had, if any.
-    pub fn sent(&self) -> Vec<(Lane, u32)> {
-        let second_lane = |key: u32| self.fleet.keys + self.keys[key as usize].serial;
-        let seconds = self.seconds.iter().map(|(key, second)| (second_lane(*key), second.sent));
+    /// How many records each series has had, if any.
+    pub fn sent(&self) -> Vec<(Series, u32)> {
+        let second_series = |key: u32| self.fleet.keys + self.keys[key as usize].serial;
+        let seconds = self.seconds.iter().map(|(key, second)| (second_series(*key), second.sent));
         self.keys
             .iter()
-            .map(|key| (key.lane, key.sent))
+            .map(|key| (key.series, key.sent))
             .chain(seconds)
             .filter(|(_, sent)| *sent > 0)
             .collect()
@@ -196,7 +196,7 @@ mod tests {
     #[test]
     fn a_silence_holds_back_exactly_its_records_and_times_them_from_its_end() {
         let day = Workload::parse(include_str!("../../../../../workloads/day.toml"), &[]).unwrap();
-        let key = Key { serial: 0, lane: 0, producer: 0, sent: 0 };
+        let key = Key { serial: 0, series: 0, producer: 0, sent: 0 };
         let (mut vans, mut random) =
             (Vans::new(&day.fleet, Shard { index: 0, of: 1 }, vec![key], 1), random_for(1, "test", 0));
         vans.silence(Cohort { share: 1.0, seed: 0 }, 100..200);

@@ -30,7 +30,7 @@ fn readers() -> Rc<Readers> {
 fn verdict_on_a_repeat(is_first_in_doubt: bool, orders: &[Order]) -> (Errors, u64) {
     let readers = readers();
     let (workload, mut value) = (&readers.worker.workload, Vec::new());
-    Stamp::new(workload).write(KEY, Reading { lane: 0, seq: 0, after: None, intended: 0 }, &mut value);
+    Stamp::new(workload).write(KEY, Reading { series: 0, seq: 0, after: None, intended: 0 }, &mut value);
     let saved =
         SavedRecord { offset: 0, saved_at: Timestamp(0), record: Record::new(KeyHash(7), KEY, &value) };
     let members: Vec<_> = readers.slots.iter().filter(|slot| slot.spec.mode == Mode::Group).take(2).collect();

@@ -45,13 +45,13 @@ pub(crate) struct SlotProducer {
     topic: Stream,
     sending: Sending,
     writer: SlotWriter<(u32, BatchId)>,
-    lanes: Vec<Lane>,
+    queues: Vec<SlotQueue>,
     next_at: Instant,
     random: Random,
 }
 
 /// Its business with one slot.
-struct Lane {
+struct SlotQueue {
     next: Option<Sequence>,
     /// From the oldest that has no final answer. The others may have one.
     window: VecDeque<Open>,
@@ -70,16 +70,16 @@ struct Open {
 impl SlotProducer {
     pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
         let next = sending.id.map(|(producer, first)| Sequence { producer, epoch: 0, first });
-        let lanes =
-            (0..topic.hash.max_partitions()).map(|_| Lane { next, window: VecDeque::new() }).collect();
+        let queues =
+            (0..topic.hash.max_partitions()).map(|_| SlotQueue { next, window: VecDeque::new() }).collect();
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
-        Self { host, topic: topic.clone(), sending, writer, lanes, next_at: Instant(0), random }
+        Self { host, topic: topic.clone(), sending, writer, queues, next_at: Instant(0), random }
     }
 
     fn make_batch(&mut self, moment: Moment, checker: &mut Checker) {
         let (slot, count) =
-            (self.random.random_range(0..self.lanes.len()), self.random.magnitude(1, 40) as u32);
-        let Lane { next, window } = &mut self.lanes[slot];
+            (self.random.random_range(0..self.queues.len()), self.random.magnitude(1, 40) as u32);
+        let SlotQueue { next, window } = &mut self.queues[slot];
         if window.len() >= if next.is_some() { REMEMBERED_BATCHES } else { MAX_UNNUMBERED } {
             return;
         }
@@ -93,14 +93,14 @@ impl SlotProducer {
     }
 
     fn send_due(&mut self, now: Instant, checker: &Checker) {
-        for (slot, lane) in (0..).zip(&mut self.lanes) {
-            for open in lane.window.iter_mut().filter(|open| open.send_at <= now) {
+        for (slot, queue) in (0..).zip(&mut self.queues) {
+            for open in queue.window.iter_mut().filter(|open| open.send_at <= now) {
                 if open.sequence.is_some() && self.random.chance(self.sending.loss) {
                     open.send_at = now + RETRY_BACKOFF;
                     continue;
                 }
                 let mut batch =
-                    SlotBatch::new(checker.topic.slots(), slot).expect("it has a lane for each slot");
+                    SlotBatch::new(checker.topic.slots(), slot).expect("it has a queue for each slot");
                 for index in 0..open.count {
                     let value = value_of(open.id, index, open.id as usize % (self.sending.padding_bytes + 1));
                     batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
@@ -124,10 +124,10 @@ impl SlotProducer {
         checker: &mut Checker,
     ) -> Checked {
         tracing::debug!("batch {id} of slot {slot}: {answer:?}");
-        let lane = &mut self.lanes[slot as usize];
+        let queue = &mut self.queues[slot as usize];
         let place =
-            lane.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
-        let (open, is_lost) = (&mut lane.window[place], self.random.chance(self.sending.loss));
+            queue.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
+        let (open, is_lost) = (&mut queue.window[place], self.random.chance(self.sending.loss));
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
@@ -156,14 +156,14 @@ impl SlotProducer {
         open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
         let is_stuck = open.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT);
         if is_stuck && checker.may_have_forgotten_sender(id) {
-            lane.begin_epoch();
+            queue.begin_epoch();
         }
-        while lane.window.pop_front_if(|open| open.is_settled).is_some() {}
+        while queue.window.pop_front_if(|open| open.is_settled).is_some() {}
         Ok(())
     }
 }
 
-impl Lane {
+impl SlotQueue {
     /// It waits for a moment at which its gateway has none of its batches.
     fn begin_epoch(&mut self) {
         if self.window.iter().all(|open| open.is_settled || open.send_at != Instant::NEVER) {
@@ -186,10 +186,10 @@ impl TopicClient for SlotProducer {
     fn reconnect(&mut self, endpoints: Endpoints) {
         self.writer = SlotWriter::new(endpoints, usize::MAX);
         if self.sending.id.is_none() {
-            self.lanes.iter_mut().for_each(|lane| lane.window.clear());
+            self.queues.iter_mut().for_each(|queue| queue.window.clear());
             self.finish();
         }
-        let open = self.lanes.iter_mut().flat_map(|lane| &mut lane.window);
+        let open = self.queues.iter_mut().flat_map(|queue| &mut queue.window);
         open.filter(|open| !open.is_settled).for_each(|open| open.send_at = Instant(0));
     }
 
@@ -198,7 +198,7 @@ impl TopicClient for SlotProducer {
     }
 
     fn lag(&self, _: &Checker) -> Option<String> {
-        let open = self.lanes.iter().find_map(|lane| lane.window.front())?;
+        let open = self.queues.iter().find_map(|queue| queue.window.front())?;
         Some(format!("{} has no answer for batch {} at {:?}", self.host, open.id, open.sequence))
     }
 }
@@ -219,7 +219,7 @@ impl Client for SlotProducer {
         while let Some((batch, answer)) = self.writer.next_answer() {
             self.on_answer(now, batch, answer, checker)?;
         }
-        let resends = self.lanes.iter().flat_map(|lane| &lane.window).map(|open| open.send_at);
+        let resends = self.queues.iter().flat_map(|queue| &queue.window).map(|open| open.send_at);
         Ok(resends.fold(wake_at.min(self.next_at), Instant::min))
     }
 }

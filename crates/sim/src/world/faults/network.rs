@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::world::World;
-use crate::{Closing, Host, Weather};
+use crate::{Closing, Conditions, Host};
 
 impl World {
     /// Nothing gets from any of `from` to any of `to`.
@@ -57,8 +57,8 @@ impl World {
     }
 
     /// Changes the conditions on every link.
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.net.weather = weather;
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        self.net.conditions = conditions;
     }
 
     /// All that a node sends from now on takes this much longer.

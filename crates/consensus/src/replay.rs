@@ -10,7 +10,7 @@ use crate::log::{Command, Image};
 const READ_BYTES: u64 = 1 << 20;
 
 /// Hands `apply` the log up to `last_index`, **committed or not**, and returns how far it could be read.
-pub fn replay_wreck(log: &Log, last_index: u64, mut apply: impl FnMut(Committed<'_>)) -> LogPosition {
+pub fn replay_uncommitted(log: &Log, last_index: u64, mut apply: impl FnMut(Committed<'_>)) -> LogPosition {
     let mut reached = LogPosition::default();
     if let Some(snapshot) = log.snapshot().filter(|snapshot| snapshot.position.index <= last_index)
         && let Ok(Image { state, .. }) = codec::decode(&snapshot.state)

@@ -7,7 +7,7 @@ use tidelog_protocol::{Digest, LogId, LogPosition, NodeId, Offset};
 
 /// One replica of one Raft group, at the end of its node's last turn.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Glimpse {
+pub struct ReplicaState {
     /// Its group.
     pub log: LogId,
     /// The last entry that it has applied.
@@ -33,7 +33,7 @@ fn leading_term(group: &Group) -> Option<u64> {
     group.leading_term().filter(|term| *term == group.applied().term)
 }
 
-impl Glimpse {
+impl ReplicaState {
     pub(crate) fn of(ReplicaView { group, partition }: ReplicaView<'_>) -> Self {
         Self {
             log: group.id(),
@@ -71,7 +71,7 @@ impl Glimpse {
     }
 }
 
-impl fmt::Display for Glimpse {
+impl fmt::Display for ReplicaState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { log, applied: LogPosition { term, index }, voters, content: (end, _), .. } = self;
         write!(f, "{log:?} of {voters:?} at {term}/{index}")?;

@@ -9,7 +9,7 @@ use crate::dice::{Dice, ms, secs};
 
 /// The conditions on every link.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct Conditions {
     /// The least time that a frame takes.
     pub latency: Duration,
     /// What is added to that between nodes in different zones.
@@ -30,7 +30,7 @@ pub struct Weather {
     pub lateness: Duration,
 }
 
-impl Weather {
+impl Conditions {
     /// A good network in one data centre.
     pub const FAIR: Self = Self {
         latency: Duration::from_micros(200),

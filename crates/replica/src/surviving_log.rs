@@ -3,7 +3,7 @@
 //! No majority can say any more which entries were committed. One that the lost replicas acknowledged may
 //! look uncommitted here, so the whole log counts.
 
-use tidelog_consensus::replay_wreck;
+use tidelog_consensus::replay_uncommitted;
 use tidelog_protocol::{Ending, IntentId, LogId, LogPosition, Offset, Partition};
 use tidelog_storage::Store;
 
@@ -11,16 +11,16 @@ use crate::Spec;
 use crate::state::{Phase, State};
 
 /// The state that one replica's log builds, with no group behind it.
-pub struct Wreck {
+pub struct SurvivingLog {
     state: State,
     position: LogPosition,
 }
 
-impl Wreck {
+impl SurvivingLog {
     /// Replays this node's log up to `last_index`, or as far as it can be read.
     pub fn read(spec: &Spec, last_index: u64, store: &mut Store) -> Self {
         let (mut state, log) = (State::new(spec), store.log(LogId::Partition(spec.id)));
-        let position = replay_wreck(&log, last_index, |entry| state.take_in(entry));
+        let position = replay_uncommitted(&log, last_index, |entry| state.take_in(entry));
         Self { state, position }
     }
 
