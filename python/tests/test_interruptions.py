@@ -145,6 +145,20 @@ def test_closing_an_abandoned_producer_is_no_success(cluster, client, stream):
         producer.close()
 
 
+def test_a_producer_that_is_dropped_with_records_on_their_way_warns(cluster, client, stream, capfd):
+    producer = client.producer(stream)
+    producer.send("van", "x")
+    producer.flush()
+    del producer
+    assert not capfd.readouterr().err
+
+    producer = client.producer(stream)
+    with cluster.paused():
+        producer.send("van", "y")
+        del producer
+    assert "may not be stored" in capfd.readouterr().err
+
+
 def test_a_leave_that_timed_out_can_be_waited_for_again(cluster, stream):
     member = tidelog.Client(timeout=3).join(stream, "g")
     with cluster.paused():

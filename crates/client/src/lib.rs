@@ -12,6 +12,7 @@ pub mod machine;
 mod admin;
 mod client;
 mod deputy;
+mod dispatcher;
 mod driver;
 mod error;
 mod groups;

@@ -12,7 +12,8 @@ use crate::{Client, Driver, Error, Outcome, Write};
 /// Each record carries a token of the caller's choosing, which comes back with its outcome. This is the
 /// cheapest way to write. [`Producer`](crate::Producer) is the simplest.
 ///
-/// Outcomes that nobody has taken fill the buffer too, so take them while submitting.
+/// Outcomes that nobody has taken fill the buffer too, so take them while submitting. Dropping the last clone
+/// abandons the records that have no outcome, so call [`flush`](Self::flush) first.
 ///
 /// ```no_run
 /// # async fn example() -> Result<(), tidelog_client::Error> {

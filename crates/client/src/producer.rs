@@ -1,15 +1,17 @@
 //! Writing records, with a future for each.
 
+use std::io::{self, Write as _};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::{Instant, Now, StreamId};
+use tidelog_protocol::{Now, StreamId};
 use tokio::sync::{Mutex, MutexGuard, oneshot};
 use tokio::task::{consume_budget, unconstrained};
+use tracing::subscriber::NoSubscriber;
 
+use crate::dispatcher::{Dispatch, Dispatcher};
 use crate::machine::{Pool, ProducerHandle};
 use crate::tally::{Tally, Ticket};
 use crate::{Client, Driver, Error, Outcome, Reason, Write};
@@ -17,7 +19,8 @@ use crate::{Client, Driver, Error, Outcome, Reason, Write};
 /// Saves records exactly once, and each key's in the order of the calls to [`send`](Self::send).
 ///
 /// It rides out reshards and failures by itself. Call [`flush`](Self::flush) before dropping it: once
-/// it and its [`Delivery`]s are gone, records that are still on their way may be abandoned.
+/// it and its [`Delivery`]s are gone, records that are still on their way are abandoned. It then logs a warning, or
+/// prints one to standard error if the program has no `tracing` subscriber.
 ///
 /// ```no_run
 /// # async fn example() -> Result<(), tidelog_client::Error> {
@@ -39,7 +42,7 @@ pub struct Producer {
 
 #[derive(Debug)]
 struct Shared {
-    driver: Driver<Dispatcher>,
+    driver: Driver<Dispatcher<Pool<Waiter>>>,
     /// Senders queue here, so that a full buffer is fair to them and each turn wakes only one.
     line: Mutex<()>,
     call_timeout: Duration,
@@ -94,7 +97,7 @@ impl Producer {
     pub async fn send(&self, write: Write<'_>) -> Delivery {
         let _first_in_line = self.shared.wait_in_line().await;
         consume_budget().await;
-        let submit = |Dispatcher(pool): &mut Dispatcher, now| {
+        let submit = |Dispatcher(pool): &mut Dispatcher<_>, now| {
             self.submit(pool, now, write).map_or(Poll::Pending, Poll::Ready)
         };
         self.shared.driver.poll(submit, |Dispatcher(pool), _| pool.wants_turn()).await
@@ -106,7 +109,7 @@ impl Producer {
         let _first_in_line = self.shared.wait_in_line().await;
         let mut deliveries = Vec::with_capacity(writes.len());
         while deliveries.len() < writes.len() {
-            let submit = |Dispatcher(pool): &mut Dispatcher, now: Now| {
+            let submit = |Dispatcher(pool): &mut Dispatcher<_>, now: Now| {
                 let taken = deliveries.len();
                 deliveries.extend(writes[taken..].iter().map_while(|write| self.submit(pool, now, *write)));
                 (deliveries.len() > taken).then_some(())
@@ -153,6 +156,22 @@ impl Shared {
     }
 }
 
+impl Drop for Shared {
+    fn drop(&mut self) {
+        const WARNING: &str = "a producer was dropped before all its records had an outcome, so some may not be stored. \
+            Flush it first";
+        if std::thread::panicking() || self.driver.peek(|Dispatcher(pool)| pool.all_answered()) {
+            return;
+        }
+        // A first program is the likeliest to do this, and the least likely to have a log.
+        if tracing::dispatcher::get_default(|log| log.is::<NoSubscriber>()) {
+            _ = writeln!(io::stderr(), "tidelog: warning: {WARNING}");
+        } else {
+            tracing::warn!("{WARNING}");
+        }
+    }
+}
+
 impl Drop for Producer {
     fn drop(&mut self) {
         if !std::thread::panicking() {
@@ -190,31 +209,14 @@ struct Waiter {
     ticket: Ticket,
 }
 
-/// A pool that hands each outcome to its [`Delivery`].
-struct Dispatcher(Pool<Waiter>);
-
-impl Endpoint for Dispatcher {
-    fn on_bytes(&mut self, now: Now, conn: ConnId) {
-        self.0.on_bytes(now, conn);
-    }
-
-    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        self.0.on_frame(now, conn, body, net);
-    }
-
-    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.0.on_closed(now, conn, net);
-    }
-
-    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
-        let wake = self.0.turn(now, net);
-        while let Some((waiter, outcome)) = self.0.next_outcome() {
+impl Dispatch for Pool<Waiter> {
+    fn dispatch(&mut self) {
+        while let Some((waiter, outcome)) = self.next_outcome() {
             waiter.ticket.on_outcome(&outcome);
             if waiter.sender.send(outcome).is_err_and(|outcome| !outcome.is_saved()) {
                 waiter.ticket.on_failure_ignored();
             }
         }
-        wake
     }
 }
 

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::net::{ConnId, Endpoint, Network};
+use tidelog_protocol::Stream;
 use tidelog_protocol::wire::{AdminChange, AdminResponse, Sequence};
-use tidelog_protocol::{Instant, Now, Stream};
 use tokio::sync::{Mutex, oneshot};
 
+use crate::dispatcher::{Dispatch, Dispatcher};
 use crate::machine::{self, AppendError, SlotBatch};
 use crate::{Admin, Client, Driver, Error};
 
@@ -36,7 +36,7 @@ use crate::{Admin, Client, Driver, Error};
 /// ```
 #[derive(Clone, Debug)]
 pub struct SlotWriter {
-    driver: Driver<Answering>,
+    driver: Driver<Dispatcher<Machine>>,
     ids: Arc<ProducerIds>,
 }
 
@@ -44,8 +44,7 @@ pub struct SlotWriter {
 #[derive(Debug)]
 pub struct Appending(oneshot::Receiver<Result<u64, AppendError>>);
 
-/// The state machine, which hands out its answers after each turn.
-struct Answering(machine::SlotWriter<oneshot::Sender<Result<u64, AppendError>>>);
+type Machine = machine::SlotWriter<oneshot::Sender<Result<u64, AppendError>>>;
 
 /// Those who ask while one request is under way share the next.
 #[derive(Debug)]
@@ -63,7 +62,7 @@ impl Client {
     pub fn slot_writer(&self) -> SlotWriter {
         let writer = machine::SlotWriter::new(self.endpoints(), self.options().pool.buffer_bytes);
         let ids = ProducerIds { admin: self.admin(), waiting: AtomicUsize::new(0), issued: Mutex::new(0..0) };
-        SlotWriter { driver: Driver::spawn(self, Answering(writer)), ids: Arc::new(ids) }
+        SlotWriter { driver: Driver::spawn(self, Dispatcher(writer)), ids: Arc::new(ids) }
     }
 }
 
@@ -96,14 +95,15 @@ impl SlotWriter {
     ) -> Appending {
         let (sender, receiver) = oneshot::channel();
         self.driver
-            .with(|Answering(it), now| it.submit(sender, topic, (batch, sequence), now.instant + timeout));
+            .with(|Dispatcher(it), now| it.submit(sender, topic, (batch, sequence), now.instant + timeout));
         Appending(receiver)
     }
 
     /// Waits until the batches that have no answer yet leave room for more.
     pub async fn room(&self) {
-        let has_room =
-            |Answering(it): &mut Answering, _| if it.is_full() { Poll::Pending } else { Poll::Ready(()) };
+        let has_room = |Dispatcher(it): &mut Dispatcher<Machine>, _| {
+            if it.is_full() { Poll::Pending } else { Poll::Ready(()) }
+        };
         self.driver.poll(has_room, |_, _| false).await
     }
 }
@@ -117,24 +117,10 @@ impl Future for Appending {
     }
 }
 
-impl Endpoint for Answering {
-    fn on_bytes(&mut self, now: Now, conn: ConnId) {
-        self.0.on_bytes(now, conn);
-    }
-
-    fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        self.0.on_frame(now, conn, body, net);
-    }
-
-    fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
-        self.0.on_closed(now, conn, net);
-    }
-
-    fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
-        let due = self.0.turn(now, net);
-        while let Some((sender, answer)) = self.0.next_answer() {
+impl Dispatch for Machine {
+    fn dispatch(&mut self) {
+        while let Some((sender, answer)) = self.next_answer() {
             _ = sender.send(answer);
         }
-        due
     }
 }
