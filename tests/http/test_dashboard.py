@@ -108,6 +108,8 @@ def test_it_shows_load_lag_and_a_lost_node(browser, tmp_path):
                 try:
                     expect(page.locator("#records")).to_have_text(re.compile("^[1-9]"))
                     expect(page.locator("#p99")).to_have_text(re.compile(r"[\d.]+ m?s"))
+                    expect(page.locator("#waits .values")).to_contain_text(re.compile(r"\d m?s"))
+                    expect(page.locator("#throughput .times")).to_contain_text("s ago")
                 finally:
                     producer.kill(), lines.kill()
 
@@ -133,8 +135,50 @@ def test_it_needs_credentials_and_has_just_their_rights(browser, secured, name):
     with visit(browser, secured.url(), http_credentials={"username": user, "password": password}) as page:
         expect(page.locator("#totals")).to_contain_text("3 open")
         expect(page.locator("#stream option")).to_have_text([name])
-        for question in ["open", "history", "groups", "hash"]:
+        for question in ["open", "history", "groups", "hash", "records"]:
             assert page.request.get(f"{secured.url()}/dashboard/{question}?stream={name}-other").status == 403
+
+
+def test_it_shows_a_keys_newest_records_through_a_split(browser, nodes, kinesis, stream):
+    nodes.produce(stream, [("van-7", "<b>first"), ("van-8", "another's")])
+    with visit(browser, f"{nodes.url()}/#{stream}") as page:
+        values, note = page.locator("#key-records td:last-child"), page.locator("#key-note")
+        page.fill("#key", "van-7")
+        expect(values).to_have_text(["<b>first"])
+        for shard in open_shards(kinesis, stream):
+            split(kinesis, stream, shard)
+        nodes.produce(stream, [("van-7", "second")])
+        expect(values).to_have_text(["second", "<b>first"])
+
+        # These take several answers, and only the start of each value is sent.
+        nodes.produce(stream, [("van-7", f"{n:04}" + "x" * 2000) for n in range(1000)])
+        expect(values).to_have_text([f"{n:04}" + "x" * 508 for n in range(999, 899, -1)])
+        expect(note).to_have_text("The newest 100.")
+
+        page.fill("#key", "van-9")
+        expect(note).to_have_text("This key has none.")
+        expect(values).to_have_count(0)
+
+        def asked(**question):
+            question = {"stream": stream, "key": "van-8", **question}
+            return page.request.get(f"{nodes.url()}/dashboard/records", params=question)
+
+        [record] = asked().json()["records"]
+        assert asked(since=record["saved_at"]).json()["records"] == [record]
+        assert asked(since=record["saved_at"] + 1).json()["records"] == []
+        assert asked(after="damaged").status == 400
+
+
+def test_only_a_consumer_is_shown_records(browser, secured, name):
+    secured.tidelog("stream", "create", name)
+    secured.produce(name, [("van-7", "secret")])
+    for right in [["--consume", name], ["--produce", name], ["--monitor"]]:
+        is_shown = "--consume" in right
+        user, password = secured.issue(f"{name}{right[0]}", *right)
+        with visit(browser, secured.url(), http_credentials={"username": user, "password": password}) as page:
+            for since in ["", "&since=1"]:
+                answer = page.request.get(f"{secured.url()}/dashboard/records?stream={name}&key=van-7{since}")
+                assert (answer.status, "secret" in answer.text()) == (200 if is_shown else 403, is_shown)
 
 
 def vast_lineage(now):

@@ -38,6 +38,11 @@ export class Chart {
     requestAnimationFrame(() => this.#onFrame());
   }
 
+  // The time at its left edge, or null if that is before the stream began.
+  get since() {
+    return this.#view.start > this.#lineage.since ? Math.floor(this.#view.start) : null;
+  }
+
   setClock(now) {
     // Each reading is late by its own journey, and to follow those would make the picture shake.
     if (Math.abs(now - Date.now() - this.#clockOffset) > 2000) this.#clockOffset = now - Date.now();

@@ -4,6 +4,7 @@ const whole = new Intl.NumberFormat("en");
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 export const count = (n) => whole.format(Math.round(n));
+export const short = (n) => compact.format(n);
 export const rough = (n) => (n < 10_000 ? count(n) : compact.format(n));
 export const plural = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
 
@@ -31,3 +32,6 @@ export function element(tag, properties, ...children) {
   made.append(...children);
   return made;
 }
+
+export const row = (properties, ...cells) =>
+  element("tr", properties, ...cells.map((cell) => element("td", {}, cell)));

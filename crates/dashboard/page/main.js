@@ -4,14 +4,20 @@ import { Chart } from "./chart.js";
 import { byId, element } from "./format.js";
 import { Lineage } from "./lineage.js";
 import { forgetStream, showCluster, showGroups, showHealth, showNoGroups, showThroughput } from "./panels.js";
+import { addRecords, clearRecords, showRecordsNote } from "./records.js";
 
 const RETRY_MS = 1000;
 const TIMEOUT_MS = 15_000;
+// A key's records are asked for once its typing has paused, and then again and again.
+const TYPING_MS = 300;
+const RECORDS_MS = { behind: 250, caughtUp: 2000 };
 
 const chart = new Chart();
 const troubles = new Map();
 // The stream that is shown, and the means to stop asking about it.
 let watched = { stream: null, stop: new AbortController() };
+// The means to stop asking about the key.
+let stopKey = new AbortController();
 
 async function ask(what, question, signal) {
   // Not relative to the page's own address, which may have a password in it.
@@ -69,6 +75,7 @@ function watch(stream) {
   let lineage = new Lineage(null);
   chart.show(lineage);
   chart.follow(null);
+  clearRecords(null);
   forgetStream();
   setTrouble("stream", null);
   if (stream === null) return;
@@ -79,6 +86,7 @@ function watch(stream) {
     if (open.stream !== lineage.stream) {
       lineage = new Lineage(open.stream);
       followKey();
+      readKey();
     }
     for (let more = true; more;) {
       const page = await ask(
@@ -112,7 +120,28 @@ async function followKey() {
   if (key === byId("key").value && stream === watched.stream) chart.follow(answer?.hash ?? null);
 }
 
-byId("key").oninput = followKey;
+// Reads the key's records from the left edge of the chart, and keeps up with them.
+function readKey() {
+  stopKey.abort();
+  stopKey = new AbortController();
+  const [{ stream, stop }, key] = [watched, byId("key").value];
+  const signal = AbortSignal.any([stop.signal, stopKey.signal]);
+  clearRecords(stream && key);
+  if (!stream || !key) return;
+
+  let since, after;
+  async function updateRecords() {
+    if (!after) since = chart.since;
+    const page = await ask("records", { stream, key, ...(after ? { after } : since && { since }) }, signal);
+    after = page.checkpoint;
+    addRecords(page, since);
+    return page.more ? RECORDS_MS.behind : RECORDS_MS.caughtUp;
+  }
+  setTimeout(() => repeat(updateRecords, showRecordsNote, signal), TYPING_MS);
+}
+
+byId("key").oninput = () => (followKey(), readKey());
+byId("spans").onclick = readKey;
 byId("stream").onchange = ({ target }) => {
   location.hash = target.value;
   watch(target.value);

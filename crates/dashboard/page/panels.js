@@ -1,50 +1,11 @@
 // The figures beside the lineage.
 
-import { byId, bytes, count, duration, element, plural, rough } from "./format.js";
+import { byId, bytes, count, duration, element, plural, rough, row, short } from "./format.js";
+import { Trend } from "./trend.js";
 
-const TREND_MS = 120_000;
+const throughput = new Trend("throughput", short, "good");
+const commitWaits = new Trend("waits", (ms) => duration(ms).replace(".0", ""), "warn", "good");
 
-// The last two minutes of some figures, as lines. `styles` has a class for each line.
-class Trend {
-  #samples = [];
-
-  constructor(id, ...styles) {
-    Object.assign(this, { id, styles });
-  }
-
-  clear() {
-    this.#samples = [];
-    byId(this.id).replaceChildren();
-  }
-
-  add(time, ...values) {
-    this.#samples = [
-      ...this.#samples.filter((it) => it.time > time - TREND_MS && it.time < time),
-      { time, values },
-    ];
-    const since = this.#samples[0].time;
-    const highest = Math.max(1e-9, ...this.#samples.flatMap((it) => it.values));
-    const paths = this.styles.flatMap((style, line) => {
-      const point = (it) => [(it.time - since) / (time - since || 1), 1 - it.values[line] / highest];
-      const points = this.#samples.map(point).join(" ");
-      return [path(`area ${style}`, `M 0,1 ${points} V 1`), path(`line ${style}`, `M ${points}`)];
-    });
-    byId(this.id).replaceChildren(...paths);
-  }
-}
-
-function path(style, outline) {
-  const made = document.createElementNS("http://www.w3.org/2000/svg", "path");
-  made.setAttribute("class", style);
-  made.setAttribute("d", outline);
-  return made;
-}
-
-const throughput = new Trend("throughput", "good");
-const commitWaits = new Trend("waits", "warn", "good");
-
-const row = (properties, ...cells) =>
-  element("tr", properties, ...cells.map((cell) => element("td", {}, cell)));
 const wait = (ms) => (ms === undefined ? "–" : duration(ms));
 
 export function forgetStream() {

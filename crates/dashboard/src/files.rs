@@ -8,7 +8,7 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// The page loads nothing from anywhere else, and no other page may frame it.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/dashboard/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
@@ -18,6 +18,8 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/dashboard/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/dashboard/paint.js", SCRIPT, include_str!("../page/paint.js")),
     ("/dashboard/panels.js", SCRIPT, include_str!("../page/panels.js")),
+    ("/dashboard/records.js", SCRIPT, include_str!("../page/records.js")),
+    ("/dashboard/trend.js", SCRIPT, include_str!("../page/trend.js")),
     ("/dashboard/view.js", SCRIPT, include_str!("../page/view.js")),
 ];
 

@@ -12,6 +12,7 @@ mod cluster;
 mod files;
 mod metrics;
 mod recent;
+mod records;
 mod safe_to_stop;
 mod stream;
 
@@ -29,6 +30,7 @@ use tidelog_client::{Admin, Client, ClientOptions, Deputy, Error};
 use tidelog_protocol::Credential;
 use tidelog_protocol::wire::{Description, Refusal};
 use tidelog_security::NodeIdentity;
+use tokio::sync::Mutex;
 
 pub use metrics::StreamMetrics;
 use recent::Recent;
@@ -46,6 +48,7 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
         .route("/dashboard/history", get(stream::history))
         .route("/dashboard/groups", get(stream::groups))
         .route("/dashboard/hash", get(stream::hash))
+        .route("/dashboard/records", get(records::serve))
         .route("/safe-to-stop", get(safe_to_stop::serve))
         .with_state(Arc::new(Deputy::new(client, identity.cloned())))
 }
@@ -54,16 +57,20 @@ type Sessions = Arc<Deputy<Session>>;
 
 /// What all viewers with one credential share.
 struct Session {
+    client: Client,
     admin: Admin,
     cluster: Recent<(), Value>,
     /// By the stream's name, as are `groups`.
     open: Recent<String, Description>,
     groups: Recent<String, Value>,
+    /// Held while records are read, so that a credential has one reader at a time.
+    reading: Mutex<()>,
 }
 
 impl From<Client> for Session {
     fn from(client: Client) -> Self {
-        Self { admin: client.admin(), cluster: Recent::new(), open: Recent::new(), groups: Recent::new() }
+        let (cluster, open, groups) = (Recent::new(), Recent::new(), Recent::new());
+        Self { admin: client.admin(), client, cluster, open, groups, reading: Mutex::default() }
     }
 }
 

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tidelog_client::Error;
 use tidelog_protocol::wire::{Description, HistoryPage, PartitionStatus};
-use tidelog_protocol::{FastMap, Partition, PartitionId, Timestamp};
+use tidelog_protocol::{FastMap, KeyHash, Partition, PartitionId, Timestamp};
 
 use crate::recent::Dated;
 use crate::{Answer, Session, Viewer};
@@ -37,6 +37,10 @@ impl Session {
             Ok((description, seconds))
         };
         self.open.get(stream.into(), ask).await
+    }
+
+    pub async fn hash(&self, stream: &str, key: &str) -> Result<KeyHash, Error> {
+        Ok(self.describe(stream).await?.value.stream.hash.hash(key.as_bytes()))
     }
 
     async fn lags(&self, stream: &str) -> Result<(Value, f64), Error> {
@@ -90,8 +94,7 @@ pub(crate) async fn groups(viewer: Viewer, Query(Question { stream, .. }): Query
 }
 
 pub(crate) async fn hash(viewer: Viewer, Query(question): Query<Question>) -> Answer {
-    let function = viewer.session.describe(&question.stream).await?.value.stream.hash;
-    Ok(Json(json!({ "hash": function.hash(question.key.as_bytes()).to_string() })))
+    Ok(Json(json!({ "hash": viewer.session.hash(&question.stream, &question.key).await?.to_string() })))
 }
 
 /// What is drawn of any partition. Hashes go as text, since JavaScript's numbers have only 53 bits.

@@ -22,7 +22,7 @@ use super::{Attack, Target, connect};
 
 pub type Http = Request<Full<Bytes>>;
 
-pub const PAGES: [&str; 7] = [
+pub const PAGES: [&str; 8] = [
     "metrics",
     "readyz",
     "dashboard/cluster",
@@ -30,6 +30,7 @@ pub const PAGES: [&str; 7] = [
     "dashboard/history",
     "dashboard/groups",
     "dashboard/hash",
+    "dashboard/records",
 ];
 
 /// The node names them all when it is asked for one that it does not know.

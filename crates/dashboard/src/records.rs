@@ -1,0 +1,93 @@
+//! One key's records, read with the viewer's own rights.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Query;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tidelog_client::{Error, Reader, ReaderOptions, Start};
+use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Record, SavedRecord, Timestamp};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{Answer, PATIENCE, Session, Viewer};
+
+/// How many of the newest records an answer has.
+const MAX_RECORDS: usize = 100;
+/// How much of each value it has.
+const MAX_VALUE_BYTES: usize = 512;
+/// One answer reads about this much, for about this long, at most. The page asks again for the rest, so neither a
+/// busy key nor a long history makes a node work hard.
+const READ_BYTES: usize = 256 << 10;
+const READ_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize)]
+pub(crate) struct Question {
+    stream: String,
+    #[serde(default)]
+    key: String,
+    /// The `checkpoint` of the last answer.
+    #[serde(default, deserialize_with = "token")]
+    after: Option<Checkpoint>,
+    /// Where to begin without that.
+    since: Option<Timestamp>,
+}
+
+fn token<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<Checkpoint>, D::Error> {
+    String::deserialize(text)?.parse().map(Some).map_err(serde::de::Error::custom)
+}
+
+pub(crate) async fn serve(Viewer { session, .. }: Viewer, Query(question): Query<Question>) -> Answer {
+    let opening = async { (session.reading.lock().await, open(&session, &question).await) };
+    let trouble = "the key's partitions are not being served".into();
+    let (_turn, reader) =
+        timeout(PATIENCE, opening).await.map_err(|_| Error::TimedOut { waited: PATIENCE, trouble })?;
+    let (mut reader, until) = (reader?, Instant::now() + READ_TIME);
+
+    let (mut newest, mut bytes, mut more) = (VecDeque::new(), 0, true);
+    while bytes < READ_BYTES
+        && let Ok(next) = timeout_at(until, reader.next()).await
+    {
+        let Some(records) = next? else {
+            more = false;
+            break;
+        };
+        bytes += records.iter().map(|saved| size(saved.record)).sum::<usize>();
+        // Another key may have the same hash.
+        let own: Vec<_> =
+            records.iter().filter(|saved| saved.record.key == question.key.as_bytes()).collect();
+        let shown = &own[own.len().saturating_sub(MAX_RECORDS)..];
+        newest.extend(shown.iter().map(|saved| row(records.partition(), saved)));
+        newest.drain(..newest.len().saturating_sub(MAX_RECORDS));
+    }
+    Ok(Json(json!({ "records": newest, "checkpoint": reader.checkpoint().to_string(), "more": more })))
+}
+
+async fn open(session: &Session, Question { stream, key, after, since }: &Question) -> Result<Reader, Error> {
+    let range = HashRange::only(session.hash(stream, key).await?);
+    let start = match (after, since) {
+        (Some(checkpoint), _) => Start::Checkpoint(checkpoint.clone()),
+        (None, Some(time)) => Start::Checkpoint(session.admin.checkpoint_at(stream, range, *time).await?),
+        (None, None) => Start::Earliest,
+    };
+    let options = ReaderOptions { range, start, until_end: true, buffer_bytes: READ_BYTES, eager: false };
+    session.client.reader(stream, options).await
+}
+
+fn size(record: Record<'_>) -> usize {
+    record.key.len() + record.value.len() + record.headers.encoded().len()
+}
+
+/// Offsets and sequence numbers go as text, since JavaScript's numbers have only 53 bits.
+fn row(partition: PartitionId, SavedRecord { offset, saved_at, record }: &SavedRecord<'_>) -> Value {
+    let shown = &record.value[..record.value.len().min(MAX_VALUE_BYTES)];
+    json!({
+        "saved_at": saved_at,
+        "partition": partition,
+        "offset": offset.to_string(),
+        "key_seq": record.key_seq.map(|seq| seq.to_string()),
+        "value": String::from_utf8_lossy(shown),
+        "value_bytes": record.value.len(),
+    })
+}
