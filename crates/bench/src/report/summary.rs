@@ -67,7 +67,7 @@ impl Report {
             format!("reshard pause\t{}", spread(self.reshard_pause_ms)),
             format!("delivery\t{}", spread(self.delivery_ms)),
             format!(
-                "cost\t{records} records a CPU-second; for each byte saved, {disk} on disk and {network} on the network"
+                "cost\t{records} records a CPU-second; for each byte saved, {disk} written to disk and {network} sent"
             ),
             format!("lineage\t{} deep", self.lineage_depth),
         ];
