@@ -174,19 +174,22 @@ impl Changes {
             needs_autoscale |= matches!(&*name, "partition_rate" | "partition_byte_rate" | "merge_delay")
                 && !value.is_none();
             changes.push(match &*name {
-                "replicas" => set(value.extract()?, |it| &mut it.replicas),
-                "autoscale" => set(value.extract()?, |it| &mut it.autoscale),
-                "partition_rate" => set(value.extract()?, |it| &mut it.partition_rate),
-                "partition_byte_rate" => set(value.extract()?, |it| &mut it.partition_byte_rate),
-                "merge_delay" => set(value.extract()?, |it| &mut it.merge_delay),
-                "retention" => set(value.extract()?, |it| &mut it.retention),
-                "retention_bytes" => set(value.extract()?, |it| &mut it.retention_bytes),
-                "roll_bytes" => set(value.extract()?, |it| &mut it.roll_bytes),
-                "roll_age" => set(value.extract()?, |it| &mut it.roll_age),
-                "local_retention" => set(value.extract()?, |it| &mut it.local_retention),
-                "key_expiry" => set(value.extract()?, |it| &mut it.key_expiry),
-                _ => return Err(PyTypeError::new_err(format!("a stream has no setting `{name}`"))),
-            });
+                "replicas" => set(&name, &value, |it| &mut it.replicas),
+                "autoscale" => set(&name, &value, |it| &mut it.autoscale),
+                "partition_rate" => set(&name, &value, |it| &mut it.partition_rate),
+                "partition_byte_rate" => set(&name, &value, |it| &mut it.partition_byte_rate),
+                "merge_delay" => set(&name, &value, |it| &mut it.merge_delay),
+                "retention" => set(&name, &value, |it| &mut it.retention),
+                "retention_bytes" => set(&name, &value, |it| &mut it.retention_bytes),
+                "roll_bytes" => set(&name, &value, |it| &mut it.roll_bytes),
+                "roll_age" => set(&name, &value, |it| &mut it.roll_age),
+                "local_retention" => set(&name, &value, |it| &mut it.local_retention),
+                "key_expiry" => set(&name, &value, |it| &mut it.key_expiry),
+                "slots" | "hash" | "partitioner" => {
+                    Err(PyTypeError::new_err(format!("only `tidelog stream create` can set `{name}`")))
+                }
+                _ => Err(PyTypeError::new_err(format!("a stream has no setting `{name}`"))),
+            }?);
         }
         Ok(Self { changes, needs_autoscale })
     }
@@ -215,6 +218,15 @@ impl Changes {
     }
 }
 
-fn set<T: Send + 'static>(value: T, field: fn(&mut Settings) -> &mut T) -> Change {
-    Box::new(move |settings| *field(settings) = value)
+fn set<T>(name: &str, value: &Bound<'_, PyAny>, field: fn(&mut Settings) -> &mut T) -> PyResult<Change>
+where
+    T: for<'py> FromPyObjectOwned<'py> + Send + 'static,
+{
+    let wrong = |_| {
+        let rule =
+            "a setting is a number, with times in seconds and sizes in bytes, and `autoscale` is (MIN, MAX)";
+        PyTypeError::new_err(format!("`{name}` cannot be {value:?}: {rule}"))
+    };
+    let value: T = value.extract().map_err(wrong)?;
+    Ok(Box::new(move |settings| *field(settings) = value))
 }

@@ -20,6 +20,8 @@ def test_settings_that_are_not_named_are_kept(client):
     assert "configured" in client.streams()
     with pytest.raises(TypeError, match="retension"):
         client.configure_stream("configured", retension=60)
+    with pytest.raises(TypeError, match="`retention` cannot be '30d'"):
+        client.configure_stream("configured", retention="30d")
     with pytest.raises(ValueError, match="autoscale"):
         client.create_stream("unscaled", partition_rate=500)
 

@@ -30,13 +30,13 @@ Headers: TypeAlias = Mapping[str, bytes | str | None] | Iterable[tuple[str, byte
 class ClientBase:
     def __init__(
         self,
-        cluster: str | None = None,
+        cluster: str | Iterable[str] | None = None,
         *,
         credentials: str | os.PathLike[str] | None = None,
         timeout: float = 30,
         buffer_bytes: int = 32 << 20,
     ) -> None:
-        """A way into the cluster that has a node at any of `cluster`'s addresses, given as "A,B,C".
+        """A client of the cluster that has a node at any of these addresses, given as "A,B,C" or a list.
 
         By default that is `$TIDELOG_CLUSTER`. A secured cluster needs a `credentials` file, by default
         `$TIDELOG_CREDENTIALS`. `timeout` limits, in seconds, opening things, committing and changing
@@ -45,6 +45,7 @@ class ClientBase:
         cluster = cluster or os.environ.get("TIDELOG_CLUSTER")
         if not cluster:
             raise ValueError('name a node, as in Client("127.0.0.1:7450"), or set TIDELOG_CLUSTER')
+        cluster = cluster if isinstance(cluster, str) else ",".join(cluster)
         credentials = credentials or os.environ.get("TIDELOG_CREDENTIALS")
         self._native = _native.Client(cluster, timeout, buffer_bytes, credentials)
         self._admin = self._native.admin()

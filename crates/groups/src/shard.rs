@@ -323,7 +323,10 @@ impl CoordinatorShard {
 }
 
 fn no_such(key: &GroupKey) -> Refusal {
-    Refusal::NotFound(format!("there is no group `{}`: `tidelog group list` shows those there are", key.name))
+    Refusal::NotFound(format!(
+        "there is no group `{}`: `tidelog group list` lists them all, apart from Kafka's",
+        key.name
+    ))
 }
 
 fn remember<T>(recent: &mut VecDeque<T>, item: T) {

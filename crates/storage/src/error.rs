@@ -38,7 +38,7 @@ impl From<Malformed> for Unavailable {
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Another process holds the folder.
-    #[error("another node is already using {0}. Stop it, or give this node a folder of its own")]
+    #[error("another node is already using {0}: stop that node first, or use another folder")]
     Locked(PathBuf),
     /// The folder was written in a format that this build does not know.
     #[error("the data folder has format version {0}. Run the version of tidelog that wrote it")]

@@ -36,12 +36,13 @@ enum Command {
     /// Read records to standard output
     Consume(consume::Args),
     /// Create, inspect, configure and delete streams
+    #[command(alias = "topic")]
     Stream(stream::Args),
     /// Split, merge and roll partitions
     Partition(partition::Args),
     /// Inspect, move and delete consumer groups
     Group(group::Args),
-    /// Show how the cluster is
+    /// Show the nodes, and whether the cluster is healthy
     Status(status::Args),
     /// Start and stop a cluster on this machine
     Cluster(cluster::Args),

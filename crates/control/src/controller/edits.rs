@@ -71,7 +71,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
 
 pub(super) fn node_at<'a>(map: &'a Map, address: &Address) -> Result<&'a NodeInfo, Refusal> {
     map.node_at(address).ok_or_else(|| {
-        Refusal::NotFound(format!("no node advertises {address}: `tidelog status` shows those there are"))
+        Refusal::NotFound(format!("no node advertises {address}: `tidelog status` lists the nodes"))
     })
 }
 

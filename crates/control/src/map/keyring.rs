@@ -49,7 +49,7 @@ impl Keyring {
                 "nobody could administer the cluster without it: first create another with `--admin '*'`";
             return Err(Refusal::Invalid(complaint.into()));
         }
-        let unknown = format!("there is no credential {id}: `tidelog credential list` shows those there are");
+        let unknown = format!("there is no credential {id}: `tidelog credential list` lists them all");
         self.by_id.get_mut(&id).ok_or(Refusal::NotFound(unknown))?.revoked = true;
         self.revocations += 1;
         Ok(())

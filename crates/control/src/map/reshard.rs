@@ -72,7 +72,7 @@ impl Map {
                 Err(Refusal::Invalid(format!("partition {id} is sealed, and its keys went on to {children}")))
             }
             _ => Err(Refusal::NotFound(format!(
-                "the stream has no partition {id}: `tidelog stream describe` shows those it has"
+                "the stream has no partition {id}: `tidelog stream describe` lists its partitions"
             ))),
         }
     }

@@ -191,7 +191,7 @@ pub enum Refusal {
     #[error("this node is not part of a cluster yet: run `tidelog init`, or check its --seeds")]
     NoCluster,
     /// The stream does not exist, or no longer does.
-    #[error("there is no stream `{0}`: `tidelog stream list` shows those there are")]
+    #[error("there is no stream `{0}`: `tidelog stream list` lists them all")]
     UnknownStream(String),
     /// The name is taken.
     #[error("stream `{0}` already exists")]

@@ -24,7 +24,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Action {
-    /// Start a cluster, and return when it is ready. Again, it restarts the dead and adds new nodes
+    /// Start a cluster, and return when it is ready. Run it again to restart stopped nodes, or to add some
     Up(Up),
     /// Stop every node. Their data stays, and `up` brings it back
     Down {
@@ -45,7 +45,7 @@ struct Up {
     /// Node N listens on this port plus 2N, and serves HTTP on the next [default: free ports]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
-    /// Deal the nodes out over this many zones
+    /// Spread the nodes over this many zones
     #[arg(long)]
     zones: Option<usize>,
     #[command(flatten)]
@@ -117,8 +117,11 @@ fn print(cluster: &mut Cluster, json: bool) -> Result<()> {
         format!("{}\t{}\t{kafka}\t{pid}\t{}", node.listen, node.url(), node.log_path().display())
     });
     output::table("NODE\tHTTP\tKAFKA\tPID\tLOG", rows)?;
+    let (seeds, first) = (cluster.seeds(), &cluster.nodes()[0]);
     output::line(format_args!(
-        "\nThe cluster is ready. To use it:\n  export TIDELOG_CLUSTER={}",
-        cluster.seeds()
-    ))
+        "\nThe cluster is ready, and its dashboard is at {}. To use it:",
+        first.url()
+    ))?;
+    output::line(format_args!("  export TIDELOG_CLUSTER={seeds}"))?;
+    first.kafka.iter().try_for_each(|kafka| output::line(format_args!("  export KAFKA_BROKER={kafka}")))
 }

@@ -19,7 +19,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Action {
-    /// Show every group, or those of one stream
+    /// Show every group, or those of one stream. Kafka's groups are managed with Kafka's tools
     List {
         /// The stream's name
         stream: Option<String>,
