@@ -90,8 +90,9 @@ struct Worker {
 impl Worker {
     fn new(share: &Share) -> Result<Self> {
         let workload: Workload = serde_json::from_str(&share.workload)?;
+        let share_bytes = buffer_bytes(workload.fleet.clients, PoolOptions::default().buffer_bytes);
         let pool = PoolOptions {
-            buffer_bytes: buffer_bytes(workload.fleet.clients, PoolOptions::default().buffer_bytes),
+            buffer_bytes: workload.fleet.buffer_bytes.unwrap_or(share_bytes),
             linger: Duration::from_millis(workload.fleet.linger_ms),
         };
         let clock = Clock { epoch_ns: share.epoch_ns };

@@ -101,6 +101,8 @@ pub struct Fleet {
     pub key_seq: bool,
     #[serde(default)]
     pub linger_ms: u64,
+    /// Each client's. By default they share what one machine can spare.
+    pub buffer_bytes: Option<usize>,
     #[serde(default)]
     pub api: Api,
 }
