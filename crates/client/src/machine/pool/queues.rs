@@ -150,6 +150,13 @@ impl<T> Queues<T> {
         self.flowing_bytes
     }
 
+    /// How many have sent something that is still to be answered, if there are few. Those that wait for the window have not.
+    pub fn count_in_flight(&self) -> Option<u8> {
+        let few = u8::try_from(self.len()).ok()?;
+        let queues = self.entries.iter().filter_map(|entry| entry.queue.as_ref()).take(few.into());
+        Some(queues.filter(|queue| queue.has_doubts()).count() as u8)
+    }
+
     pub fn any_ready(&self) -> bool {
         !self.ready.is_empty() || !self.probing.is_empty()
     }

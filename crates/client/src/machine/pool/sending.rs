@@ -79,9 +79,9 @@ impl<T> Pool<T> {
         }
         for frame in &mut frames {
             // With so long a linger a queue has one batch in flight, and the pool can wait for all of their acks.
-            if let Ok(count @ 2..) = self.queues.len().try_into()
-                && self.linger >= RETRY
+            if self.linger >= RETRY
                 && frame.conn == entry
+                && let Some(count @ 2..) = self.queues.count_in_flight()
             {
                 net.send(frame.conn, &ClientFrame::Gather(count));
             }
