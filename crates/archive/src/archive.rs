@@ -13,7 +13,7 @@ use crate::scrubber::Scrubber;
 /// How much of a node its archive may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// How fast this node copies from others.
+    /// How fast this node copies from others, while its writes do not suffer for it.
     pub bytes_per_s: u64,
     /// How fast it reads, after a start, the files that may have been touched while it was down.
     pub check_bytes_per_s: u64,
@@ -112,6 +112,11 @@ impl Archive {
     /// How long the node's syncs now take. The check after a start slows down for them.
     pub fn on_sync_time(&mut self, sync_time: Duration) {
         self.scrubber.on_sync_time(sync_time);
+    }
+
+    /// A write that this node leads has waited so long for its commit. Copies slow down if they make that longer.
+    pub fn on_commit(&mut self, waited: Duration) {
+        self.puller.pace.on_commit(waited);
     }
 
     /// Handles a message from another node's archive.

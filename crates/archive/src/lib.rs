@@ -8,6 +8,7 @@
 mod archive;
 mod lender;
 mod message;
+mod pace;
 mod puller;
 mod scrubber;
 mod transfer;

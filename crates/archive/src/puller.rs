@@ -10,6 +10,7 @@ use tidelog_protocol::{Ending, Instant, NodeId, Partition, PartitionId, Random, 
 use tidelog_storage::{Part, Progress, Repair, Store};
 
 use crate::message::Outbox;
+use crate::pace::Pace;
 use crate::transfer::Transfer;
 
 const MAX_TRANSFERS: usize = 4;
@@ -42,6 +43,7 @@ pub struct Puller {
     unwanted: Vec<PartitionId>,
     quarantined: BTreeMap<NodeId, Instant>,
     limit: RateLimit,
+    pub pace: Pace,
     random: Random,
 }
 
@@ -61,6 +63,7 @@ impl Puller {
             unwanted,
             quarantined,
             limit,
+            pace: Pace::new(bytes_per_s),
             random,
         }
     }
@@ -160,6 +163,7 @@ impl Puller {
         self.unwanted
             .extract_if(.., |id| !self.transfers.contains_key(id))
             .for_each(|id| store.discard_copy(id));
+        self.limit.set_rate(self.pace.bytes_per_s(now, !self.wishes.is_empty()));
         self.give_up_waiting(now);
         self.start_transfers(now, store);
         for transfer in self.transfers.values_mut() {

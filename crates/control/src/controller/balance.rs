@@ -112,6 +112,7 @@ fn move_leader(
     let is_ready = |id| {
         let heard = survey.liveness.latest(survey.now, survey.map, id);
         survey.is_steady(id)
+            && !survey.liveness.quarantine.is_accused(id)
             && heard.is_some_and(|it| !it.report.recovering.contains(&LogId::Partition(partition.id)))
     };
     let replicas = partition.replicas.iter().filter_map(|id| placer.host(*id));

@@ -91,7 +91,15 @@ impl Liveness {
         let fewest = self.fewest_clocks(now, map);
         self.clock.set(now, up.iter().map(|it| (it.report.clock, it.at)), fewest);
         let reports: Vec<_> = up.iter().map(|it| &it.report).collect();
-        self.quarantine.tick(now, since_last, &reports, map, &self.policy);
+        let catching_up = up.iter().filter(|it| self.is_catching_up(now, map, it));
+        let catching_up = catching_up.map(|it| it.report.member.id).collect();
+        self.quarantine.tick(now, since_last, &reports, &catching_up, map, &self.policy);
+    }
+
+    /// Whether a node has just come back. To a new controller they all seem to have.
+    fn is_catching_up(&self, now: Instant, map: &Map, heard: &Heard) -> bool {
+        let was_missed = heard.up_since - self.listening_since > self.patience(map);
+        was_missed && (now - heard.up_since < self.policy.gone_after || !heard.report.recovering.is_empty())
     }
 
     /// Three clocks outvote a wrong one. Fewer must do once no more are coming, but a metadata group of several

@@ -14,20 +14,35 @@ const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
 const STARVED_FACTOR: u32 = 4;
 /// Loops that are busier than this might not take the work of a third of the nodes, which is the most that is moved.
 const FULL_PERCENT: u8 = 60;
+/// So many nodes that were quick again once they had no work show that it was the work that made them slow.
+const FEWEST_FALSE_ALARMS: usize = 3;
+/// A large cluster has one for this many nodes by chance.
+const NODES_PER_FALSE_ALARM: usize = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Quarantine {
     /// The nodes that were accused at the last tick, and since when they have been without a break.
     accused_since: BTreeMap<NodeId, Instant>,
-    /// The slow nodes. It is `None` before the first tick.
-    quarantined_until: Option<BTreeMap<NodeId, Instant>>,
+    /// The slow nodes, and when each was last accused. It is `None` before the first tick.
+    quarantined: Option<BTreeMap<NodeId, Instant>>,
+    /// Until then the cluster needs every node, and no other is quarantined.
+    full_until: Instant,
     /// For how much longer the cluster counts as overloaded.
     overload: Duration,
 }
 
 impl Quarantine {
-    /// Takes the latest reports of the nodes that are `up`.
-    pub fn tick(&mut self, now: Instant, since_last: Duration, up: &[&Report], map: &Map, policy: &Policy) {
+    /// Takes the latest reports of the nodes that are `up`. Those that are `catching_up` after a start have a reason to
+    /// be slow that will pass.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        since_last: Duration,
+        up: &[&Report],
+        catching_up: &BTreeSet<NodeId>,
+        map: &Map,
+        policy: &Policy,
+    ) {
         let short = up.iter().filter(|it| it.overloaded);
         self.overload = if 3 * short.count() > up.len() {
             LONGEST_OVERLOAD_MEMORY.min(self.overload + since_last * OVERLOAD_MEMORY)
@@ -35,30 +50,43 @@ impl Quarantine {
             self.overload.saturating_sub(since_last)
         };
         let accused = if self.is_overloaded() { Vec::new() } else { accused(up, map.slow()) };
-        let since = |id| (id, self.accused_since.get(&id).copied().unwrap_or(now));
-        self.accused_since = accused.into_iter().map(since).collect();
+        let since = |id| self.accused_since.get(&id).copied().filter(|_| !catching_up.contains(&id));
+        self.accused_since = accused.into_iter().map(|id| (id, since(id).unwrap_or(now))).collect();
         self.quarantine(now, map, policy);
     }
 
     fn quarantine(&mut self, now: Instant, map: &Map, policy: &Policy) {
         // The last controller's verdicts stand. It may have been the slow node itself.
-        let inherited = || map.slow().iter().map(|id| (*id, now + policy.quarantine)).collect();
-        let quarantined = self.quarantined_until.get_or_insert_with(inherited);
-        quarantined.retain(|_, until| now < *until);
-        let patience = policy.slow_after.max(map.report_interval() * 2);
+        let inherited = || map.slow().iter().map(|id| (*id, now)).collect();
+        let quarantined = self.quarantined.get_or_insert_with(inherited);
+        quarantined.retain(|_, accused_at| now - *accused_at < policy.quarantine);
+        // One that is quarantined already is timed too seldom to be accused without a break.
+        for (_, accused_at) in quarantined.iter_mut().filter(|(id, _)| self.accused_since.contains_key(id)) {
+            *accused_at = now;
+        }
+        let (patience, nodes) = (policy.slow_after.max(map.report_interval() * 2), map.nodes().len());
+        let has_recovered = |accused_at: &Instant| now - *accused_at >= patience;
         for (&id, &since) in &self.accused_since {
-            // One that is quarantined already is timed too seldom to be accused without a break.
-            if let Some(until) = quarantined.get_mut(&id) {
-                *until = now + policy.quarantine;
+            if now - since < patience || now < self.full_until || quarantined.contains_key(&id) {
                 continue;
             }
-            // Each node that is quarantined makes the others busier, and so likelier to be accused in turn.
-            let has_room = 3 * (quarantined.len() + 1) <= map.nodes().len();
-            if let Some(node) = map.member(id).filter(|_| has_room && now - since >= patience) {
+            // Whatever a full cluster is short of, its slowness moves with the work: each node that is quarantined
+            // recovers, and leaves the next one fuller.
+            let false_alarms = quarantined.values().filter(|at| has_recovered(at)).count();
+            if false_alarms >= FEWEST_FALSE_ALARMS.max(nodes / NODES_PER_FALSE_ALARM) {
+                tracing::warn!("nodes are slow because the cluster is full, so they will keep their work");
+                quarantined.retain(|_, accused_at| !has_recovered(accused_at));
+                self.full_until = now + policy.quarantine;
+            } else if let Some(node) = map.member(id).filter(|_| 3 * (quarantined.len() + 1) <= nodes) {
                 tracing::warn!(node = %node.address, "a node is slow, and will be given no work");
-                quarantined.insert(id, now + policy.quarantine);
+                quarantined.insert(id, now);
             }
         }
+    }
+
+    /// Whether a node has just been found slow, though it may not be quarantined.
+    pub fn is_accused(&self, id: NodeId) -> bool {
+        self.accused_since.contains_key(&id)
     }
 
     /// Whether many nodes are holding producers back, or lately were. What is saved is then less than what
@@ -69,7 +97,7 @@ impl Quarantine {
 
     /// The nodes that their peers have lately found much too slow.
     pub fn slow(&self) -> BTreeSet<NodeId> {
-        self.quarantined_until.iter().flat_map(BTreeMap::keys).copied().collect()
+        self.quarantined.iter().flat_map(BTreeMap::keys).copied().collect()
     }
 }
 

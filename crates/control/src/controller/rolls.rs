@@ -16,6 +16,8 @@ pub(super) const RETENTION_STEPS: u32 = 4;
 const SMALLEST_CUT_BYTES: u64 = 16 << 10;
 /// A roll sheds only the producers that have gone. If all are alive it gains nothing, so it must not come often.
 const RESTS_BETWEEN_SHEDDINGS: u32 = 3;
+/// In each tick, the partitions that begin to roll off lost nodes carry this share of what the rest are meant for.
+const REPAIR_SHARE: f64 = 1.0 / 32.0;
 
 /// What placement could offer a child.
 struct Supply {
@@ -44,6 +46,7 @@ impl Supply {
 pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
     let [nodes, machines] = [false, true].map(|by_machine| Supply::new(survey, placer, by_machine));
     let (mut repairs, mut cuts) = (Vec::new(), Vec::new());
+    let mut allowance_per_s = REPAIR_SHARE * capacity_per_s(survey);
     for lineage in survey.map.lineages() {
         let (stream, settings) = (lineage.stream.id, &lineage.stream.settings);
         let wanted = settings.replicas.into();
@@ -52,6 +55,7 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
         for entry in open.filter(|entry| survey.is_free(&entry.partition)) {
             let wish = |reason| Wish { stream, reshard: Reshard::Roll(entry.partition.id), reason };
             match misplaced(survey, &entry.partition, wanted, supply) {
+                Some(_) if !is_affordable(survey, &entry.partition, &mut allowance_per_s) => {}
                 Some(reason) => repairs.push(wish(reason)),
                 None => cuts.extend(outgrown(survey, entry, settings, lineage.open().len()).map(wish)),
             }
@@ -59,6 +63,22 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
     }
     repairs.extend(cuts);
     repairs
+}
+
+fn capacity_per_s(survey: &Survey) -> f64 {
+    let up = survey.map.nodes().filter_map(|it| survey.liveness.latest(survey.now, survey.map, it.member.id));
+    up.map(|heard| heard.report.capacity.records_per_s).sum()
+}
+
+/// A roll makes a partition's producers send again and its readers move. Every partition needs one when a zone is lost,
+/// which is also when the nodes are fullest. So the busier they are, the longer that is spread over.
+fn is_affordable(survey: &Survey, partition: &Partition, allowance_per_s: &mut f64) -> bool {
+    if partition.replicas.iter().all(|node| survey.fitness(*node) != Fitness::Gone) {
+        return true;
+    }
+    let has_any_left = *allowance_per_s >= 0.0;
+    *allowance_per_s -= survey.loads.get(partition.id).map_or(0.0, |load| load.records_per_s);
+    has_any_left
 }
 
 /// Why a child would be better placed. A bad replica is no reason while there is no better node.

@@ -326,3 +326,28 @@ fn a_cluster_of_one_grows_into_three_voters_and_three_replicas() {
     cluster.run_until(10, Cluster::is_healthy);
     assert!(cluster.map.voters().len() == 3 && cluster.open().iter().all(|open| open.replicas.len() == 3));
 }
+
+#[test]
+fn a_busy_cluster_rolls_off_a_lost_zone_a_few_partitions_at_a_time() {
+    for (records_per_s, is_spread) in [(1000.0, false), (120_000.0, true)] {
+        let mut cluster = busy(9, 0);
+        cluster.traffic.records_per_s = records_per_s;
+        [2, 5, 8].into_iter().for_each(|n| cluster.nodes[n].up = false);
+        cluster.run_until(20, |cluster| cluster.tally.rolls > 0);
+        cluster.run(2);
+        assert_eq!(cluster.tally.rolls < 12, is_spread);
+        cluster.run_until(6, |cluster| [2, 5, 8].iter().all(|n| open_on(cluster, *n) == 0));
+    }
+}
+
+#[test]
+fn a_node_that_is_slow_for_a_while_after_its_start_is_not_quarantined() {
+    let mut cluster = busy(6, 1);
+    cluster.nodes[1].up = false;
+    cluster.run(1);
+    cluster.restart(1);
+    cluster.nodes[1].slow = true;
+    cluster.run(8);
+    assert!(cluster.map.slow().is_empty() && cluster.tally.rolls == 0);
+    cluster.run_until(5, |cluster| open_on(cluster, 1) == 0);
+}

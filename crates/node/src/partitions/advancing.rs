@@ -105,7 +105,10 @@ impl Partitions {
                     );
                     self.feeds.on_committed(cx.now.instant, id, block);
                 }
-                Effect::Waited(wait) => self.commit_waits.record(wait),
+                Effect::Waited(wait) => {
+                    self.commit_waits.record(wait);
+                    self.files.archive.on_commit(wait);
+                }
                 Effect::Signal(to, replicas, signal) => {
                     signals::send(to, replicas.as_deref(), &signal, map, cx)
                 }

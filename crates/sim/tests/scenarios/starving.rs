@@ -252,3 +252,31 @@ fn nothing_moves_when_every_node_stutters() {
         s.expect(Promise::Overload, changes == 0, "a node is quarantined");
     });
 }
+
+/// The machines are short of something that their loops do not show, such as the kernel's time for packets. Whichever
+/// node has the most work has a standing queue, and loses it with the work.
+#[test]
+fn slowness_that_moves_with_the_work_empties_no_third_of_a_full_cluster() {
+    let scenario = Scenario::of(15, 30).with_nodes(|config| config.storage = Default::default());
+    scenario.on_seeds(1).play(|s| {
+        let mut fleet = Fleet::start(s, 30, 0);
+        let (mut fullest, mut most_out) = (s.leader(P1), 0);
+        for _ in 0..60 {
+            if s.map().slow().contains(&s.id_of(fullest).unwrap()) {
+                s.slow_sending(fullest, Duration::ZERO);
+                let others = s.nodes().filter(|node| !s.map().slow().contains(&s.id_of(*node).unwrap()));
+                fullest = others.max_by_key(|node| s.node(*node).map(|it| it.metrics().leading)).unwrap();
+            }
+            s.slow_sending(fullest, ms(60));
+            for _ in 0..10 {
+                fleet.send(s);
+                s.wait(ms(50));
+            }
+            most_out = most_out.max(s.map().slow().len());
+        }
+        s.assume(most_out >= 3);
+        let out = s.map().slow().len();
+        let complaint = format_args!("{most_out} nodes were quarantined at once, and {out} still are");
+        s.expect(Promise::Overload, most_out <= 4 && out <= 1, complaint);
+    });
+}
