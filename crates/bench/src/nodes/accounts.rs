@@ -34,6 +34,8 @@ pub struct Statement {
     /// How many are running, and the most that any of them says are wanted.
     pub nodes: usize,
     pub wanted_nodes: usize,
+    /// The processor time that this virtual machine's host has ever withheld.
+    pub stolen_s: Option<f64>,
 }
 
 /// What the cluster holds at one moment, of the things that could leak. None where it cannot be seen.
@@ -135,6 +137,7 @@ impl Accounts {
         let books = &mut *self.books();
         sockets.into_iter().for_each(|sockets| books.count_traffic(sockets));
         let mut total = Statement { usage: books.closed, nodes: books.running.len(), ..Statement::default() };
+        total.stolen_s = stolen_s();
         total.usage.network_bytes += books.connection_bytes.values().sum::<u64>() as f64;
         for (process, Statement { usage, rss_mb, .. }) in &mut books.running {
             if let Some(page) = pages.get(&process.pid) {
@@ -177,6 +180,11 @@ fn read_proc(pid: u32, statement: &mut Statement) -> Option<()> {
     let io = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     statement.usage.disk_bytes = counter(&io, "write_bytes:");
     Some(())
+}
+
+fn stolen_s() -> Option<f64> {
+    let ticks: f64 = fs::read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?;
+    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
 fn scrape(http: &str) -> Option<String> {

@@ -38,6 +38,7 @@ struct Point {
     nodes: Option<usize>,
     wanted_nodes: Option<usize>,
     cores: Option<f64>,
+    stolen_cores: Option<f64>,
     rss_mb: Option<f64>,
 }
 
@@ -80,6 +81,9 @@ impl Plots {
                     .map(|after| after.wanted_nodes)
                     .filter(|_| stage.workload.cluster.autoscale.is_some()),
                 cores: before.zip(after).map(|(before, after)| (after.usage - before.usage).cpu_s),
+                stolen_cores: before
+                    .zip(after)
+                    .and_then(|(before, after)| Some(after.stolen_s? - before.stolen_s?)),
                 rss_mb: after.map(|after| after.rss_mb),
             }
         };
