@@ -89,7 +89,9 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
     if losses.is_empty() {
         return output::line("No saved record is lost.");
     }
-    let (unlikely, certain): (Vec<_>, Vec<_>) = losses.iter().partition(|it| it.has_majority);
+    let mut losses: Vec<_> = losses.iter().collect();
+    losses.sort_by_key(|it| (&it.stream, it.range));
+    let (unlikely, certain): (Vec<_>, Vec<_>) = losses.into_iter().partition(|it| it.has_majority);
     print_losses("Any records that these hashes had from these offsets on may be lost:", &certain)?;
     print_losses(
         "These hashes have lost nothing, unless a salvaged folder was an old snapshot or copy. Then they may have, \
