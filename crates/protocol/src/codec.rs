@@ -67,6 +67,13 @@ pub fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     Ok(number)
 }
 
+/// Takes an unsigned and a signed number, as stored records have for their offsets and times.
+#[inline(always)]
+pub fn take_steps(bytes: &mut &[u8]) -> Result<(u64, i64), Malformed> {
+    let (unsigned, zigzag) = (take_varint(bytes)?, take_varint(bytes)?);
+    Ok((unsigned, (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))
+}
+
 /// Takes a byte string, which its length comes before.
 #[inline(always)]
 pub(crate) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
@@ -123,5 +130,22 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn steps_are_taken_as_postcard_wrote_them(numbers: (u64, i64), shifts in (0..64, 0..64)) {
+            let steps = (numbers.0 >> shifts.0, numbers.1 >> shifts.1);
+            let bytes = encode(&(steps, 7u8));
+            let mut rest = &bytes[..];
+            prop_assert_eq!((take_steps(&mut rest), rest), (Ok(steps), &[7][..]));
+        }
     }
 }

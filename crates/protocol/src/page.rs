@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Malformed};
 use crate::frame_buffer::SHARED_FROM_BYTES;
+use crate::prefetch::warm;
 use crate::{Offset, Record, Timestamp};
 
 /// A record and what the log added to it.
@@ -41,9 +42,10 @@ impl Page {
     /// The records of a sound page from the offset `from` on, up to the one that reaches `max_bytes`.
     pub fn part(&self, from: Offset, max_bytes: usize) -> Self {
         let mut cursor = Cursor { rest: &self.bytes, offset: self.from, time: 0, end: self.next };
+        warm(&self.bytes);
         let mut part = PageWriter::new(from, max_bytes.min(self.bytes.len()));
         while let (mut before, Some(Ok(saved))) = (cursor.rest, cursor.next()) {
-            if saved.offset >= from && codec::take::<(u64, i64)>(&mut before).is_ok() {
+            if saved.offset >= from && codec::take_steps(&mut before).is_ok() {
                 part.push(saved.offset, saved.saved_at, &before[..before.len() - cursor.rest.len()]);
                 if part.bytes() >= max_bytes {
                     return part.finish(saved.offset + 1);

@@ -20,6 +20,13 @@ pub fn prefetch_room<T>(start: *const T, count: usize) {
     prefetch_bytes(start.cast(), count * size_of::<T>());
 }
 
+/// Loads all of `bytes`, before a walk from record to record. That would wait for memory at each step, since it cannot
+/// know where the next is. These reads can all be under way at once.
+#[inline]
+pub fn warm(bytes: &[u8]) {
+    std::hint::black_box(bytes.chunks_exact(CACHE_LINE_BYTES).fold(0, |all, line| all ^ line[0]));
+}
+
 #[inline]
 fn prefetch_bytes(start: *const u8, bytes: usize) {
     let bytes = bytes.min(MOST_BYTES);

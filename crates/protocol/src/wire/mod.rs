@@ -17,10 +17,12 @@ mod read;
 mod slots;
 mod store;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
+use crate::{Address, Offset, codec};
 
 pub use ack::*;
 pub use acks::*;
@@ -82,4 +84,14 @@ pub enum NodeFrame {
     Rebalance,
     /// Asks the client to pass these bytes to the node at this address, which this one cannot reach.
     Forward(Address, Bytes),
+}
+
+impl NodeFrame {
+    /// The subscription, offsets and records of the frame in `body`, if it is a [`Push::Page`]. Nothing is copied.
+    pub fn page_in(body: &[u8]) -> Option<(SubscriptionId, Range<Offset>, &[u8])> {
+        const PUSH: u32 = 3;
+        const PAGE: u32 = 0;
+        let (frame, id, push, from, next, records) = codec::decode(body).ok()?;
+        ((frame, push) == (PUSH, PAGE)).then_some((id, from..next, records))
+    }
 }

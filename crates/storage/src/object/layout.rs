@@ -3,11 +3,16 @@
 use std::ops::Range;
 
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId};
+use tidelog_protocol::{
+    Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, prefetch,
+};
 
 use crate::piece;
 use crate::segment::{Footer, Index, Pieces, Region, by_offset};
 use crate::store::count_in;
+
+/// Neighbours by offset lie anywhere in a chunk, so each is asked of memory this many records before it is copied.
+const PREFETCH_AHEAD: usize = 8;
 
 /// An object's footer.
 #[derive(Debug)]
@@ -111,7 +116,9 @@ impl Buckets {
         records.retain(|record| self.range.contains(record.hash));
         let begin = |from| PageWriter::new(from, bytes.len().min(page_bytes + page_bytes / 32));
         let (mut pages, mut page) = (Vec::new(), begin(self.offsets.start));
-        for record in by_offset(records) {
+        let records = by_offset(records);
+        for (place, record) in records.iter().enumerate() {
+            records.get(place + PREFETCH_AHEAD).inspect(|later| prefetch(later.encoded));
             if page.bytes() >= page_bytes {
                 pages.push(std::mem::replace(&mut page, begin(record.offset)).finish(record.offset));
             }

@@ -7,13 +7,12 @@
 //! Each of those is a piece. The buckets hold the records in hash order, and the index has each bucket's
 //! first hash. The entry table holds all else, so that the entries can be put together again exactly.
 
-use std::hint::black_box;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
-use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp};
+use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, Records, Timestamp, warm};
 
 use super::order::{Stored, by_hash, by_offset};
 use super::splice::splice;
@@ -24,7 +23,6 @@ use crate::{Entry, piece};
 
 /// About what a bucket adds to the index.
 const INDEX_BYTES_A_BUCKET: usize = 10;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Where a chunk is and what it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,14 +161,11 @@ impl Chunk {
     }
 }
 
-/// Brings the entries' blocks into the processor's cache, and says about how many records they have.
-///
-/// They have gone cold since they were appended. A walk from record to record would wait for memory at each
-/// step, since it cannot know where the next is. These reads can all be under way at once.
+/// Warms the entries' blocks, which have gone cold since they were appended, and says about how many records they have.
 fn fetch(entries: &[Entry]) -> usize {
     let blocks = entries.iter().filter_map(|entry| Block::parse(&entry.block).ok());
     let count = |block: Block| {
-        black_box(block.records.chunks_exact(CACHE_LINE_BYTES).fold(0, |all, line| all ^ line[0]));
+        warm(block.records);
         block.records.len().min(block.count as usize)
     };
     blocks.map(count).sum()
@@ -201,7 +196,7 @@ impl Index {
             let mut body = piece::open(read.split_off(..*bytes as usize).ok_or(Malformed)?, file.seed(at))?;
             at += u64::from(*bytes);
             while !body.is_empty() {
-                let (offset, saved_at) = self.absolute(codec::take(&mut body)?);
+                let (offset, saved_at) = self.absolute(codec::take_steps(&mut body)?);
                 let (record, encoded) = Record::take(&mut body)?;
                 records.push(Stored { hash: record.hash, offset, saved_at, encoded });
             }

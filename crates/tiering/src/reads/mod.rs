@@ -14,14 +14,14 @@ use tidelog_control::Object;
 use tidelog_protocol::{HashRange, Instant, Offset, Page, PageWriter, PartitionId, ProducerId};
 use tidelog_storage::Cache;
 
-use self::runs::Runs;
+use self::runs::{Need, Runs};
 pub(crate) use self::source::Source;
 use crate::job::Jobs;
 use crate::{Error, Event, Options};
 
 const MAX_FETCHES: usize = 64;
-/// How many chunks are fetched before their reader has got to them.
-const CHUNKS_AHEAD: usize = 3;
+/// The chunks that are fetched before their reader has got to them.
+const CHUNKS_AHEAD: [Need; 3] = [Need::Next, Need::Later, Need::Later];
 /// Writes wait for the turn, so a turn sends only so much history.
 const BYTES_A_TURN: usize = 1 << 20;
 const QUESTIONS_A_TURN: usize = 16;
@@ -220,15 +220,17 @@ impl Reads {
         };
         let key = Key::Run(partition, chunk, range);
         if !self.runs.has(&key) {
-            self.fetch_run(now, (partition, source), (chunk, range), true, jobs)?;
+            self.fetch_run(now, (partition, source), (chunk, range), Need::Now, jobs)?;
         }
         // This comes first, because making room for the next chunks may push this one out.
         let read = self.runs.read(now, &key, from, max_bytes);
-        for chunk in chunks.take(CHUNKS_AHEAD) {
+        for (chunk, need) in chunks.zip(CHUNKS_AHEAD) {
             let key = Key::Run(partition, chunk, range);
             if self.runs.has(&key) {
                 self.runs.keep(now, &key);
-            } else if self.fetch_run(now, (partition, source), (chunk, range), false, jobs).is_err() {
+            } else if !self.blocked.is_empty()
+                || self.fetch_run(now, (partition, source), (chunk, range), need, jobs).is_err()
+            {
                 break;
             }
         }
@@ -245,7 +247,7 @@ impl Reads {
         now: Instant,
         (partition, source): (PartitionId, &Arc<Source>),
         (chunk, range): (usize, HashRange),
-        is_wanted: bool,
+        need: Need,
         jobs: &mut Jobs<Fetched>,
     ) -> Result<(), Wait> {
         let (key, page_bytes) = (Key::Run(partition, chunk, range), self.options.page_bytes);
@@ -254,7 +256,7 @@ impl Reads {
         if at_hand.is_none() && self.fetches.len() >= MAX_FETCHES {
             return Err(Wait::Room(Instant::NEVER));
         }
-        self.runs.reserve(now, key, source.share(chunk, range), is_wanted).map_err(Wait::Room)?;
+        self.runs.reserve(now, key, source.share(chunk, range), need).map_err(Wait::Room)?;
         if let Some(pages) = at_hand {
             self.runs.fill(now, key, pages);
             return Ok(());

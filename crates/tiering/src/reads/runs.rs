@@ -15,6 +15,14 @@ use super::Key;
 /// A reader that has taken nothing for this long has stalled or gone, and its run may make way.
 const KEPT_FOR: Duration = REQUEST_TIMEOUT;
 
+/// How soon a reader will want a run.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Now,
+    Next,
+    Later,
+}
+
 pub(super) struct Runs {
     runs: BTreeMap<Key, Run>,
     bytes: usize,
@@ -39,10 +47,15 @@ impl Runs {
         self.runs.contains_key(key)
     }
 
-    /// Makes room for a run that is about to be fetched, or says when there may be some. One that no reader is
-    /// waiting for yet leaves half of the budget alone.
-    pub fn reserve(&mut self, now: Instant, key: Key, bytes: usize, is_wanted: bool) -> Result<(), Instant> {
-        let budget_bytes = if is_wanted { self.budget_bytes } else { self.budget_bytes / 2 };
+    /// Makes room for a run that is about to be fetched, or says when there may be some.
+    pub fn reserve(&mut self, now: Instant, key: Key, bytes: usize, need: Need) -> Result<(), Instant> {
+        let budget_bytes = match need {
+            Need::Now => self.budget_bytes,
+            // A wide reader's partitions alone fill half. With none fetched ahead they keep step with each other, so
+            // the store idles while they are sent, and the reader while the next are fetched.
+            Need::Next => self.budget_bytes / 16 * 15,
+            Need::Later => self.budget_bytes / 2,
+        };
         while self.bytes + bytes > budget_bytes
             && let Some((oldest, run)) = self.runs.iter().min_by_key(|(_, run)| run.kept_until)
         {

@@ -113,6 +113,17 @@ impl Endpoints {
     ) -> Option<NodeFrame> {
         let frame =
             codec::decode(body).unwrap_or_else(|_| NodeFrame::Goodbye("bytes that make no sense".into()));
+        self.receive_decoded(now, conn, frame, net)
+    }
+
+    /// The same, for a frame that its owner has decoded.
+    pub(crate) fn receive_decoded(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        frame: NodeFrame,
+        net: &mut dyn Network,
+    ) -> Option<NodeFrame> {
         let (link, is_first) = self.links.on_frame(now, conn, matches!(frame, NodeFrame::Pong))?;
         let is_entry = link.purpose == Purpose::Entry;
         if let NodeFrame::Slow = frame {

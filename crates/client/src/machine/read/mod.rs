@@ -14,6 +14,7 @@ mod options;
 mod position;
 mod records;
 mod seek;
+mod spares;
 mod subscriptions;
 mod walk;
 
@@ -28,6 +29,7 @@ pub use records::Records;
 pub(crate) use seek::{Search, Seeker};
 pub(crate) use walk::Walk;
 
+use self::spares::Spares;
 use super::Endpoints;
 use crate::Error;
 
@@ -39,13 +41,21 @@ pub struct Reader {
     opening: Opening,
     open: Option<(Bounds, Walk)>,
     failure: Option<Error>,
+    spares: Spares,
 }
 
 impl Reader {
     /// A reader of the stream named `stream`.
     pub fn new(endpoints: Endpoints, stream: &str, options: ReaderOptions) -> Self {
         let opening = Opening::new(stream, options.range, Some(options.start.clone()), options.until_end);
-        Self { endpoints: endpoints.hasty(), options, opening, open: None, failure: None }
+        Self {
+            endpoints: endpoints.hasty(),
+            options,
+            opening,
+            open: None,
+            failure: None,
+            spares: Spares::default(),
+        }
     }
 
     /// The stream, once the place to start from is fixed.
@@ -117,9 +127,11 @@ impl Endpoint for Reader {
     }
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        if let (Some(frame), Some((_, walk))) =
-            (self.endpoints.receive(now.instant, conn, body, net), &mut self.open)
-        {
+        let frame = match self.spares.decode(now.instant, body) {
+            Some(page) => self.endpoints.receive_decoded(now.instant, conn, page, net),
+            None => self.endpoints.receive(now.instant, conn, body, net),
+        };
+        if let (Some(frame), Some((_, walk))) = (frame, &mut self.open) {
             walk.on_frame(now.instant, conn, frame, &mut self.endpoints, net);
         }
     }

@@ -1,7 +1,7 @@
 //! What a reader hands out.
 
 use tidelog_protocol::codec::Malformed;
-use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord};
+use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, RangeMap, SavedRecord, warm};
 
 /// Some records of one partition, in offset order. They are views of the pages that they came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +31,8 @@ impl Records {
 
     /// The records.
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
-        self.pages().flat_map(|page| page.iter().map_while(Result::ok))
+        // Another core may have received them.
+        self.pages().inspect(|page| warm(&page.bytes)).flat_map(|page| page.iter().map_while(Result::ok))
     }
 
     /// Checks that `page` decodes, and holds only records of `range`.

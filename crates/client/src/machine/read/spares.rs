@@ -1,0 +1,94 @@
+//! Memory for large pages, used again once the application has dropped their records.
+//!
+//! A reader of history fills its buffer and empties it a hundred times a second. The system's allocator gives that
+//! memory back to the kernel each time, and faulting it in again cost more than reading the sockets did.
+
+use std::sync::{Arc, Mutex, Weak};
+
+use bytes::Bytes;
+use tidelog_protocol::frame_buffer::SHARED_FROM_BYTES;
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::wire::{NodeFrame, Push};
+use tidelog_protocol::{Instant, Page};
+
+type Shelf = Mutex<Vec<Vec<u8>>>;
+
+/// There are never more of them than were once in use together.
+#[derive(Debug, Default)]
+pub(super) struct Spares {
+    shelf: Arc<Shelf>,
+    used_at: Instant,
+}
+
+struct Loan {
+    buffer: Vec<u8>,
+    shelf: Weak<Shelf>,
+}
+
+impl Spares {
+    /// The frame in `body`, if it is a large page.
+    pub fn decode(&mut self, now: Instant, body: &[u8]) -> Option<NodeFrame> {
+        if body.len() < SHARED_FROM_BYTES {
+            if now - self.used_at >= RECENT {
+                (self.shelf, self.used_at) = (Arc::default(), Instant::NEVER);
+            }
+            return None;
+        }
+        let (id, offsets, records) = NodeFrame::page_in(body)?;
+        self.used_at = now;
+        let page = Page { from: offsets.start, next: offsets.end, bytes: self.copy(records) };
+        Some(NodeFrame::Push(id, Push::Page(page)))
+    }
+
+    /// The reader's limit counts a page's length, so one gets no buffer that is far larger.
+    fn copy(&self, bytes: &[u8]) -> Bytes {
+        let spare = self.shelf.lock().ok().and_then(|mut shelf| shelf.pop());
+        let fits = |spare: &Vec<u8>| (bytes.len()..2 * bytes.len()).contains(&spare.capacity());
+        let mut buffer = spare.filter(fits).unwrap_or_else(|| Vec::with_capacity(bytes.len() / 8 * 9));
+        buffer.clear();
+        buffer.extend_from_slice(bytes);
+        Bytes::from_owner(Loan { buffer, shelf: Arc::downgrade(&self.shelf) })
+    }
+}
+
+impl AsRef<[u8]> for Loan {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        if let Some(shelf) = self.shelf.upgrade()
+            && let Ok(mut shelf) = shelf.lock()
+        {
+            shelf.push(std::mem::take(&mut self.buffer));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::codec;
+    use tidelog_protocol::wire::SubscriptionId;
+
+    use super::*;
+
+    fn frame(byte: u8) -> NodeFrame {
+        let page = Page { from: 300, next: 70_000, bytes: vec![byte; 100_000].into() };
+        NodeFrame::Push(SubscriptionId(1 << 40), Push::Page(page))
+    }
+
+    #[test]
+    fn memory_is_used_again_only_once_it_is_dropped_and_is_not_kept_for_ever() {
+        let mut spares = Spares::default();
+        let mut decode = |byte| spares.decode(Instant(0), &codec::encode(&frame(byte))).unwrap();
+        let (kept, dropped) = (decode(1), decode(2));
+        drop(dropped);
+        assert_eq!([kept, decode(3)], [frame(1), frame(3)]);
+        assert_eq!(spares.shelf.lock().unwrap().len(), 2);
+
+        assert_eq!(spares.decode(Instant(0) + RECENT, &codec::encode(&NodeFrame::Pong)), None);
+        assert!(spares.shelf.lock().unwrap().is_empty());
+    }
+}
