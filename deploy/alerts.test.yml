@@ -103,3 +103,18 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="TidelogGroupIsBehind", group="stopped"}', value: 1 }
+
+  - name: a certificate that is about to expire is reported, and so is a bad file unless it is soon whole
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_controller{instance="a"}', values: 1x20 }
+      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="a"}', values: 7776000x20 }
+      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="b"}', values: 604800x20 }
+      - { series: 'tidelog_identity_file_rejected{instance="a"}', values: 0x18 1 1 }
+      - { series: 'tidelog_identity_file_rejected{instance="b"}', values: 0 1x19 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TidelogCertificateExpiresSoon", instance="b"}', value: 1 }
+          - { labels: '{alertname="TidelogIdentityFileIsRejected", instance="b"}', value: 1 }

@@ -70,6 +70,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has little slack left for a neighbour's failure. Add nodes."
 
+      - alert: TidelogCertificateExpiresSoon
+        expr: tidelog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within two weeks. Run `tidelog certs --renew`."
+
+      - alert: TidelogIdentityFileIsRejected
+        expr: tidelog_identity_file_rejected == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps its old certificates, and might not start again. Its log says why."
+
       - alert: TidelogObjectStoreIsFailing
         expr: tidelog_object_store_failing == 1
         for: 2m

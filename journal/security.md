@@ -32,6 +32,22 @@ producer could not ask for its key's last number. Now the compiler demands a rul
 Nodes and clients check that a certificate is from the cluster's authority, not which host it names. All nodes are
 trusted alike and relay for each other, so telling them apart would protect nothing. It would break behind a proxy.
 
+## Replacing certificates
+
+| how a node learns of a new file | why, or why not |
+|---|---|
+| SIGHUP, or a request | Kubernetes changes a mounted secret and tells nobody, and a forgotten signal shows only when the old certificate expires |
+| inotify | It loses a file that is renamed over, or reached through a link that is switched, and does not work on NFS |
+| **reading it each second** | chosen: 2 KB, on a thread of its own, and compared with what is in use |
+
+Key, certificate and authorities are in one file, so there is no moment when one is new and another old. Its last field is a quoted string, so no
+part of it parses: a test tries every length. A certificate is checked as a peer would check it before it is used.
+
+Listeners used to keep the TLS settings that they were started with. Now they ask the identity at each connection. The dashboard and the Kafka and Kinesis
+services are clients of their own cluster, and would have been cut off by a new authority at their next dial. Their credentials now share the node's trust.
+
+Certificates still do not expire unless asked to. An expiry would bound no theft, since the same file holds the cluster key, and it can stop a whole cluster at once.
+
 ## ring
 
 rustls has deprecated its ring provider, for having no post-quantum key exchange. We kept it because earlier

@@ -1,7 +1,9 @@
 """The metrics, and the alert rules and documents that name them."""
 
+import base64
 import re
 import shutil
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -23,16 +25,25 @@ def scrape(nodes, which=range(3)):
     return values
 
 
+def scrape_secured(nodes):
+    tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=nodes.authority))
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
+    password = base64.b64encode(":".join(nodes.admin).encode()).decode()
+    opener.addheaders = [("Authorization", f"Basic {password}")]
+    return opener.open(f"{nodes.url()}/metrics").read().decode()
+
+
 def eventually(holds):
     while not holds():
         time.sleep(0.1)
 
 
-def test_every_metric_that_is_named_exists(nodes):
+def test_every_metric_that_is_named_exists(nodes, secured):
     nodes.tidelog("stream", "create", "named", "--partitions", 1)
     nodes.tidelog("group", "reset", "named", "g", "--from", "earliest")
     eventually(lambda: 'tidelog_group_members{stream="named",group="g"}' in scrape(nodes))
     served = {name.split("{")[0].removesuffix("_count") for name in scrape(nodes)}
+    served |= set(re.findall(r"^tidelog_\w+", scrape_secured(secured), re.MULTILINE))
     crates = {f"tidelog_{crate.name}" for crate in (TOP / "crates").iterdir()}
     for page in [*(TOP / "deploy").iterdir(), *(TOP / "docs").glob("*.md")]:
         assert set(re.findall(r"\btidelog_\w+", page.read_text())) - crates <= served, page

@@ -50,7 +50,8 @@ impl<S: From<Client>> Deputy<S> {
 
     /// A client that ends up without credentials is one that a secured cluster lets do nothing.
     fn client_of(&self, caller: Caller) -> Client {
-        let credentials = caller.and_then(|id| self.identity.as_ref()?.credentials_of(id).ok());
+        let credentials =
+            caller.zip(self.identity.as_ref()).map(|(id, identity)| identity.credentials_of(id));
         self.client.with(ClientOptions { credentials, ..self.client.options().clone() })
     }
 }

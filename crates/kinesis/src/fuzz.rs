@@ -83,7 +83,7 @@ proptest! {
     #[test]
     fn no_forged_signature_passes(of_header in damage(), of_date in damage(), other: Vec<u8>) {
         static IDENTITY: std::sync::LazyLock<tidelog_security::NodeIdentity> =
-            std::sync::LazyLock::new(|| Authority::generate().unwrap().issue("node").unwrap());
+            std::sync::LazyLock::new(|| Authority::generate().unwrap().issue("node", None).unwrap());
         let request = Request::post("/")
             .header("authorization", damaged(AUTHORIZATION, &of_header))
             .header("x-amz-date", damaged(DATE, &of_date))

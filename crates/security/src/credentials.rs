@@ -7,6 +7,7 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::CredentialId;
 
+use crate::replaceable::Replaceable;
 use crate::{ClusterKey, Error, Secret, file, tls};
 
 const KIND: &str = "a client's credentials";
@@ -31,8 +32,23 @@ impl Proof {
 #[derive(Clone, Debug)]
 pub struct Credentials {
     proof: Proof,
-    authority: Arc<str>,
+    trust: Replaceable<Trust>,
+}
+
+/// The authorities whose nodes a client will speak to.
+#[derive(Debug)]
+pub(crate) struct Trust {
+    authority: String,
     tls: Arc<ClientConfig>,
+}
+
+impl Trust {
+    pub fn new(authority: &str) -> Result<Self, Error> {
+        Ok(Self {
+            authority: authority.into(),
+            tls: Arc::new(tls::dialler(authority)?.with_no_client_auth()),
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,10 +59,13 @@ struct Saved {
 }
 
 impl Credentials {
-    /// Credentials for the cluster whose authority has this certificate, in PEM.
+    /// Credentials for the cluster whose authority has one of these certificates, in PEM.
     pub fn new(proof: Proof, authority: &str) -> Result<Self, Error> {
-        let tls = Arc::new(tls::dialler(authority)?.with_no_client_auth());
-        Ok(Self { proof, authority: authority.into(), tls })
+        Ok(Self::trusting(proof, Replaceable::new(Trust::new(authority)?)))
+    }
+
+    pub(crate) fn trusting(proof: Proof, trust: Replaceable<Trust>) -> Self {
+        Self { proof, trust }
     }
 
     /// Reads a file that `tidelog certs` or `tidelog credential create` wrote.
@@ -59,7 +78,7 @@ impl Credentials {
     /// Writes a new file that only its owner can read.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let Proof { id, secret } = self.proof.clone();
-        file::save(path, &Saved { id: id.to_string(), secret, authority: self.authority.to_string() })
+        file::save(path, &Saved { id: id.to_string(), secret, authority: self.trust.get().authority.clone() })
     }
 
     /// Other credentials for the same cluster.
@@ -74,6 +93,6 @@ impl Credentials {
 
     /// How it dials them.
     pub fn tls(&self) -> Arc<ClientConfig> {
-        self.tls.clone()
+        self.trust.get().tls.clone()
     }
 }

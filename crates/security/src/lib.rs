@@ -14,10 +14,11 @@ mod file;
 #[cfg(test)]
 mod golden;
 mod identity;
+mod replaceable;
 mod secret;
 mod tls;
 
-pub use authority::Authority;
+pub use authority::{Authority, Rotation};
 pub use credentials::{Credentials, Proof};
 pub use identity::NodeIdentity;
 pub use secret::{ClusterKey, Secret};
@@ -37,6 +38,12 @@ pub enum Error {
     /// A certificate or key does not decode, or the two do not match.
     #[error("a certificate or key is unusable: {0}")]
     Tls(#[from] rustls::Error),
+    /// A running node was given another cluster's identity.
+    #[error("{path} has another cluster key: it was not made with this cluster's authority.toml", path = .0.display())]
+    OtherCluster(PathBuf),
+    /// A step of a [`Rotation`] was skipped or repeated.
+    #[error("the next step of the rotation is `{0}`")]
+    OutOfStep(&'static str),
     /// A certificate could not be made.
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),

@@ -51,7 +51,7 @@ impl fmt::Debug for Secret {
 }
 
 /// What every node knows and no client does.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterKey(pub(crate) Secret);
 
 impl ClusterKey {

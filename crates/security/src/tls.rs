@@ -1,11 +1,14 @@
 //! The choices that every TLS connection shares.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use rustls::client::WantsClientCert;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WantsClientCert, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
 
 pub(crate) const NODE_NAME: &str = "node.tidelog.internal";
@@ -38,6 +41,27 @@ pub(crate) fn roots(authority: &str) -> Result<Arc<RootCertStore>, rustls::Error
 
 pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, rustls::Error> {
     CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(unusable)
+}
+
+/// Checks `chain` as another node would, whichever of the two has dialled.
+pub(crate) fn verify_node(chain: &[CertificateDer<'_>], authority: &str) -> Result<(), rustls::Error> {
+    let (own, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+    let (roots, now) = (roots(authority)?, UnixTime::now());
+    let of_servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider()).build();
+    of_servers.map_err(unusable)?.verify_server_cert(own, intermediates, &node_name(), &[], now)?;
+    let of_clients = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
+    of_clients.map_err(unusable)?.verify_client_cert(own, intermediates, now).map(drop)
+}
+
+pub(crate) fn first_expiry<'a>(
+    certificates: impl Iterator<Item = &'a CertificateDer<'a>>,
+) -> Result<SystemTime, rustls::Error> {
+    let expiry = |der: &CertificateDer<'_>| {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der).map_err(unusable)?;
+        Ok(certificate.validity().not_after.to_datetime().into())
+    };
+    let all = certificates.map(expiry).collect::<Result<Vec<_>, rustls::Error>>()?;
+    all.into_iter().min().ok_or(rustls::Error::NoCertificatesPresented)
 }
 
 pub(crate) fn unusable(reason: impl ToString) -> rustls::Error {

@@ -92,14 +92,15 @@ pub(crate) fn start(
     service: KafkaService,
     node: NodeHandle,
 ) -> Result<Port> {
-    let tls = identity.map(NodeIdentity::kafka_acceptor).transpose()?.map(TlsAcceptor::from);
     // One core is left for the node's loop.
     let threads = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    let (greeter, (port, standing)) =
-        (Greeter { tls, service, node: KafkaNode(node) }, watch::channel(Standing::Sound));
+    let (greeter, (port, standing)) = (
+        Greeter { identity: identity.cloned(), service, node: KafkaNode(node) },
+        watch::channel(Standing::Sound),
+    );
     runtime.spawn(serve(socket.local_addr()?, socket, standing, connections, greeter));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(runtime);
@@ -166,16 +167,17 @@ async fn accept(socket: TcpListener, tasks: &mut JoinSet<()>, connections: usize
 
 #[derive(Clone)]
 struct Greeter {
-    tls: Option<TlsAcceptor>,
+    identity: Option<NodeIdentity>,
     service: KafkaService,
     node: KafkaNode,
 }
 
 impl Greeter {
     async fn serve(self, socket: TcpStream, peer: IpAddr) -> Result<()> {
-        let Self { tls, service, node } = self;
+        let Self { identity, service, node } = self;
         socket.set_nodelay(true)?;
-        let connection = if let Some(tls) = tls {
+        let connection = if let Some(identity) = identity {
+            let tls = TlsAcceptor::from(identity.kafka_acceptor());
             let (input, output) =
                 tokio::io::split(Box::pin(timeout(GREETING_TIME, tls.accept(socket))).await??);
             KafkaConnection { input: Box::new(input), output: Box::new(output), peer, node }

@@ -9,8 +9,9 @@
 //! | `http` | the HTTP port, and the services on it |
 //! | `kafka` | the Kafka port, and the service on it |
 //! | `side` | signals and name look-ups |
+//! | `identity` | with TLS, a look at the identity file each second |
 //!
-//! The others reach the loop only through its mailbox. All of them sleep until there is work.
+//! The others reach the loop only through its mailbox. All but the last sleep until there is work.
 
 #![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real world")]
 
@@ -18,6 +19,7 @@ mod clock;
 mod gate;
 mod handle;
 mod http;
+mod identity_file;
 mod kafka;
 mod lanes;
 mod mailbox;
@@ -36,6 +38,7 @@ use tidelog_security::NodeIdentity;
 use handle::NodeHandle;
 
 pub use http::Routes;
+pub use identity_file::IdentityFile;
 pub use kafka::{KafkaConnection, KafkaNode, KafkaService};
 pub use salvage::salvage;
 pub use startup::run;
@@ -68,12 +71,16 @@ pub enum Security {
     /// Anyone who can reach it.
     None,
     /// Nodes with a certificate and clients with credentials, all over TLS.
-    Tls(NodeIdentity),
+    Tls(IdentityFile),
 }
 
 impl Security {
     /// The node's certificate and keys, if it has any.
     pub fn identity(&self) -> Option<&NodeIdentity> {
-        if let Self::Tls(identity) = self { Some(identity) } else { None }
+        self.identity_file().map(|file| &file.identity)
+    }
+
+    fn identity_file(&self) -> Option<&IdentityFile> {
+        if let Self::Tls(file) = self { Some(file) } else { None }
     }
 }

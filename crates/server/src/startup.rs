@@ -20,7 +20,9 @@ use crate::mailbox::Mailbox;
 use crate::net::{self, Keys, Limits, Resolver, Sockets, WriterThreads};
 use crate::node_loop::{Command, NodeLoop};
 use crate::object_store::ObjectStore;
-use crate::{KafkaService, NodeHandle, Options, Routes, Security, http, kafka, process, salvage};
+use crate::{
+    IdentityFile, KafkaService, NodeHandle, Options, Routes, Security, http, kafka, process, salvage,
+};
 
 /// What connections must leave for the store's files.
 const FILE_DESCRIPTORS: usize = 600;
@@ -41,7 +43,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let limits = limits(descriptors, http_places.descriptors() + connections, config.memory_bytes);
     let identity = security.identity();
     config.cipher = identity.map(|identity| Arc::new(identity.cluster_key().clone()) as _);
-    let keys = identity.map(Keys::new).transpose()?;
+    let keys = identity.cloned().map(Keys);
     let listener = claim_port(&listen, "--listen", &security)?;
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;
     let kafka_listener =
@@ -57,7 +59,10 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let side = start_side_thread()?;
     let signalled = mailbox.clone();
     side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
-    let serve_http = |socket| http::start(socket, http_places, identity, routes, NodeHandle(mailbox.clone()));
+    let identity_file = security.identity_file();
+    identity_file.map(IdentityFile::watch).transpose()?;
+    let serve_http =
+        |socket| http::start(socket, http_places, identity_file, routes, NodeHandle(mailbox.clone()));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
     let serve_kafka =

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use axum::Router;
 use tidelog_protocol::timing::RETRY;
+use tidelog_security::NodeIdentity;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
-use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
 
@@ -41,7 +41,7 @@ impl Places {
 pub(super) struct Listener {
     pub socket: TcpListener,
     pub places: Places,
-    pub tls: Option<TlsAcceptor>,
+    pub identity: Option<NodeIdentity>,
     pub routes: Router,
     pub overflow_routes: Router,
 }
@@ -58,7 +58,8 @@ impl Listener {
             let place = places.clone().try_acquire_owned().ok();
             let is_overflow = place.is_none();
             let routes = if is_overflow { &self.overflow_routes } else { &self.routes }.clone();
-            let serving = Connection { routes, is_overflow }.serve(socket, self.tls.clone());
+            let tls = self.identity.as_ref().map(|identity| identity.http_acceptor().into());
+            let serving = Connection { routes, is_overflow }.serve(socket, tls);
             let task = tokio::spawn(async move {
                 if let Err(error) = serving.await {
                     tracing::debug!(%error, "an HTTP connection has failed");

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
@@ -20,8 +20,8 @@ use tidelog_protocol::Credential;
 
 use super::ClusterMetrics;
 use super::health::SILENT;
-use crate::NodeHandle;
 use crate::net::Traffic;
+use crate::{IdentityFile, NodeHandle};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const WAIT_BUCKETS_S: [f64; 13] =
@@ -34,10 +34,15 @@ struct Figures {
     objects: Arc<tidelog_bucket::Counters>,
     connections: usize,
     busy: Duration,
+    identity_file: Option<IdentityFile>,
 }
 
 pub(super) async fn serve(
-    State((node, cluster_metrics)): State<(NodeHandle, Option<ClusterMetrics>)>,
+    State((node, cluster_metrics, identity_file)): State<(
+        NodeHandle,
+        Option<ClusterMetrics>,
+        Option<IdentityFile>,
+    )>,
     credential: Option<Extension<Credential>>,
 ) -> Response {
     let figures = node.look_at_loop(|node_loop| Figures {
@@ -47,6 +52,7 @@ pub(super) async fn serve(
         objects: node_loop.object_store.counters.clone(),
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
+        identity_file,
     });
     let Some(figures) = figures.await else { return SILENT.into_response() };
     let mut text = String::new();
@@ -76,6 +82,14 @@ impl Figures {
         if let Some(problems) = self.metrics.cluster_problems {
             let help = "Reasons why the cluster is not healthy. Only the metadata group's leader has this";
             registry.register("cluster_problems", help, ConstGauge::new(problems as i64));
+        }
+        if let Some(file) = &self.identity_file {
+            let expiry = file.identity.expires_at().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            let help = "When the first of the certificates in use expires, the authorities' included";
+            registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry as i64));
+            let help =
+                "Whether the identity file is unusable, so that the node keeps the one that it read earlier";
+            registry.register("identity_file_rejected", help, ConstGauge::new(i64::from(file.is_rejected())));
         }
         let help = "Time from a write reaching its leader here to its ack, for each log entry";
         registry.register("commit_wait_seconds", help, self.commit_waits.clone());

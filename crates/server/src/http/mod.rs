@@ -15,12 +15,10 @@ use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use tidelog_protocol::CredentialId;
-use tidelog_security::NodeIdentity;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio_rustls::TlsAcceptor;
 
-use crate::NodeHandle;
+use crate::{IdentityFile, NodeHandle};
 use listener::Listener;
 pub(crate) use listener::Places;
 
@@ -54,15 +52,16 @@ impl std::fmt::Debug for Routes {
 pub(crate) fn start(
     socket: std::net::TcpListener,
     places: Places,
-    identity: Option<&NodeIdentity>,
+    identity_file: Option<&IdentityFile>,
     extra: Routes,
     node: NodeHandle,
 ) -> Result<Runtime> {
+    let identity = identity_file.map(|file| file.identity.clone());
     let mut routes = Router::new()
         .route("/metrics", get(metrics::serve))
-        .with_state((node.clone(), extra.cluster_metrics))
+        .with_state((node.clone(), extra.cluster_metrics, identity_file.cloned()))
         .merge(extra.guarded);
-    if let Some(identity) = identity {
+    if let Some(identity) = &identity {
         let state = (node.clone(), identity.cluster_key().clone());
         routes = routes.layer(from_fn_with_state(state, guard::require_credential));
     }
@@ -75,12 +74,11 @@ pub(crate) fn start(
     }
     let full = (StatusCode::SERVICE_UNAVAILABLE, "this node has too many HTTP connections\n");
     let overflow_routes = checks.fallback(async move || full);
-    let tls = identity.map(NodeIdentity::http_acceptor).transpose()?.map(TlsAcceptor::from);
 
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    runtime.spawn(Listener { socket, places, tls, routes, overflow_routes }.run());
+    runtime.spawn(Listener { socket, places, identity, routes, overflow_routes }.run());
     Ok(runtime)
 }

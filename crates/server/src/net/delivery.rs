@@ -52,7 +52,7 @@ impl<S: Service> Delivery<'_, S> {
             .table
             .keys
             .as_ref()
-            .and_then(|keys| codec::decode::<Proof>(body).ok()?.verify(&keys.cluster_key));
+            .and_then(|keys| codec::decode::<Proof>(body).ok()?.verify(keys.cluster_key()));
         let id =
             proven.ok_or_else(|| NodeFrame::Denied("these are not credentials of this cluster".into()))?;
         Ok(Party::Stranger(Trust::Credential(id)))

@@ -224,7 +224,7 @@ fn nothing_overtakes_a_write_job_that_is_out_or_has_come_back_half_sent() {
 #[test]
 fn a_write_job_that_has_come_back_half_sent_is_not_encrypted_twice() {
     let authority = Authority::generate().unwrap();
-    let keys = Keys::new(&authority.issue("127.0.0.1").unwrap()).unwrap();
+    let keys = Keys(authority.issue("127.0.0.1", None).unwrap());
     let (socket, mut connection) = connected(Some(keys.accept().unwrap()));
     let tls = rustls::ClientConnection::new(authority.first_credentials().unwrap().tls(), node_name());
     let client = std::thread::spawn(|| read_twelve_bytes(rustls::StreamOwned::new(tls.unwrap(), socket)));

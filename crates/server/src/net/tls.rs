@@ -1,9 +1,8 @@
 //! TLS on the port that nodes and clients share.
 
 use std::io::{self, BufRead, Write};
-use std::sync::Arc;
 
-use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+use rustls::{ClientConnection, ServerConnection};
 use tidelog_protocol::frame;
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_security::{ClusterKey, NodeIdentity, node_name};
@@ -16,24 +15,19 @@ const SEND_AHEAD_BYTES: usize = 256 << 10;
 const HANDSHAKE_RECORD: u8 = 22;
 
 /// What a secured node accepts and dials with.
-pub(crate) struct Keys {
-    acceptor: Arc<ServerConfig>,
-    dialler: Arc<ClientConfig>,
-    pub(super) cluster_key: ClusterKey,
-}
+pub(crate) struct Keys(pub NodeIdentity);
 
 impl Keys {
-    pub fn new(identity: &NodeIdentity) -> Result<Self, tidelog_security::Error> {
-        let cluster_key = identity.cluster_key().clone();
-        Ok(Self { acceptor: identity.acceptor()?, dialler: identity.dialler()?, cluster_key })
+    pub(super) fn cluster_key(&self) -> &ClusterKey {
+        self.0.cluster_key()
     }
 
     pub(super) fn accept(&self) -> io::Result<Session> {
-        Ok(Session::new(ServerConnection::new(self.acceptor.clone()).map_err(io::Error::other)?))
+        Ok(Session::new(ServerConnection::new(self.0.acceptor()).map_err(io::Error::other)?))
     }
 
     pub(super) fn dial(&self) -> io::Result<Session> {
-        Ok(Session::new(ClientConnection::new(self.dialler.clone(), node_name()).map_err(io::Error::other)?))
+        Ok(Session::new(ClientConnection::new(self.0.dialler(), node_name()).map_err(io::Error::other)?))
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bench;
+mod certificates;
 mod disks;
 mod failing_calls;
 mod faults;

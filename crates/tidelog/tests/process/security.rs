@@ -1,13 +1,9 @@
 //! Each way of getting in without the right to.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Serialize;
 use tidelog_protocol::wire::{
     AdminRequest, Batch, CallId, ClientFrame, Greeting, GroupChange, GroupKey, GroupRequest, NodeFrame,
@@ -16,23 +12,13 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{
     HashFunction, HashRange, Hidden, PartitionId, ProducerId, RangeMap, Record, StreamId, frame,
 };
-use tidelog_security::{Credentials, NodeIdentity, Proof, Secret, node_name};
+use tidelog_security::{Credentials, NodeIdentity, Proof, Secret};
 
-use crate::support::secured::{Connection, file_of, issue, make_certs, secured};
-use crate::support::{Load, PATIENCE, Run, TestCluster, eventually, exchange, http_request, tidelog};
+use crate::support::secured::{Connection, exchange_in_tls, file_of, issue, make_certs, secured};
+use crate::support::{Load, Run, TestCluster, eventually, exchange, http_request, tidelog};
 
 fn run_as(cluster: &TestCluster, name: &str, args: &str) -> Run {
     cluster.tidelog(args).env("TIDELOG_CREDENTIALS", file_of(cluster, name))
-}
-
-/// Sends `bytes` inside TLS, and gives all that comes back, with the error that ended it.
-fn exchange_in_tls(address: &str, tls: Arc<ClientConfig>, bytes: &[u8]) -> String {
-    let socket = TcpStream::connect(address).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let (mut stream, mut answer) =
-        (StreamOwned::new(ClientConnection::new(tls, node_name()).unwrap(), socket), Vec::new());
-    let ending = stream.write_all(bytes).and_then(|()| stream.read_to_end(&mut answer));
-    format!("{} {ending:?}", String::from_utf8_lossy(&answer))
 }
 
 fn framed(message: &impl Serialize) -> Vec<u8> {
@@ -186,7 +172,7 @@ fn strangers_are_turned_away() {
     intruder["authority"] = read(file_of(&cluster, "admin"))["authority"].clone();
     std::fs::write(file_of(&cluster, "intruder"), intruder.to_string()).unwrap();
     let intruder = NodeIdentity::load(&file_of(&cluster, "intruder")).unwrap();
-    exchange_in_tls(listen, intruder.dialler().unwrap(), &as_node);
+    exchange_in_tls(listen, intruder.dialler(), &as_node);
     eventually("the certificate is refused", || {
         cluster.log(0).contains("invalid peer certificate").then_some(())
     });

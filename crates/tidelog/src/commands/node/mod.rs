@@ -12,7 +12,7 @@ use clap::builder::BoolishValueParser;
 use tidelog_client::Client;
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
-use tidelog_server::{KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
+use tidelog_server::{IdentityFile, KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
 
 use crate::usage::Usage;
 use crate::{logging, session, units};
@@ -68,7 +68,7 @@ pub struct Args {
     /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
     #[arg(long, env = "TIDELOG_RESTORED", value_parser = BoolishValueParser::new())]
     restored: bool,
-    /// This node's file from `tidelog certs`. It turns on TLS and credentials
+    /// This node's file from `tidelog certs`. It turns on TLS and credentials, and may be replaced while the node runs
     #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
     identity: Option<PathBuf>,
     /// Listen beyond this machine with no TLS or credentials. Anyone who can connect can do anything
@@ -160,7 +160,7 @@ impl Args {
 
     fn security(&self) -> Result<Security> {
         Ok(match &self.identity {
-            Some(path) => Security::Tls(NodeIdentity::load(path)?),
+            Some(path) => Security::Tls(IdentityFile::open(path.clone())?),
             None if self.insecure => Security::None,
             None => Security::LoopbackOnly,
         })

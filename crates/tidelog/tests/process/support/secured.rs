@@ -3,8 +3,9 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use rustls::{ClientConnection, StreamOwned};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Serialize;
 use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
 use tidelog_protocol::{codec, frame};
@@ -56,6 +57,16 @@ pub fn connect_tls(address: &str, credentials: &Credentials) -> io::Result<Tls> 
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(PATIENCE))?;
     Ok(StreamOwned::new(ClientConnection::new(credentials.tls(), node_name()).unwrap(), socket))
+}
+
+/// Sends `bytes` inside TLS, and gives all that comes back, with the error that ended it.
+pub fn exchange_in_tls(address: &str, tls: Arc<ClientConfig>, bytes: &[u8]) -> String {
+    let socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let (mut stream, mut answer) =
+        (StreamOwned::new(ClientConnection::new(tls, node_name()).unwrap(), socket), Vec::new());
+    let ending = stream.write_all(bytes).and_then(|()| stream.read_to_end(&mut answer));
+    format!("{} {ending:?}", String::from_utf8_lossy(&answer))
 }
 
 /// A client that has shown its credentials and greeted the node.
