@@ -20,7 +20,9 @@ fn bench(dir: &TempDir, settings: &[&str]) -> Command {
 /// Gives the exit code and the report, having checked that no record went wrong and nothing is left.
 fn run(settings: &[&str]) -> (Option<i32>, Value) {
     let dir = TempDir::new().unwrap();
-    let output = bench(&dir, settings).arg("--json").stderr(Stdio::inherit()).output().unwrap();
+    let output = bench(&dir, settings).arg("--json").output().unwrap();
+    // The test harness shows this only if the test fails.
+    eprint!("{}", String::from_utf8_lossy(&output.stderr));
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(report["errors"].as_object().unwrap().values().all(|count| *count == 0), "{report}");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
