@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
+import struct
 
 import pytest
 from nodes import Nodes
@@ -85,6 +87,19 @@ def test_a_stopping_node_closes_its_listener_first(site):
         while is_open(stopping["kafka"]):
             pass
         assert is_open(stopping["listen"])
+
+
+def test_a_stopping_node_hangs_up_on_kafkas_clients_last(site):
+    """Otherwise they ask who leads before the other nodes have seen it go, and are sent back to it."""
+    site.nodes.produce(site.create("led", 12, partitions=12), [(f"van-{n}", "") for n in range(100)])
+    stopping, api_versions = site.nodes.nodes[0], struct.pack(">ihhih", 10, 18, 0, 1, -1)
+    with dial(stopping["listen"]) as native, dial(stopping["kafka"]) as kafka:
+        kafka.sendall(api_versions)
+        assert kafka.recv(1)
+        os.kill(stopping["pid"], signal.SIGTERM)
+        while kafka.recv(1 << 16):
+            pass
+        assert select.select([native], [], [], 0)[0], "the node's own port was still being served"
 
 
 def test_a_node_hangs_up_while_it_is_cut_off(site):

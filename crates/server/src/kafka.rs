@@ -2,6 +2,7 @@
 //!
 //! A connection is never accepted only to be closed, since franz-go takes that for a wrong setting and fails its
 //! records. So a full node leaves newcomers in the backlog, and one that is stopping or cut off closes the port.
+//! One that is stopping hangs up last of all: see [`linger`].
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
@@ -79,6 +80,12 @@ impl Port {
     }
 }
 
+/// Keeps Kafka's connections open for a moment after the node's own have closed. A client that is hung up on at once
+/// asks another node who leads. If that has yet to see this one go, librdkafka does not ask again for a second.
+pub(crate) fn linger() {
+    std::thread::sleep(RETRY);
+}
+
 /// Kafka clients must not take the descriptors or the memory that the node needs.
 pub(crate) fn connections_within(descriptors: usize, memory_bytes: usize) -> usize {
     (descriptors / 3).min(memory_bytes / BYTES_PER_CONNECTION)
@@ -120,9 +127,12 @@ async fn serve(
             () = accept(socket, &mut tasks, connections, &greeter) => {}
             () = until_unfit(&mut standing) => {}
         }
+        tracing::info!("closed the Kafka port");
+        if *standing.borrow() == Standing::Stopping {
+            return tasks.detach_all();
+        }
         // The port has gone first, so that no client comes straight back.
         drop(tasks);
-        tracing::info!("closed the Kafka port");
         socket = loop {
             if standing.wait_for(|it| *it == Standing::Sound).await.is_err() {
                 return;

@@ -94,7 +94,11 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
         stop_by: Instant::NEVER,
         busy: Duration::ZERO,
     };
-    node_loop.run()
+    node_loop.run()?;
+    if kafka.is_some() {
+        kafka::linger();
+    }
+    Ok(())
 }
 
 fn limits(descriptors: usize, for_other_ports: usize, memory_bytes: usize) -> Limits {
