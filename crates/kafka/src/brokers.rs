@@ -4,9 +4,6 @@
 //! every topic's slots. It needs only a few connections however large the cluster is, and a reshard changes nothing
 //! that it knows. They are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its
 //! own share moves.
-//!
-//! A broker stays listed while its slots move away. If one answer says both that it has gone and that another leads
-//! them, librdkafka may forget the new leader, and it asks again only once a second.
 
 use std::net::IpAddr;
 
@@ -21,7 +18,7 @@ const ENTRY_NODES: usize = 3;
 /// Idempotent librdkafka has five requests in flight to a broker, of one slot each. A client whose id ends in this is
 /// shown each entry node as several brokers. That is no default, since it costs a connection for each.
 const WIDE_SUFFIX: &str = "-wide";
-const WIDE_ALIASES: i32 = 10;
+const WIDE_ALIASES: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Broker {
@@ -35,7 +32,7 @@ pub(crate) struct Broker {
 #[derive(Debug)]
 pub(crate) struct Cluster {
     pub id: ClusterId,
-    /// Those that can be used, and then any entry node that has just failed.
+    /// Those that can be used.
     pub brokers: Vec<Broker>,
     /// This node's place in `brokers`.
     own: Option<usize>,
@@ -58,14 +55,8 @@ impl Cluster {
             first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
         let own = all.iter().filter(|it| it.is_usable).position(|it| Some(&it.address) == own.as_ref());
         let mut entry_nodes: Vec<_> = entry_nodes.map(|place| place % brokers.len()).collect();
-        let usable = brokers.len();
-        brokers.extend(first.iter().filter(|it| it.has_just_failed && !it.is_usable).map(Broker::from));
         if client_id.ends_with(WIDE_SUFFIX) {
-            // Beside the entry nodes: the next in line, which stood in for one that has just come back.
-            let has_aliases = |place: &usize| *place <= ENTRY_NODES || *place >= usable;
-            let places = (0..brokers.len()).filter(has_aliases);
-            let aliases: Vec<_> = places.map(|place| add_aliases(place, &mut brokers)).collect();
-            entry_nodes = entry_nodes.iter().flat_map(|place| aliases[*place].clone()).collect();
+            entry_nodes = with_aliases(&entry_nodes, &mut brokers);
         }
         Self { id: cluster, own, entry_nodes, brokers }
     }
@@ -97,11 +88,18 @@ impl Cluster {
     }
 }
 
-/// Gives the places of all the names of the broker at `place`.
-fn add_aliases(place: usize, brokers: &mut Vec<Broker>) -> Vec<usize> {
-    let (broker, first) = (brokers[place].clone(), brokers.len());
-    brokers.extend((1..WIDE_ALIASES).map(|n| Broker { id: BrokerId(broker.id.0 ^ n), ..broker.clone() }));
-    [place].into_iter().chain(first..brokers.len()).collect()
+/// Puts a run of aliases in each entry node's place, and adds them to `brokers`.
+fn with_aliases(entry_nodes: &[usize], brokers: &mut Vec<Broker>) -> Vec<usize> {
+    let mut aliases = Vec::new();
+    for &entry_node in entry_nodes {
+        aliases.push(entry_node);
+        for _ in 1..WIDE_ALIASES {
+            let id = BrokerId(brokers[entry_node].id.0 ^ aliases.len() as i32);
+            aliases.push(brokers.len());
+            brokers.push(Broker { id, ..brokers[entry_node].clone() });
+        }
+    }
+    aliases
 }
 
 impl From<&tidelog_protocol::Broker> for Broker {
@@ -122,20 +120,15 @@ mod tests {
 
     use super::*;
 
-    fn cluster(nodes: i32, down: &[i32], client_id: &str) -> Cluster {
+    /// The ports that lead six slots.
+    fn leaders(nodes: i32, down: &[i32], client_id: &str) -> Vec<i32> {
         let broker = |port| tidelog_protocol::Broker {
             address: format!("host:{port}").as_str().into(),
             zone: String::new(),
             is_usable: !down.contains(&port),
-            has_just_failed: down.contains(&port),
         };
         let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..nodes).map(broker).collect() };
-        Cluster::new(brokers, [10, 0, 0, 1].into(), client_id)
-    }
-
-    /// The ports that lead six slots.
-    fn leaders(nodes: i32, down: &[i32], client_id: &str) -> Vec<i32> {
-        let cluster = cluster(nodes, down, client_id);
+        let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), client_id);
         (0..6).map(|slot| cluster.leader(slot, 6).port).collect()
     }
 
@@ -147,23 +140,6 @@ mod tests {
             for &failed in &before {
                 let after = leaders(nodes, &[failed], "van");
                 assert!(before.iter().zip(after).all(|(old, new)| (*old == failed) == (*old != new)));
-            }
-        }
-    }
-
-    #[test]
-    fn a_broker_is_still_listed_as_its_slots_move_away() {
-        for (nodes, client_id) in [(2, "van"), (5, "van"), (2, "van-wide"), (3, "van-wide"), (20, "van-wide")]
-        {
-            for failed in 0..nodes {
-                let (up, down) = (cluster(nodes, &[], client_id), cluster(nodes, &[failed], client_id));
-                for (before, after) in [(&up, &down), (&down, &up)] {
-                    assert!((0..60).all(|slot| after.brokers.contains(before.leader(slot, 60))));
-                    assert_eq!(
-                        BTreeSet::from_iter(after.brokers.iter().map(|it| it.id)).len(),
-                        after.brokers.len()
-                    );
-                }
             }
         }
     }

@@ -10,8 +10,7 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     let (cluster, health) = (map.bootstrap()?.cluster, cx.peers.health());
     let broker = |NodeInfo { member, zone, kafka, draining, .. }: &NodeInfo| {
         let is_usable = !draining && health.is_reachable(member.id) && !health.is_slow(member.id);
-        let has_just_failed = health.has_just_failed(member.id);
-        Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable, has_just_failed })
+        Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable })
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
     let own = map.node(cx.me).and_then(|node| node.kafka.clone());

@@ -22,6 +22,4 @@ pub struct Broker {
     pub zone: String,
     /// Whether they should be sent there.
     pub is_usable: bool,
-    /// Whether it went down so lately that its clients may not have asked where else to go.
-    pub has_just_failed: bool,
 }

@@ -49,8 +49,6 @@ struct Peer {
     lag: Lag,
     has_connection: bool,
     owes_pong: bool,
-    /// When it last went down or came up.
-    changed_at: Instant,
 }
 
 pub(crate) struct Detector {
@@ -91,12 +89,6 @@ impl Detector {
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| !peer.liveness.is_down)
-    }
-
-    pub fn has_just_failed(&self, node: NodeId) -> bool {
-        self.peers
-            .get(&node)
-            .is_some_and(|it| it.liveness.is_down && self.now - it.changed_at < CONNECT_TIMEOUT)
     }
 
     /// Whether `node`, which may be this one, should lead nothing. One late answer does not make it so.
@@ -211,7 +203,6 @@ impl Detector {
             lag: Lag::default(),
             has_connection: false,
             owes_pong: false,
-            changed_at: self.now,
         });
         peer.liveness.want(self.now, interest);
         self.is_watching |= peer.liveness.is_watched(self.now);
@@ -342,7 +333,6 @@ impl Detector {
             return;
         };
         peer.liveness.is_down = is_down;
-        peer.changed_at = self.now;
         self.is_watching = true;
         self.changed.push(node);
     }
@@ -416,8 +406,6 @@ mod tests {
         let mut detector = waiting_for_a_peer(ms(0));
         assert!(detector.on_disconnected(PEER));
         assert_eq!((detector.status(PEER), detector.next_changed()), (Status::Down, Some(PEER)));
-        assert!(detector.has_just_failed(PEER));
-        assert!(status_after(&mut detector, 1500) == Status::Down && !detector.has_just_failed(PEER));
     }
 
     #[test]
