@@ -9,8 +9,10 @@ mod intercept;
 mod life;
 
 use std::collections::BTreeSet;
-use std::io;
+use std::iter::from_fn;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc;
+use std::{io, thread};
 
 use intercept::{Kind, Outcome, intercept};
 use life::Life;
@@ -18,35 +20,43 @@ use tidelog_protocol::marks;
 use tidelog_storage::{Disk, FileName, RealDisk, WriteError};
 
 /// Fails the first call of one of these `kinds`, then in a new folder the second, and so on to the last.
+/// A life mostly waits, for the disk or for the thread that answers its calls, so several run at once.
+#[allow(clippy::disallowed_methods, reason = "it needs real threads")]
 fn fail_each_in_turn(error: i32, kinds: &'static [Kind]) {
-    let mut failed_kinds = BTreeSet::new();
-    for victim in 0.. {
-        let folder = tempfile::tempdir().unwrap();
-        let (mut life, (failing, failed), mut calls) = (Life::new(folder.path()), mpsc::channel(), 0..);
-        let decide = move |kind| {
-            if kinds.contains(&kind) && calls.next() == Some(victim) {
-                failing.send(kind).unwrap();
-                return Outcome::Fail(error);
-            }
-            // The power stays on, so these would only take time.
-            if kind == Kind::Sync { Outcome::Skip } else { Outcome::Proceed }
-        };
-        let kind = intercept(folder.path().into(), decide, move || {
-            let result = life.run();
-            let kind = failed.try_recv().ok();
-            println!("call {victim}, {kind:?}: {result:?}");
-            if let Err(message) = result {
-                let names_cause = message.contains(&io::Error::from_raw_os_error(error).to_string())
-                    && message.contains(life.folder().to_str().unwrap());
-                assert!(names_cause || error == libc::ENOSPC && message.contains("the disk is full"));
-                life.run().expect("the error is gone");
-            }
-            kind
-        });
-        let Some(kind) = kind else { break };
-        failed_kinds.insert(kind);
-    }
+    let victims = AtomicUsize::new(0);
+    let work = || Vec::from_iter(from_fn(|| fail_one(error, kinds, victims.fetch_add(1, Relaxed))));
+    let failed_kinds: BTreeSet<_> = thread::scope(|scope| {
+        let cores = thread::available_parallelism().unwrap().get();
+        let workers: Vec<_> = (0..cores.div_ceil(4)).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
     assert_eq!(failed_kinds, kinds.iter().copied().collect(), "the life does not make every kind of call");
+}
+
+/// Gives the kind of the call that was failed, or `None` if the life does not make so many.
+fn fail_one(error: i32, kinds: &'static [Kind], victim: usize) -> Option<Kind> {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut life, (failing, failed), mut calls) = (Life::new(folder.path()), mpsc::channel(), 0..);
+    let decide = move |kind| {
+        if kinds.contains(&kind) && calls.next() == Some(victim) {
+            failing.send(kind).unwrap();
+            return Outcome::Fail(error);
+        }
+        // The power stays on, so these would only take time.
+        if kind == Kind::Sync { Outcome::Skip } else { Outcome::Proceed }
+    };
+    intercept(folder.path().into(), decide, move || {
+        let result = life.run();
+        let kind = failed.try_recv().ok();
+        println!("call {victim}, {kind:?}: {result:?}");
+        if let Err(message) = result {
+            let names_cause = message.contains(&io::Error::from_raw_os_error(error).to_string())
+                && message.contains(life.folder().to_str().unwrap());
+            assert!(names_cause || error == libc::ENOSPC && message.contains("the disk is full"));
+            life.run().expect("the error is gone");
+        }
+        kind
+    })
 }
 
 #[test]
