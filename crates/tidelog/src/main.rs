@@ -5,6 +5,8 @@
 mod allocator;
 mod commands;
 mod config_file;
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+mod host_names;
 mod interrupt;
 mod logging;
 mod output;
@@ -88,6 +90,8 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    host_names::use_no_plug_ins();
     let outcome = config_file::apply(Command::command()).and_then(|parser| {
         Command::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit()).run()
     });
