@@ -1,4 +1,4 @@
-"""Faults on busy nodes with --write-once, whose chunks lie in shared files. The usual load is too light to put them there."""
+"""Faults on busy nodes, whose chunks lie in shared files. The usual load is too light to put them there."""
 
 import itertools
 import json
@@ -17,7 +17,7 @@ STREAM, KEYS_EACH, RECORDS_PER_KEY, VALUE_BYTES = "bulk", 20, 400, 2000
 EARLY, LATE = range(8), range(8, 16)
 
 
-@scenario(nodes=3, is_long=True, node_flags=("--write-once",))
+@scenario(nodes=3, is_long=True)
 def damaged_shared_files(s):
     """128 MB are sealed, and all nodes are killed while as much again is on its way to open partitions.
 

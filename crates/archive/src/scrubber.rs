@@ -5,6 +5,7 @@
 //! - *Suspects* are the files that something may have touched while the node was down. The node does not
 //!   count as healthy until they have been read. On a small disk that is every file. On a large one it is
 //!   the open segments, the newest sealed files, and any that has lost its stamp. They give way to slow syncs.
+//!   Shared files have stamps too, and are likewise taken on trust once a sample has been read.
 //! - *Fresh* files have just been sealed. A seal does not read the segment, so it keeps any damage.
 //! - The *round* is every file, again and again, at a rate that gets through them all in a set time.
 //!
@@ -15,12 +16,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_protocol::{Instant, PartitionId, RateLimit};
-use tidelog_storage::{Glance, SLOW_SYNC, Scrubbed, Store};
+use tidelog_storage::{Depth, Glance, SLOW_SYNC, Scrubbed, Store};
 
 use crate::Options;
 
 /// Opening a file costs about as much as reading this, and a node may have thousands of tiny ones.
 const LEAST_BYTES_A_FILE: u64 = 256 << 10;
+/// A chunk that was left in shared files takes dozens of small reads, and each costs a disk about as much as this.
+const BYTES_A_SCATTERED_READ: u64 = 32 << 10;
 /// When files are sealed faster than they are read, the rest are left to the round.
 const MAX_FRESH: usize = 256;
 /// How many times the usual rate a burst goes at.
@@ -33,6 +36,8 @@ pub struct Scrubber {
     /// Holds back those two's bursts, and the suspects while syncs are slow. They would take the whole disk.
     ceiling: RateLimit,
     are_syncs_slow: bool,
+    /// What the suspects' reads of shared files have cost.
+    sampled_bytes: u64,
     round_at: Instant,
     options: Options,
     /// The store is working for us, and is not given more.
@@ -69,6 +74,7 @@ impl Scrubber {
             round: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             ceiling: RateLimit::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
             are_syncs_slow: false,
+            sampled_bytes: 0,
             round_at: Instant::NEVER,
             options: *options,
             is_waiting: true,
@@ -132,11 +138,17 @@ impl Scrubber {
     pub fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {
         self.is_waiting = false;
         let was_suspect = self.suspects.files.contains(&partition);
-        self.ceiling.spend(now, if was_suspect && !self.are_syncs_slow { 0 } else { step.bytes });
-        let passes = [&mut self.suspects, &mut self.fresh, &mut self.round];
+        let scattered_bytes = step.scattered_reads * BYTES_A_SCATTERED_READ;
+        let cost = step.bytes.max(scattered_bytes);
+        self.sampled_bytes += if was_suspect { scattered_bytes } else { 0 };
+        self.ceiling.spend(now, if was_suspect && !self.are_syncs_slow { 0 } else { cost });
+        // The round must get through its bytes in time, whatever they cost.
+        let passes = [(&mut self.suspects, cost), (&mut self.fresh, cost), (&mut self.round, step.bytes)];
         // If two passes are at the very same place, the step is as good for one as for the other.
-        if let Some(pass) = passes.into_iter().find(|pass| pass.place == Some((partition, step.from))) {
-            pass.on_step(now, partition, step);
+        if let Some((pass, bytes)) =
+            passes.into_iter().find(|(pass, _)| pass.place == Some((partition, step.from)))
+        {
+            pass.on_step(now, partition, Scrubbed { bytes, ..step });
         }
         if was_suspect && !self.suspects.files.contains(&partition) && !step.is_damaged {
             self.sound.push(partition);
@@ -161,17 +173,19 @@ impl Scrubber {
             self.round_at = self.round_at.min(now + self.options.scrub_rest);
         }
         let allowed_at = self.ceiling.ready_at();
+        let depth =
+            if self.sampled_bytes < self.options.spot_check_bytes { Depth::Entries } else { Depth::Stamps };
         let mut passes = [
-            (self.suspects.due_at().max(allowed_at), &mut self.suspects),
-            (self.fresh.due_at().max(allowed_at), &mut self.fresh),
-            (self.round.due_at().max(allowed_at), &mut self.round),
+            (self.suspects.due_at().max(allowed_at), &mut self.suspects, depth),
+            (self.fresh.due_at().max(allowed_at), &mut self.fresh, Depth::Entries),
+            (self.round.due_at().max(allowed_at), &mut self.round, Depth::Entries),
         ];
-        if let Some((_, pass)) = passes.iter_mut().find(|(due_at, _)| *due_at <= now) {
-            pass.step(store);
+        if let Some((_, pass, depth)) = passes.iter_mut().find(|(due_at, ..)| *due_at <= now) {
+            pass.step(store, *depth);
             self.is_waiting = true;
             return Instant::NEVER;
         }
-        passes.iter().map(|(due_at, _)| *due_at).fold(self.round_at, Instant::min)
+        passes.iter().map(|(due_at, ..)| *due_at).fold(self.round_at, Instant::min)
     }
 }
 
@@ -180,9 +194,9 @@ impl Pass {
         if self.files.is_empty() { Instant::NEVER } else { self.limit.ready_at() }
     }
 
-    fn step(&mut self, store: &mut Store) {
+    fn step(&mut self, store: &mut Store, depth: Depth) {
         self.place = self.place.or(self.files.last().map(|newest| (*newest, 0)));
-        self.place.into_iter().for_each(|(partition, from)| store.scrub(partition, from));
+        self.place.into_iter().for_each(|(partition, from)| store.scrub(partition, from, depth));
     }
 
     fn on_step(&mut self, now: Instant, partition: PartitionId, step: Scrubbed) {

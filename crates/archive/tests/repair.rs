@@ -122,7 +122,9 @@ impl Cluster {
                 Event::Sealed(partition) => archive.on_sealed(partition),
                 Event::Damaged(partition) => archive.on_damaged(partition),
                 Event::Upkeep(upkeep) => archive.on_upkeep(self.now, upkeep),
-                Event::Read { .. } | Event::Counted { .. } => unreachable!("nobody has asked"),
+                Event::Read { .. } | Event::Counted { .. } | Event::Fetched(_) => {
+                    unreachable!("nobody has asked")
+                }
             }
             *due_at = self.now;
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, codec};
-use tidelog_storage::{Entry, Log};
+use tidelog_storage::{Absent, Entry, Log};
 
 use crate::Membership;
 
@@ -85,6 +85,8 @@ pub(crate) struct RaftLog {
     initial: RaftState,
     /// Where Raft's last failed read began, unless it has since been read.
     pub unreadable_from: Cell<Option<u64>>,
+    /// Raft has asked for entries that were still being read.
+    pub was_kept_waiting: Cell<bool>,
     /// Raft has asked for a snapshot, and none was on offer.
     pub snapshot_wanted: Cell<bool>,
     pub snapshot_offered: RefCell<Option<eraftpb::Snapshot>>,
@@ -101,8 +103,8 @@ impl RaftLog {
             ..Default::default()
         };
         let initial = RaftState::new(hard_state, members.conf_state());
-        let (unreadable_from, snapshot_wanted, snapshot_offered) = Default::default();
-        Self { log, initial, unreadable_from, snapshot_wanted, snapshot_offered }
+        let (unreadable_from, was_kept_waiting, snapshot_wanted, snapshot_offered) = Default::default();
+        Self { log, initial, unreadable_from, was_kept_waiting, snapshot_wanted, snapshot_offered }
     }
 }
 
@@ -122,12 +124,14 @@ impl raft::Storage for RaftLog {
             return Err(StorageError::Compacted.into());
         }
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
-        // Only a lagging follower's entries come from disk. It can wait until they have been repaired.
-        let Ok(entries) = self.log.entries(low, high, max_bytes) else {
-            self.unreadable_from.set(Some(low));
-            return Err(StorageError::LogTemporarilyUnavailable.into());
-        };
-        self.unreadable_from.set(self.unreadable_from.get().filter(|failed| *failed != low));
+        // Only a lagging follower's entries come from disk. It can wait until they have been read, or repaired.
+        let entries = self.log.entries_at_hand(low, high, max_bytes);
+        match entries {
+            Ok(_) => self.unreadable_from.set(self.unreadable_from.get().filter(|failed| *failed != low)),
+            Err(Absent::Fetching) => self.was_kept_waiting.set(true),
+            Err(Absent::Damaged) => self.unreadable_from.set(Some(low)),
+        }
+        let entries = entries.or(Err(StorageError::LogTemporarilyUnavailable))?;
         Ok(entries.into_iter().map(entry_to_library).collect())
     }
 

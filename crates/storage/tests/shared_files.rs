@@ -8,7 +8,7 @@ use bytes::Bytes;
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle, try_settle};
 use tidelog_protocol::{HashRange, LogId, PartitionId};
 use tidelog_storage::{
-    Disk, Entry, Event, FileName, Lane, MemoryDisk, Options, Part, Progress, Store, Upkeep,
+    Absent, Depth, Disk, Entry, Event, FileName, Lane, MemoryDisk, Options, Part, Progress, Store, Upkeep,
 };
 
 const PARTITIONS: u64 = 8;
@@ -216,4 +216,55 @@ fn a_seal_does_not_overtake_the_references_of_its_stubs() {
             .for_each(|job| node.store.finish(job.run()).unwrap());
     }
     assert!(!node.store.has_sealed(id));
+}
+
+#[test]
+fn old_entries_are_read_back_by_jobs_however_many_logs_want_them() {
+    let (disk, entries) = (Arc::new(MemoryDisk::new()), entries(500, 20, 200, &mut seeded(0)));
+    let mut store = open(&disk, OPTIONS, &mut seeded(1));
+    let logs: Vec<_> = partitions().map(|id| store.log(LogId::Partition(id))).collect();
+    for entry in &entries {
+        for log in &logs {
+            log.append(vec![entry.clone()]);
+            log.commit_to(entry.index);
+        }
+        settle(&mut store);
+    }
+    assert!(logs.iter().all(|log| log.entries_at_hand(1, u64::MAX, 0) == Err(Absent::Fetching)));
+
+    // Each asks again only when it is told to, and there is room to keep one chunk.
+    let (mut read, mut jobs) = (vec![Vec::new(); logs.len()], Vec::new());
+    while store.take_jobs(&mut jobs).is_ok() && !jobs.is_empty() {
+        jobs.drain(..).for_each(|job| store.finish(job.run()).unwrap());
+        while let Some(Event::Fetched(PartitionId(id))) = store.next_event() {
+            let (log, read) = (&logs[id as usize - 1], &mut read[id as usize - 1]);
+            while read.len() < entries.len()
+                && let Ok(more) = log.entries_at_hand(read.len() as u64 + 1, u64::MAX, 10_000)
+            {
+                read.extend(more);
+            }
+        }
+    }
+    assert!(read.iter().all(|read| *read == entries));
+}
+
+#[test]
+fn a_check_may_trust_shared_files_only_while_they_have_their_stamps() {
+    let mut node = Node::new(OPTIONS);
+    let check = |node: &mut Node, depth| {
+        node.restart();
+        node.store.scrub(FIRST, node.disk.size(FileName::Sealed(FIRST)).unwrap() / 2, depth);
+        let step =
+            |event| if let Event::Upkeep(Upkeep::Scrubbed(_, step)) = event { Some(step) } else { None };
+        events(&mut node.store).into_iter().find_map(step).unwrap()
+    };
+    assert!(check(&mut node, Depth::Entries).scattered_reads > 0);
+    assert_eq!(check(&mut node, Depth::Stamps).scattered_reads, 0);
+
+    let oldest = node.shared_files().into_iter().filter(|file| node.disk.is_stamped(*file));
+    for file in Vec::from_iter(oldest) {
+        node.disk.write(file, 0, &vec![0; node.disk.size(file).unwrap() as usize]).unwrap();
+        node.disk.sync(file).unwrap();
+    }
+    assert!(check(&mut node, Depth::Stamps).is_damaged);
 }

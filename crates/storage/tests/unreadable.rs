@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use common::{ended, entries, open, read_all, records_of, seeded, settle, try_settle};
 use tidelog_protocol::{HashRange, LogId, LogPosition, PartitionId, ProducerId};
-use tidelog_storage::{Disk, Entry, Event, Fatal, FileName, MemoryDisk, Options, Part, Snapshot, Store};
+use tidelog_storage::{
+    Depth, Disk, Entry, Event, Fatal, FileName, MemoryDisk, Options, Part, Snapshot, Store,
+};
 
 const OPEN: PartitionId = PartitionId(1);
 const SEALED: PartitionId = PartitionId(2);
@@ -78,11 +80,11 @@ fn no_way_of_reading_a_file_takes_a_failure_for_damage() {
     let reads: [(FileName, Read); 9] = [
         (segment, |store| store.read(0, OPEN, HashRange::ALL, 0, 1000)),
         (segment, |store| _ = store.log(LOGS[1]).entries(1, 2, u64::MAX)),
-        (segment, |store| store.scrub(OPEN, 0)),
+        (segment, |store| store.scrub(OPEN, 0, Depth::Entries)),
         (FileName::Snapshot(1), |store| _ = store.log(LOGS[1]).snapshot()),
         (sealed, |store| store.read(0, SEALED, HashRange::ALL, 0, 1000)),
         (sealed, |store| store.count_saved(0, SEALED, ProducerId(1))),
-        (sealed, |store| store.scrub(SEALED, 0)),
+        (sealed, |store| store.scrub(SEALED, 0, Depth::Entries)),
         (sealed, |store| store.lend(0, SEALED, Part::Footer)),
         (sealed, |store| {
             let repair = store.plan_repair(SEALED, None).unwrap();

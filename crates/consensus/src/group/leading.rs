@@ -81,7 +81,21 @@ impl Group {
         self.mind_leader_transfer(around);
         self.check_if_deposed(around.now.instant);
         self.begin_round();
+        self.send_fetched_entries();
         self.mind_heartbeats(around.now.instant, around.peers);
+    }
+
+    /// The library does not ask again by itself for entries that had to be read.
+    fn send_fetched_entries(&mut self) {
+        if !self.raw.store().was_kept_waiting.take() {
+            return;
+        }
+        let raft = &mut self.raw.raft;
+        let last = raft.raft_log.last_index();
+        let lagging = raft.prs().iter().filter(|(id, it)| **id != raft.id && it.next_idx <= last);
+        let mut lagging: Vec<_> = lagging.map(|(id, _)| *id).collect();
+        lagging.sort_unstable();
+        lagging.into_iter().for_each(|follower| raft.send_append(follower));
     }
 
     /// Followers depose a stalled leader. It has nothing more to send them, and may not hear its successor.

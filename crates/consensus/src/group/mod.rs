@@ -43,7 +43,8 @@ static SILENT: LazyLock<slog::Logger> = LazyLock::new(|| slog::Logger::root(slog
 /// One replica of one Raft group.
 ///
 /// Give it what arrives with [`receive`](Self::receive), and then call [`advance`](Self::advance). Call that
-/// too when the store has synced, when a member's reachability changes, and at [`wake_at`](Self::wake_at).
+/// too when the store has synced or has fetched entries for it, when a member's reachability changes, and at
+/// [`wake_at`](Self::wake_at).
 pub struct Group {
     id: LogId,
     me: NodeId,
@@ -77,6 +78,8 @@ pub struct Group {
     invitation: Option<(u64, Instant)>,
     /// When to go on replaying the log, after a start.
     replay_at: Instant,
+    /// It cannot until the store has read them.
+    replay_awaits_entries: bool,
     bytes_since_snapshot: u64,
     snapshot_bytes: u64,
     /// An index at which it has been told that it is no member. Any later entry may have made it one again.
@@ -95,6 +98,7 @@ impl Group {
         };
         let vouched = memberships_after(&log, log.committed()).into_iter().map(|(.., committed)| committed);
         let commit = vouched.fold(log.committed(), u64::max);
+        log.set_being_replayed(applied.index < commit);
         let config = raft::Config {
             id: me.0,
             // The library cannot survive a failed read, so the committed part is replayed around it.
@@ -128,6 +132,7 @@ impl Group {
             stands_aside_until: Instant::default(),
             invitation: None,
             replay_at: if applied.index < commit { around.now.instant } else { Instant::NEVER },
+            replay_awaits_entries: false,
             bytes_since_snapshot: 0,
             dismissed_at: None,
         };
@@ -190,7 +195,8 @@ impl Group {
     pub fn wake_at(&self) -> Instant {
         let inquiry = self.inquiry.as_ref().map_or(Instant::NEVER, |inquiry| inquiry.next_ask);
         let tenure = self.tenure.as_ref().map_or(Instant::NEVER, Tenure::wake_at);
-        inquiry.min(tenure).min(self.campaign_at).min(self.replay_at)
+        let replay = if self.replay_awaits_entries { Instant::NEVER } else { self.replay_at };
+        inquiry.min(tenure).min(self.campaign_at).min(replay)
     }
 
     /// Whether it should be advanced when the store next syncs.

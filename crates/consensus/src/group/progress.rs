@@ -4,7 +4,7 @@ use bytes::Bytes;
 use raft::{ProgressState, eraftpb};
 use tidelog_protocol::timing::{ACK_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
-use tidelog_storage::{Entry, HardState};
+use tidelog_storage::{Absent, Entry, HardState};
 
 use super::Group;
 use crate::log::{Command, entry_from_library};
@@ -159,14 +159,17 @@ impl Group {
             return;
         }
         let committed = self.raw.raft.raft_log.applied;
-        let Ok(entries) = self.log.entries(self.applied.index + 1, committed + 1, REPLAY_BYTES) else {
+        let entries = self.log.entries_at_hand(self.applied.index + 1, committed + 1, REPLAY_BYTES);
+        self.replay_awaits_entries = entries == Err(Absent::Fetching);
+        if entries == Err(Absent::Damaged) {
             marks::reached("replay met a damaged entry");
             self.replay_at = now + ACK_TIMEOUT;
-            return;
-        };
+        }
+        let Ok(entries) = entries else { return };
         entries.iter().for_each(|entry| self.apply(entry, apply));
         if self.applied.index == committed {
             self.replay_at = Instant::NEVER;
+            self.log.set_being_replayed(false);
         }
     }
 

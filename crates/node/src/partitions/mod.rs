@@ -137,6 +137,7 @@ impl Partitions {
                     self.feeds.on_read(cx.now.instant, ticket, result.or(Err(Push::Elsewhere)), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
+                Event::Fetched(id) => _ = self.replicas.touch(id),
                 Event::Sealed(id) => {
                     self.files.archive.on_sealed(id);
                     self.unhost(id, cx);

@@ -5,6 +5,8 @@
 
 mod cutter;
 mod damage;
+mod entries;
+mod read_back;
 mod state;
 
 use std::cell::{Ref, RefCell};
@@ -12,12 +14,14 @@ use std::fmt;
 use std::rc::Rc;
 
 pub use cutter::Cutter;
+pub use entries::Absent;
+pub use read_back::Fetch;
 pub use state::{Shared, State};
 use tidelog_protocol::{LogId, LogPosition};
 
 use crate::content::{Content, Lost, StoredSnapshot};
 use crate::wal::{Location, Op};
-use crate::{Entry, HardState, Snapshot, Unavailable};
+use crate::{Entry, HardState, Snapshot};
 
 /// A handle on a log. Once the log has been sealed or removed, changes through it go nowhere.
 #[derive(Clone)]
@@ -49,36 +53,6 @@ impl Log {
     /// The term of any entry from the one before the first to the last. It never reads the disk.
     pub fn term(&self, index: u64) -> Option<u64> {
         self.state().content.term(index)
-    }
-
-    /// The entries from `low` up to but not including `high`, as far as they fit in `max_bytes`, and at
-    /// least one. Old ones are read from the disk, which blocks.
-    pub fn entries(&self, low: u64, high: u64, max_bytes: u64) -> Result<Vec<Entry>, Unavailable> {
-        let state = self.state();
-        if low < self.first_index() {
-            return Err(Unavailable);
-        }
-        let (tail, high) = (&state.content.tail, high.min(self.last_index() + 1));
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        let mut take = |entry: &Entry| {
-            bytes += entry.bytes() as u64;
-            let fits = entries.is_empty() || bytes <= max_bytes;
-            entries.extend(fits.then(|| entry.clone()));
-            fits
-        };
-        let mut next = low;
-        while next < high.min(tail.before() + 1) {
-            let chunk = state.read_chunk(next, &self.shared)?;
-            let mut wanted = chunk.iter().filter(|entry| (next..high).contains(&entry.index));
-            if !wanted.all(&mut take) {
-                return Ok(entries);
-            }
-            next = chunk.last().ok_or(Unavailable)?.index + 1;
-        }
-        if next < high {
-            tail.between(next - 1, high - 1).all(take);
-        }
-        Ok(entries)
     }
 
     /// Adds consecutive entries, in place of any from the same index on.

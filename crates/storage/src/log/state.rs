@@ -2,22 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::rc::Rc;
 use std::sync::Arc;
 
-use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
+use tidelog_protocol::{LogId, LogPosition, PartitionId};
 
 use super::Cutter;
 use super::damage::Damage;
-use crate::cache::Cache;
+use super::read_back::ReadBack;
 use crate::content::{Content, StoredSnapshot};
-use crate::error::if_intact;
-use crate::segment::{Chunk, Closing, SegmentFile};
+use crate::segment::{Chunk, Closing};
 use crate::wal::{Hold, Op, Queue};
-use crate::{Disk, Entry, Fatal, FileName, Lane, Options, Snapshot, Unavailable};
-
-/// A chunk of some partition. The checksum is there in case the partition is removed and made again.
-type ChunkKey = (PartitionId, u64);
+use crate::{Disk, Fatal, FileName, Lane, Options, Snapshot, Unavailable};
 
 /// What one log, or all of them, take up.
 #[derive(Clone, Copy, Default)]
@@ -44,8 +39,7 @@ pub struct Shared {
     pub usage: Cell<Usage>,
     /// A read on the loop has failed. No job starts after that.
     pub failure: Cell<Option<Fatal>>,
-    /// A follower that is catching up asks for the same chunk many times in a row.
-    read_back: RefCell<Cache<ChunkKey, Rc<[Entry]>>>,
+    pub read_back: RefCell<ReadBack>,
     last_serial: Cell<u64>,
 }
 
@@ -60,7 +54,7 @@ impl Shared {
             damage: RefCell::default(),
             usage: Cell::default(),
             failure: Cell::default(),
-            read_back: RefCell::new(Cache::new(options.cache_bytes / 8)),
+            read_back: RefCell::new(ReadBack::new(options.cache_bytes / 8)),
             last_serial: Cell::new(0),
         }
     }
@@ -91,6 +85,8 @@ pub struct State {
     pub placed: VecDeque<(LogPosition, Chunk)>,
     /// The settled entries up to this one are counted against the cache.
     pub noted_settled: u64,
+    /// Its owner has yet to replay the entries that are in memory, so they stay there.
+    pub is_being_replayed: bool,
     /// The index of its last large entry, or zero.
     pub last_large: u64,
     /// The writes that wait for this log's next job to place their large entries.
@@ -107,6 +103,8 @@ pub struct State {
     pub sealing: Option<Box<Closing>>,
     /// The write-ahead log is waiting for the segment to be synced.
     pub wants_sync: bool,
+    /// Where the chunks are that could not be read back when last tried.
+    pub unreadable: BTreeSet<u64>,
     /// A log has one job at a time.
     pub job: Option<Lane>,
     pub removed: bool,
@@ -125,6 +123,7 @@ impl State {
             cutter: Cutter::default(),
             placed: VecDeque::new(),
             noted_settled: 0,
+            is_being_replayed: false,
             last_large: 0,
             holds: Vec::new(),
             file_after_write: 0,
@@ -134,6 +133,7 @@ impl State {
             unsaved_snapshot: None,
             sealing: None,
             wants_sync: false,
+            unreadable: BTreeSet::new(),
             job: None,
             removed: false,
             accounted: Usage::default(),
@@ -254,29 +254,6 @@ impl State {
         self.record(Op::Snapshot(self.id, stored.clone()), shared);
         let old = self.content.adopt(stored, compacts.then_some(shared.options.kept_entries));
         shared.delete_once_durable(old.and_then(|old| old.file()));
-    }
-
-    /// The entries of the chunk that has `index`.
-    pub fn read_chunk(&self, index: u64, shared: &Shared) -> Result<Rc<[Entry]>, Unavailable> {
-        let (partition, chunks) = (self.partition().ok_or(Unavailable)?, &self.content.outline.chunks);
-        let chunk =
-            chunks.get(chunks.partition_point(|chunk| chunk.last_index < index)).ok_or(Unavailable)?;
-        let (key, mut cache) = ((partition, chunk.region.checksum), shared.read_back.borrow_mut());
-        if let Some(entries) = cache.get(key) {
-            return Ok(entries);
-        }
-        marks::reached("storage: entries read back from a chunk");
-        let read = chunk.read_entries(&SegmentFile::open(&shared.disk, partition));
-        let Some(entries) = shared.unless_failed(if_intact(read))? else {
-            if !self.removed {
-                shared.damage.borrow_mut().note(partition, chunk.region.at);
-            }
-            return Err(Unavailable);
-        };
-        let weight = chunk.region.bytes as usize + size_of_val(&*entries);
-        let entries: Rc<[Entry]> = entries.into();
-        cache.insert(key, entries.clone(), weight);
-        Ok(entries)
     }
 
     pub fn account(&mut self, shared: &Shared) {

@@ -9,6 +9,7 @@
 //!
 //! A stub fits in one sector, so that the chunk can take its place all at once. There is a copy in each of the next few.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tidelog_protocol::{Offset, codec, marks};
@@ -87,6 +88,15 @@ impl Stub {
     /// The oldest shared file that it refers to.
     pub fn first_file(&self) -> u64 {
         self.entries.iter().map(|entry| entry.file()).min().unwrap_or(0)
+    }
+
+    /// The numbers of the shared files that it refers to.
+    pub fn files(&self) -> BTreeSet<u64> {
+        self.entries.iter().map(|entry| entry.file()).collect()
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.entries.len()
     }
 
     pub fn rebuild(&self, file: &SegmentFile, effort: Effort) -> Result<Rebuilt, ReadError> {

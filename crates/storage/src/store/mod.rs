@@ -2,6 +2,7 @@
 
 mod compaction;
 mod exports;
+mod fetches;
 mod flush;
 mod job;
 mod open;
@@ -33,7 +34,7 @@ pub(crate) use self::reads::count_in;
 use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
-pub use self::scrub::{Glance, Scrubbed};
+pub use self::scrub::{Depth, Glance, Scrubbed};
 use self::sharing::Sharing;
 use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
@@ -58,6 +59,8 @@ pub enum Event {
         /// How many of the producer's numbers the partition decided.
         result: Result<u64, Unavailable>,
     },
+    /// The partition's log has a new answer to [`Log::entries_at_hand`].
+    Fetched(PartitionId),
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
     Sealed(PartitionId),
     /// Part of the partition's file cannot be read, and should be repaired from another replica.
@@ -245,6 +248,7 @@ impl Store {
         self.tend_wal_files(false);
         self.start_wal_write();
         self.start_counts();
+        self.start_fetches();
         self.delete_doomed_files();
         self.watch_room();
         self.shared.failure.take().map_or(Ok(()), Err)?;

@@ -20,6 +20,9 @@ pub(super) struct Recent {
 impl Recent {
     /// Counts whatever the log has settled since it was last here.
     pub fn note(&mut self, state: &mut State) {
+        if state.is_being_replayed {
+            return;
+        }
         let (tail, settled) = (&state.content.tail, state.content.outline.settled());
         let after = std::mem::replace(&mut state.noted_settled, settled).max(tail.before());
         if after < settled {

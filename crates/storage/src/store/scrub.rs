@@ -8,7 +8,7 @@ use tidelog_protocol::{LogId, PartitionId, marks};
 use super::{Event, Store, Upkeep};
 use crate::basics::References;
 use crate::error::if_intact;
-use crate::segment::{Footer, Region, SegmentFile};
+use crate::segment::{Effort, Footer, Region, SegmentFile, Stub};
 use crate::{Fatal, FileName, Lane};
 
 /// What can be told of a sealed file without reading it.
@@ -29,6 +29,8 @@ pub struct Scrubbed {
     pub from: u64,
     /// How much was read.
     pub bytes: u64,
+    /// How many small reads of shared files that took.
+    pub scattered_reads: u64,
     /// Where the next step starts, if the file goes on. A repair checks the rest of one that is damaged.
     pub next_at: Option<u64>,
     /// The file has been removed, so there was nothing to read.
@@ -37,9 +39,19 @@ pub struct Scrubbed {
     pub is_damaged: bool,
 }
 
+/// How far to follow a chunk that was left in shared files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// Rebuild it from its entries.
+    Entries,
+    /// Check only its stub, if its shared files were finished before this start and have their stamps.
+    Stamps,
+}
+
 /// The regions to check in one step.
 struct Window {
     regions: Vec<Region>,
+    scattered_reads: u64,
     /// Where the next step starts, if the file goes on.
     next_at: Option<u64>,
 }
@@ -91,12 +103,13 @@ impl Store {
     }
 
     /// Checks a little of the partition's file, if there is one. [`Upkeep::Scrubbed`] answers.
-    pub fn scrub(&mut self, partition: PartitionId, from: u64) {
+    pub fn scrub(&mut self, partition: PartitionId, from: u64, depth: Depth) {
         let Some(file) = self.file_of(partition) else {
             let step = Scrubbed { from, is_gone: true, ..Scrubbed::default() };
             return self.events.push_back(Event::Upkeep(Upkeep::Scrubbed(partition, step)));
         };
         let bytes = self.window_bytes().max(self.shared.options.least_scrub_bytes);
+        let trusted_below = if depth == Depth::Stamps { self.sharing.first_unretired_at_start } else { 0 };
         let then = move |store: &mut Self, checked: Result<_, Fatal>| {
             store.on_scrubbed(partition, from, checked?);
             Ok(())
@@ -105,7 +118,7 @@ impl Store {
         {
             let window =
                 Window::of(log.state().content.outline.chunks.iter().map(|chunk| chunk.region), from, bytes);
-            return self.spawn(Lane::Read, move || window.check(&file, None), then);
+            return self.spawn(Lane::Read, move || window.check(&file, trusted_below, None), then);
         }
         // A footer in memory says nothing of the one on disk.
         if from == 0 {
@@ -114,7 +127,7 @@ impl Store {
         let footer = self.shelf.footer_of(&file);
         let work = move || {
             let Some(footer) = if_intact(footer())? else { return Ok(Err(0)) };
-            Window::of(footer.regions(), from, bytes).check(&file, Some(footer))
+            Window::of(footer.regions(), from, bytes).check(&file, trusted_below, Some(footer))
         };
         self.spawn(Lane::Read, work, then);
     }
@@ -124,7 +137,7 @@ impl Store {
         match checked {
             Ok((window, footer)) => {
                 step.bytes = window.regions.iter().map(|region| u64::from(region.bytes)).sum();
-                step.next_at = window.next_at;
+                (step.scattered_reads, step.next_at) = (window.scattered_reads, window.next_at);
                 if let Some(footer) = footer.filter(|_| step.next_at.is_some()) {
                     self.shelf.keep_footer(footer);
                 }
@@ -146,11 +159,24 @@ impl Window {
         let mut rest = all.skip_while(|region| region.at < from).peekable();
         let limit = rest.peek().map_or(0, |first| first.at + bytes as u64);
         let regions = std::iter::from_fn(|| rest.next_if(|region| region.at < limit)).collect();
-        Self { regions, next_at: rest.next().map(|region| region.at) }
+        Self { regions, scattered_reads: 0, next_at: rest.next().map(|region| region.at) }
     }
 
-    fn check(self, file: &SegmentFile, footer: Option<Arc<Footer>>) -> Result<Checked, Fatal> {
+    /// Shared files with lower numbers than `trusted_below` are not read if they have their stamps.
+    fn check(
+        mut self,
+        file: &SegmentFile,
+        trusted_below: u64,
+        footer: Option<Arc<Footer>>,
+    ) -> Result<Checked, Fatal> {
+        let is_trusted = |number| number < trusted_below && file.disk.is_stamped(FileName::Shared(number));
         for region in &self.regions {
+            let stub = Stub::read(file, *region, Effort::Read)?;
+            if stub.as_ref().is_some_and(|stub| stub.files().into_iter().all(is_trusted)) {
+                marks::reached("storage: a check trusted the stamps of shared files");
+                continue;
+            }
+            self.scattered_reads += stub.map_or(0, |stub| stub.entry_count() as u64);
             if if_intact(file.read_region(*region))?.is_none() {
                 return Ok(Err(region.at));
             }

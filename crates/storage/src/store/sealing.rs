@@ -83,8 +83,8 @@ fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unavailabl
     }
     marks::reached("storage: chunk taken back for a seal");
     let mut entries = Vec::new();
-    for chunk in &chunks[kept..] {
-        entries.extend_from_slice(&state.read_chunk(chunk.last_index, shared)?);
+    for last_index in Vec::from_iter(chunks[kept..].iter().map(|chunk| chunk.last_index)) {
+        entries.extend_from_slice(&state.read_chunk(last_index, shared)?);
     }
     let Image { mut outline, entries: unchunked } = state.content.image();
     entries.extend(unchunked);

@@ -28,6 +28,8 @@ pub(super) struct Sharing {
     pub live_bytes: u64,
     /// No new stub may refer to a lower number, as that file may be gone.
     pub first_unretired: u64,
+    /// Later files are stamped as they are retired, whatever was done to them while the node was down.
+    pub first_unretired_at_start: u64,
     /// The last write went to a shared file.
     pub is_on: bool,
     may_have_garbage: bool,
@@ -51,6 +53,7 @@ impl Sharing {
                 _ => {}
             }
         }
+        sharing.first_unretired_at_start = sharing.first_unretired;
         sharing.retired_bytes = sharing.retired.values().sum();
         sharing.live_bytes = basics.references.values().map(|references| references.bytes).sum();
         Ok(sharing)

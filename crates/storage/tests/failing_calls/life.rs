@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_protocol::{HashRange, LogId, LogPosition, NodeId, PartitionId, Random};
 use tidelog_storage::{
-    Entry, Event, Fatal, MemoryDisk, Options, Progress, RealDisk, Snapshot, Store, Upkeep,
+    Depth, Entry, Event, Fatal, MemoryDisk, Options, Progress, RealDisk, Snapshot, Store, Upkeep,
 };
 
 use crate::common::{ended, entry_after, events, open, records_of, seeded, try_read_all, try_settle};
@@ -89,7 +89,7 @@ impl Life {
             let (seen, _) = try_read_all(&mut store, partition, HashRange::ALL, 0, 1 << 20)?.unwrap();
             assert_eq!(seen, records_of(&self.entries, HashRange::ALL, 0));
             store.read(0, partition, HashRange::ALL.slices(64).next().unwrap(), 0, 1 << 20);
-            store.scrub(partition, 0);
+            store.scrub(partition, 0, Depth::Entries);
             store.stamp(partition);
             settle(&mut store)?;
         }

@@ -143,10 +143,7 @@ fn a_folder_is_restored_from_a_copy_that_was_taken_while_it_ran() {
 
 #[test]
 fn records_that_were_left_in_shared_files_outlive_a_crash_and_the_loss_of_those_files() {
-    let mut cluster = TestCluster::planned(3);
-    cluster.nodes_mut().iter_mut().for_each(|node| node.flags = vec!["--write-once".into()]);
-    cluster.up().unwrap();
-    cluster.tidelog("stream create s --partitions 1 --replicas 3").succeeds();
+    let mut cluster = TestCluster::with_stream(3, 1);
     let input: String = (0..100_000).map(|n| format!("van {n:0>400}\n")).collect();
     cluster.tidelog("produce s").input(input.clone()).succeeds();
     let is_shared = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("shared-");

@@ -59,9 +59,9 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
     #[arg(default_value = "16ms")]
     batch_interval: Duration,
-    /// Write small records to disk once when busy, not twice. It halves the writes, but restarts under load can stall for seconds
-    #[arg(long, env = "TIDELOG_WRITE_ONCE", value_parser = BoolishValueParser::new())]
-    write_once: bool,
+    /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
+    #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
+    write_twice: bool,
     /// After a restart, wait for every other replica before voting, rather than for a majority
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
@@ -150,7 +150,7 @@ impl Args {
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |bytes| bytes as usize);
         config.batch_interval = self.batch_interval;
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
-        if !self.write_once {
+        if self.write_twice {
             config.storage = config.storage.without_shared_files();
         }
         config.strict_recovery = self.strict_recovery;
