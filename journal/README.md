@@ -141,6 +141,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
 - [Versions: one number, which an operator raises](versions.md)
+- [Packaging, and a test run that uses its cores](packaging.md)
 - [Security](security.md)
 - [No request may cost much more than its size](hostile-requests.md)
 - [Watching a cluster: one figure for health](watching-a-cluster.md)

@@ -72,7 +72,30 @@ golden files first had it, and the script's default is the commit before version
 
 A stopping node had handed over its leaders within 1 to 4 ms. It does not hand over its clients, or wait for what it is relaying. The waits of about 300 ms fit a producer that
 hears nothing for 250 ms and then probes. Draining connections first would need a new timer and a message that old clients lack, and the limit is a second, so we left it.
-Kafka's and Kinesis's clients were not part of these runs.
+Kafka's and Kinesis's clients were not part of these runs. In the run that failed, the load generator was itself 1.8 s late, so it shows only that the machine was full.
+
+## Kafka's clients did stall
+
+The audit's rolling upgrade once had a write of 4.0 s, and had kept no record. We first blamed the machine's load. In eight more runs, no native write waited over 0.5 s. All the long
+waits were librdkafka's, up to 4.6 s. Its debug log showed three causes.
+
+1. A stopping node hung up on Kafka's clients first. They asked another node who leads within 3 ms, before that had seen anything, and were sent back. librdkafka asks again only once a second.
+2. When one answer drops a broker and moves its partitions, librdkafka may forget their new leader, and loses up to another second.
+3. If the node is back before librdkafka has been told that it left, it keeps its reconnect backoff for that broker. That doubles with each dial, up to 10 s, unless there has been none for
+   10 s. The audit restarts each node every 8 s, sometimes at once. The wait of 4.6 s followed such a restart, and probably the one of 4.0 s did too.
+
+Four producers on their default timeouts wrote to five nodes, which were stopped in turn, for 0, 1 or 3 s. The machine was busy.
+
+| | restarts | with a wait over 1 s | longest wait |
+|---|---|---|---|
+| hang up at once | 40 | 16 | 1.94 s |
+| **close the node's own connections, and Kafka's 50 ms later** | 40 | 1 | 1.02 s |
+| that, and list a failed broker for 1.5 s while its slots move (the commit "Try listing a broker that has just failed") | 20 | 10 | 7.99 s |
+
+The second row removes the first cause and, for a node that is stopped and not killed, the third. The last row was meant for the second cause. It made the third far worse, since dropping
+a broker is what resets its backoff. So **the limit of a second can still be missed by about a tenth** for librdkafka.
+
+The 50 ms is a new wait, though not a new constant. Nothing tells a node that its peers have seen its connections close. Telling them beforehand would need a new message, and a cluster version.
 
 ## Golden files
 

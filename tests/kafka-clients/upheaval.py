@@ -46,7 +46,7 @@ def reshard(nodes, topic):
 
 
 def kill_each_node(nodes, topic):
-    """So each client loses its entry node, and each group its coordinator. The topic is resharded in between."""
+    """Each client loses its entry node, and each group its coordinator. The topic reshards in between."""
     for node in range(3):
         nodes.kill(node)
         time.sleep(2)
