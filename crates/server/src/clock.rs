@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tidelog_protocol::{Instant, Now};
 
+#[derive(Clone)]
 pub(crate) struct Clock {
     start: std::time::Instant,
 }

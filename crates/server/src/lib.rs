@@ -28,6 +28,7 @@ mod node_loop;
 mod object_store;
 mod process;
 mod salvage;
+mod stalls;
 mod startup;
 
 use std::path::PathBuf;

@@ -16,6 +16,7 @@ use crate::kafka;
 use crate::lanes::Lanes;
 use crate::net::Sockets;
 use crate::object_store::ObjectStore;
+use crate::stalls::Stalls;
 
 const WAITING: &str = "cannot wait for sockets";
 const SENDING: &str = "cannot start a thread to send with";
@@ -45,6 +46,7 @@ pub(crate) struct NodeLoop {
     pub stop_by: Instant,
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
     pub busy: Duration,
+    pub stalls: Stalls,
 }
 
 impl NodeLoop {
@@ -65,6 +67,7 @@ impl NodeLoop {
             due = self.turn(now, &mut jobs)?;
             let took = self.clock.instant() - now.instant;
             self.busy += took;
+            self.stalls.on_step(took);
             wait = self.gate.node.on_turn_ended(took);
             if let Some(port) = &self.kafka_port {
                 port.follow(self.is_stopping(), self.node().is_isolated());

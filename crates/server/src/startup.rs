@@ -93,6 +93,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
 
         stop_by: Instant::NEVER,
         busy: Duration::ZERO,
+        stalls: Default::default(),
     };
     node_loop.run()?;
     if kafka.is_some() {

@@ -23,6 +23,9 @@ pub struct Usage {
     /// What was read from files for readers, and what they got of it.
     pub scanned_bytes: f64,
     pub yielded_bytes: f64,
+    /// Time in long writes to the write-ahead log, and in long turns.
+    pub wal_stalled_s: f64,
+    pub loop_stalled_s: f64,
 }
 
 /// The whole cluster at one moment.
@@ -143,6 +146,8 @@ impl Accounts {
             if let Some(page) = pages.get(&process.pid) {
                 usage.metadata_requests = counter(page, "tidelog_metadata_requests_total");
                 total.wanted_nodes = total.wanted_nodes.max(counter(page, "tidelog_wanted_nodes") as usize);
+                usage.wal_stalled_s = counter(page, "tidelog_wal_stalled_seconds_total");
+                usage.loop_stalled_s = counter(page, "tidelog_loop_stalled_seconds_total");
                 usage.redirects = counter(page, "tidelog_redirects_total");
                 usage.scanned_bytes = counter(page, "tidelog_scanned_bytes_total");
                 usage.yielded_bytes = counter(page, "tidelog_delivered_from_files_bytes_total");
@@ -208,6 +213,8 @@ impl Usage {
             redirects: combine(self.redirects, other.redirects),
             scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),
             yielded_bytes: combine(self.yielded_bytes, other.yielded_bytes),
+            wal_stalled_s: combine(self.wal_stalled_s, other.wal_stalled_s),
+            loop_stalled_s: combine(self.loop_stalled_s, other.loop_stalled_s),
         }
     }
 }

@@ -39,6 +39,9 @@ struct Point {
     wanted_nodes: Option<usize>,
     cores: Option<f64>,
     stolen_cores: Option<f64>,
+    /// Of the mean node.
+    wal_stalled_ms: Option<f64>,
+    loop_stalled_ms: Option<f64>,
     rss_mb: Option<f64>,
 }
 
@@ -61,6 +64,8 @@ impl Plots {
         let point = |start: Micros| {
             let (second, at) = (tally.second(start), timetable.elapsed_s(start + SECOND / 2));
             let (before, after) = (statements.get(&start), statements.get(&(start + SECOND)));
+            let used = before.zip(after).map(|(before, after)| after.usage - before.usage);
+            let mean_ms = |seconds: f64| 1e3 * seconds / after.map_or(1, |it| it.nodes.max(1)) as f64;
             Point {
                 at,
                 offered: second.offered,
@@ -80,7 +85,9 @@ impl Plots {
                 wanted_nodes: after
                     .map(|after| after.wanted_nodes)
                     .filter(|_| stage.workload.cluster.autoscale.is_some()),
-                cores: before.zip(after).map(|(before, after)| (after.usage - before.usage).cpu_s),
+                cores: used.map(|it| it.cpu_s),
+                wal_stalled_ms: used.map(|it| mean_ms(it.wal_stalled_s)),
+                loop_stalled_ms: used.map(|it| mean_ms(it.loop_stalled_s)),
                 stolen_cores: before
                     .zip(after)
                     .and_then(|(before, after)| Some(after.stolen_s? - before.stolen_s?)),

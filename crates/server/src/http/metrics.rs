@@ -35,6 +35,8 @@ struct Figures {
     connections: usize,
     busy: Duration,
     identity_file: Option<IdentityFile>,
+    loop_stalled: Duration,
+    wal_stalled: Duration,
 }
 
 pub(super) async fn serve(
@@ -53,6 +55,8 @@ pub(super) async fn serve(
         connections: node_loop.sockets.connections(),
         busy: node_loop.busy,
         identity_file,
+        loop_stalled: node_loop.stalls.total(),
+        wal_stalled: node_loop.lanes.wal_stalls.total(),
     });
     let Some(figures) = figures.await else { return SILENT.into_response() };
     let mut text = String::new();
@@ -68,8 +72,13 @@ impl Figures {
         for (name, help, count) in self.counters() {
             registry.register(name, help, ConstCounter::new(count));
         }
-        let busy = ConstCounter::new(self.busy.as_secs_f64());
-        registry.register("loop_busy_seconds", "Time that the node's one loop spent working", busy);
+        for (name, help, time) in [
+            ("loop_busy_seconds", "Time that the node's one loop spent working", self.busy),
+            ("loop_stalled_seconds", "The part of that in turns of 50 ms or more", self.loop_stalled),
+            ("wal_stalled_seconds", "Time in writes to the log that took 50 ms or more", self.wal_stalled),
+        ] {
+            registry.register(name, help, ConstCounter::new(time.as_secs_f64()));
+        }
         let help = "How long writes wait to be sent together, or zero while few connections are in use";
         registry.register(
             "batch_interval_seconds",
