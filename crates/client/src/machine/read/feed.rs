@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, RECENT};
+use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, HEARTBEAT, RECENT};
 use tidelog_protocol::wire::{ClientFrame, SubscriptionId};
 use tidelog_protocol::{Instant, Member, NodeId, Offset, Page, marks};
 
@@ -19,8 +19,9 @@ use super::subscriptions::Subscriptions;
 use crate::machine::timing::{Backoff, SLOW_AFTER};
 use crate::machine::{Endpoints, Score};
 
-/// A paused node takes long to rule out, so the good holders get this many rounds to themselves.
-const ROUNDS_OF_GOOD_ONLY: u8 = 5;
+/// A paused node takes long to rule out, so the good holders get this long to themselves. It is a time and not a count
+/// of rounds, since a good holder that has lost its leader keeps a reader waiting in each.
+const GOOD_ONLY_FOR: Duration = HEARTBEAT.saturating_mul(2);
 
 /// What a feed needs from the rest of the reader to take its turn.
 pub(super) struct Supplies<'a> {
@@ -237,7 +238,7 @@ impl Feed {
     fn choose<'k>(&self, known: &'k Known, supplies: &mut Supplies) -> Option<&'k Member> {
         let Supplies { now, endpoints, .. } = supplies;
         let best = known.holders.iter().map(|holder| endpoints.score(*now, &holder.address)).min()?;
-        let is_picky = self.rounds.failures() < ROUNDS_OF_GOOD_ONLY && best == Score::Good;
+        let is_early = self.failing_since.is_none_or(|since| *now - since < GOOD_ONLY_FOR);
         let untried = known.holders.iter().filter(|holder| !self.tried.contains(&holder.id));
         let ranked = untried.map(|holder| {
             let score = endpoints.score(*now, &holder.address);
@@ -246,7 +247,7 @@ impl Feed {
             ((score, (known.is_sealed() && !known.is_released).then(spread)), holder)
         });
         let ((score, _), holder) = ranked.min_by_key(|(rank, _)| *rank)?;
-        (!is_picky || score == Score::Good).then_some(holder)
+        (!is_early || best != Score::Good || score == Score::Good).then_some(holder)
     }
 
     fn subscribe(&mut self, holder: &Member, supplies: &mut Supplies) {
