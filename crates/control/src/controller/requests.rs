@@ -69,9 +69,14 @@ impl Controller {
         if self.requests.held.len() >= MAX_HELD || self.requests.waiting.len() >= MAX_WAITING {
             return orders.push(reply(call, Err(Refusal::Unavailable("the controller is busy".into()))));
         }
-        if self.requests.held.iter().all(|held| held.call != call) {
+        if !self.is_holding(call) {
             self.serve(now, map, Held { asked_at: now.instant, call, request }, orders);
         }
+    }
+
+    /// Whether this call has come before, and will be answered once the controller knows enough.
+    pub fn is_holding(&self, call: Call) -> bool {
+        self.requests.held.iter().any(|held| held.call == call)
     }
 
     /// Serves the held requests that can be, and says when to look again.

@@ -2,7 +2,7 @@
 
 use tidelog_control::{Map, Unloaded, answer_from_map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{Refusal, Request};
+use tidelog_protocol::wire::{NodeFrame, Refusal, Request};
 use tidelog_protocol::{Instant, LogId, marks};
 use tidelog_tiering::Name;
 
@@ -98,6 +98,10 @@ impl MetadataHost {
         {
             let map = &replica.state().0;
             if let Request::Admin(request) = request {
+                // Otherwise the client would take its entry node for useless, and begin its wait again at another.
+                if office.controller.is_holding(call) {
+                    cx.answer(call.caller, NodeFrame::Pending(call.id));
+                }
                 office.controller.on_request(cx.now, map, call, request, &mut self.orders);
                 continue;
             }

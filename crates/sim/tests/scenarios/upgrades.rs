@@ -212,6 +212,19 @@ fn a_node_is_not_safe_to_stop_just_after_another_has_died() {
     });
 }
 
+/// Nodes report less often in a large cluster, so the controller holds the question for longer than a client waits
+/// for a node that says nothing.
+#[test]
+fn an_operator_waits_for_a_large_clusters_reports() {
+    Scenario::of(72, 1).in_zones(3).play(|s| {
+        let [_, dead, next] = s.members(P1);
+        s.cut_power(dead);
+        let call = s.call(Request::Admin(AdminRequest::SafeToStop(Host::Node(next).address())));
+        let is_answered = s.comes_true(secs(5), |world| world.reply(call).is_some());
+        s.expect(Promise::Recovery, is_answered, "safe-to-stop is never answered");
+    });
+}
+
 #[test]
 fn a_node_is_not_safe_to_stop_while_another_is_behind() {
     Scenario::of(3, 1).play(|s| {
