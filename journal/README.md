@@ -34,7 +34,7 @@ Every hash is in the history of `main`.
 9. **[Writes are routed through cells, and batched at aligned intervals](cells-and-intervals.md).**
    Routing straight or through columns, and batching in rounds, are all in `50b4833`, and `16a457e` removed columns and rounds.
    Before those, the first version (`0f45b46`) sent everything at once, `86831df` left writes waiting in the socket, and `f1b8aec` had a design for each of three sizes of cluster.
-10. **[A busy node leaves its records in the write-ahead log](shared-files.md),** and so writes them once. It is off by default, since restarts then stall.
+10. **[A busy node leaves its records in the write-ahead log](shared-files.md),** and so writes them once. Restarts stalled until [old entries were read in jobs](reading-back.md).
     Writing them twice is in `887cfe8`, and syncing each batch in its partition's file in `7a4ffe2`.
 11. **[Sealed partitions go to an object store](object-store/archiving.md),** under names that are never used twice, with one sweeper.
     Hand-written machines for its jobs, blocking jobs, and an object for each chunk were never built.
@@ -108,6 +108,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)
 - [Copying and mending are one thing](mending-files.md)
 - [Writing large entries once, and the rest of the bulk path](writing-once.md)
+- [Reading old entries without stopping the node](reading-back.md)
 - [Bulk writes: the disk was quicker than we thought](huge-pages-for-the-disk.md)
 - [One loop for a node, or partitions spread over cores](cores.md)
 - [Compression: measured, and left out](compression.md)

@@ -25,7 +25,7 @@ All six met their `[expect]`. At this rate the new write path is **no cheaper, a
 Its gain is at higher rates, and [on many machines](../docs/sizing.md#the-real-day).
 
 Single runs of `7d64241` at higher rates: `day-real-rate.toml` at half its rate waited 47 and 72 ms around reshards, and `day-unpooled.toml` 165 ms.
-`day-triple.toml` **stalled for 103 s**, and `crash-at-peak.toml` for 21 s. [The disk was too slow for the first](bugs/a-lagging-follower-could-not-lead.md), and the second was probably [shared files](shared-files.md#why-it-is-off-by-default).
+`day-triple.toml` **stalled for 103 s**, and `crash-at-peak.toml` for 21 s. [The disk was too slow for the first](bugs/a-lagging-follower-could-not-lead.md), and the second was probably [shared files](shared-files.md#why-it-was-off-for-a-while).
 
 ## Beside the first version
 

@@ -12,7 +12,7 @@ replica may write twice.
 - **Twice: the shared log, then sorted chunks.** What we had, and still what a quiet node does.
 - **Direct: sync each batch in its partition's file.** Built in `7a4ffe2`, by lowering the threshold to 8 KiB. It needs a sync for each
   partition in each interval, and its chunks are too small to sort.
-- **Once: keep the log's files, and do not write the chunks.** Built in `10084ae`, and chosen, but [off by default](#why-it-is-off-by-default).
+- **Once: keep the log's files, and do not write the chunks.** Built in `10084ae`, and chosen, though it was [off for a while](#why-it-was-off-for-a-while).
 - **Let the third replica skip the log.** Five writes for six is still 6. Not built.
 - **Write the chunks at night.** It moves the bytes and saves none. Not built.
 
@@ -74,7 +74,7 @@ Two replicas that are garbled in different parts of one chunk can no longer be s
 **New files are slower to sync** than ones that are written over: 2.8 to 4.0 ms against 2.3 to 4.1 for 700 KB, and 368 MB/s against 562 when
 saturated. All these figures are from ext4 without a journal. With one, the gap will be wider, and we have not measured it.
 
-## Why it is off by default
+## Why it was off for a while
 
 It was on until `crash-at-peak.toml` was played on an idle machine. One run of each, at `f48a677`:
 
@@ -86,9 +86,9 @@ It was on until `crash-at-peak.toml` was played on an idle machine. One run of e
 | disk bytes a saved byte | 4.3 | 7.2 |
 
 A second, shorter run with it on had 1.4 s, and three of five restarted nodes were quarantined within 2 s of starting. Replay and a follower's catch-up read chunks on the node's loop. A chunk was one
-read, and a stub is dozens of scattered ones, which is very likely the cause. Two earlier stalls, of 21 and 52 s, had been put down to the disk. That breaks P4, so it now takes `--write-once`.
+read, and a stub is dozens of scattered ones, which is very likely the cause. Two earlier stalls, of 21 and 52 s, had been put down to the disk. That breaks P4, so `432b2a4` turned it off.
 
-The cure should be to make those reads jobs, off the loop. Until then the aim of 5 disk bytes is missed on default settings. We had measured recovery only at 40,000 records a second, where it looked like a small cost.
+[Those reads are now jobs](reading-back.md), and it is on again. We had measured recovery only at 40,000 records a second, where it looked like a small cost.
 
 ## A wrong guess: that this would replace writing large entries directly
 

@@ -36,6 +36,6 @@ Before either, the longest stall was 11 s. Now it is 4.5, which is that node's q
 
 ## Wrong guesses
 
-- We suspected [shared files](../shared-files.md), which were new. They write fewer bytes than the old design, and as many that are new. The day fell behind without them too, by 27 s, as the disk dropped to 450 MB/s. But they did cause [another stall](../shared-files.md#why-it-is-off-by-default).
+- We suspected [shared files](../shared-files.md), which were new. They write fewer bytes than the old design, and as many that are new. The day fell behind without them too, by 27 s, as the disk dropped to 450 MB/s. But they did cause [another stall](../shared-files.md#why-it-was-off-for-a-while).
 - The report's stalls of 66 and 103 s were one old record's age, charged to a partition that had only just opened. The first reproduction showed only that.
 - The first fix passed its scenario and did nothing on real processes, where a small node has two entries in flight.
