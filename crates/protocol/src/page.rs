@@ -63,26 +63,32 @@ struct Cursor<'a> {
     end: Offset,
 }
 
+impl<'a> Cursor<'a> {
+    /// It is inlined, so that a walk builds no more of each record than it looks at. An error leaves nothing to read.
+    #[inline(always)]
+    fn step(&mut self) -> Result<SavedRecord<'a>, Malformed> {
+        let mut rest = std::mem::take(&mut self.rest);
+        // Most records are a short step from the last, and were saved with it.
+        let (offset_step, time_step) = match *rest {
+            [step @ ..0x80, 0, ref after @ ..] => {
+                rest = after;
+                (u64::from(step), 0)
+            }
+            _ => codec::take_steps(&mut rest)?,
+        };
+        let offset = self.offset.checked_add(offset_step).filter(|at| *at < self.end).ok_or(Malformed)?;
+        let (time, record) = (self.time.wrapping_add_signed(time_step), Record::take(&mut rest)?.0);
+        (self.rest, self.offset, self.time) = (rest, offset, time);
+        Ok(SavedRecord { offset, saved_at: Timestamp(time), record })
+    }
+}
+
 impl<'a> Iterator for Cursor<'a> {
     type Item = Result<SavedRecord<'a>, Malformed>;
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = Some(std::mem::take(&mut self.rest)).filter(|rest| !rest.is_empty())?;
-        // Most records are a short step from the last, and were saved with it.
-        let steps = match *rest {
-            [step @ ..0x80, 0, ref after @ ..] => {
-                rest = after;
-                Ok((u64::from(step), 0))
-            }
-            _ => codec::take(&mut rest),
-        };
-        Some(steps.and_then(|(offset_step, time_step)| {
-            let offset = self.offset.checked_add(offset_step).filter(|at| *at < self.end).ok_or(Malformed)?;
-            let (time, record) = (self.time.wrapping_add_signed(time_step), Record::take(&mut rest)?.0);
-            (self.rest, self.offset, self.time) = (rest, offset, time);
-            Ok(SavedRecord { offset, saved_at: Timestamp(time), record })
-        }))
+        if self.rest.is_empty() { None } else { Some(self.step()) }
     }
 }
 
