@@ -30,12 +30,21 @@ impl<T> Mailbox<T> {
         (Mailbox { sender, waker: self.waker.clone() }, receiver)
     }
 
+    /// For a thread that has its own way to hand things over.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
     /// Does nothing once the loop has ended.
     pub fn post(&self, message: T) {
         if self.sender.send(message).is_ok() {
-            self.waker.wake().expect("an open eventfd can always be written");
+            wake(&self.waker);
         }
     }
+}
+
+pub(crate) fn wake(waker: &Waker) {
+    waker.wake().expect("an open eventfd can always be written");
 }
 
 impl<T> Clone for Mailbox<T> {

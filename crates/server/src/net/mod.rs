@@ -27,8 +27,10 @@ mod writer_threads;
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
+use std::time::Duration;
 
 use mio::{Events, Poll};
+use rustix::event::{PollFd, PollFlags};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::{CredentialId, Instant, Now};
@@ -133,7 +135,11 @@ impl Sockets {
     }
 
     fn poll_until(&mut self, due: Instant, clock: &Clock) -> io::Result<()> {
-        match self.poll.poll(&mut self.events, clock.until(due)) {
+        let timeout = clock.until(due);
+        if timeout != Some(Duration::ZERO) && !has_events_within(&self.poll, timeout)? {
+            return Ok(());
+        }
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             result => result?,
         }
@@ -146,5 +152,14 @@ impl Sockets {
             }
         }
         Ok(())
+    }
+}
+
+/// The poll's own timeout is rounded up to a millisecond, which is a third of a step of the batch interval.
+fn has_events_within(poll: &Poll, timeout: Option<Duration>) -> io::Result<bool> {
+    let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
+    match rustix::event::poll(&mut [PollFd::new(poll.registry(), PollFlags::IN)], timeout.as_ref()) {
+        Err(rustix::io::Errno::INTR) => Ok(false),
+        ready => Ok(ready? > 0),
     }
 }

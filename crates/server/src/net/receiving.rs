@@ -27,6 +27,7 @@ impl Sockets {
     /// Hands the service this turn's share of what has arrived.
     pub fn receive(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
         self.table.connect_resolved();
+        self.take_back_write_jobs();
         if drill::is_deaf() {
             return;
         }

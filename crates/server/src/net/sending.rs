@@ -6,7 +6,7 @@ use tidelog_protocol::net::ConnId;
 
 use super::Sockets;
 use super::connection::Party;
-use super::writer_threads::{MIN_WRITE_JOBS, WriteJob};
+use super::writer_threads::MIN_WRITE_JOBS;
 
 /// After a write of this size the endpoint gets another turn, as it may have been holding back.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
@@ -17,17 +17,22 @@ impl Sockets {
         self.relieved = false;
         self.take_back_write_jobs();
         let (mut to_write, mut clients) = (std::mem::take(&mut self.table.to_write), Vec::new());
+        let mut is_held_up = false;
         for conn in to_write.drain(..) {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             connection.in_write_queue = false;
-
-            if connection.party != Party::Client || connection.backlog() >= LARGE_WRITE_BYTES {
+            if connection.lent_bytes > 0 {
+                is_held_up = true;
+            } else if connection.party != Party::Client || connection.backlog() >= LARGE_WRITE_BYTES {
                 self.write(conn);
             } else {
                 clients.push(conn);
             }
         }
         self.table.to_write = to_write;
+        if is_held_up {
+            self.writer_threads.await_returns();
+        }
         self.write_to_clients(clients)
     }
 
@@ -60,8 +65,8 @@ impl Sockets {
         self.writer_threads.dispatch(write_jobs)
     }
 
-    fn take_back_write_jobs(&mut self) {
-        for WriteJob { conn, bytes, .. } in self.writer_threads.returns() {
+    pub(super) fn take_back_write_jobs(&mut self) {
+        for (conn, bytes) in self.writer_threads.take_returns() {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
             let was_all_sent = bytes.is_empty();
             self.table.traffic.sent_bytes += connection.take_back(bytes) as u64;

@@ -73,8 +73,9 @@ impl Table {
             return self.fail(conn, &io::ErrorKind::ConnectionAborted.into());
         }
         connection.readable |= event.is_readable() || connection.hung_up;
-        if event.is_writable() && !connection.writable {
-            connection.writable = true;
+        // A hang-up is read once the write job is back, and only one that holds up a write is waited for.
+        let awaits_write_job = connection.hung_up && connection.lent_bytes > 0;
+        if event.is_writable() && !std::mem::replace(&mut connection.writable, true) || awaits_write_job {
             self.queue_write(conn);
         }
         self.queue_read(conn);
