@@ -181,8 +181,9 @@ impl CoordinatorShards {
         }
     }
 
-    /// Gives each shard and its coordinator their turn, and says when one next has work.
-    pub fn turn(&mut self, map: &Map, cx: &mut Context) -> Instant {
+    /// Gives each shard and its coordinator their turn, and says when one next has work. Other nodes' calls are on
+    /// their way until `arrived_at`, and share an entry with this node's.
+    pub fn turn(&mut self, arrived_at: Instant, map: &Map, cx: &mut Context) -> Instant {
         let (now, mut wake_at) = (cx.now.instant, Instant::NEVER);
         // The node's maintenance sees to it that there is a turn soon enough.
         if map.is_archiving() && now >= self.catalogue_at {
@@ -195,7 +196,7 @@ impl CoordinatorShards {
             if shard.take_office(number, map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
-            wake_at = wake_at.min(shard.coordinate(now, map));
+            wake_at = wake_at.min(if now < arrived_at { arrived_at } else { shard.coordinate(now, map) });
             if shard.carry_out_orders(cx) {
                 wake_at = now;
             }

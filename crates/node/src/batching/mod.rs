@@ -1,14 +1,15 @@
 //! The one place that decides when things are sent.
 //!
 //! A gateway sends one small record at a time, and each costs a relay, a log entry, a share of an fsync and a push to
-//! every reader, unless it travels with others. So the [`Batcher`] holds writes, proposals, acks and background disk
-//! jobs, each until the time that its [`Schedule`] gives. Raft's messages and readers' pages never wait.
+//! every reader, unless it travels with others. So the [`Batcher`] holds writes, members' heartbeats, proposals, acks
+//! and background disk jobs, each until the time that its [`Schedule`] gives. Raft's messages and readers' pages never wait.
 
 mod aligned;
 mod answers;
 mod demand;
 mod intake;
 mod senders;
+mod slack;
 #[cfg(test)]
 mod tests;
 
@@ -16,8 +17,8 @@ use std::time::Duration;
 
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::wire::{Batches, NodeFrame, WriteAcks, Writes};
-use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, marks};
+use tidelog_protocol::wire::{Batches, Call, GroupChange, GroupRequest, NodeFrame, WriteAcks, Writes};
+use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, Version, codec, marks};
 use tidelog_replica::PartitionRequest;
 use tidelog_storage::Job;
 
@@ -27,16 +28,31 @@ pub(crate) use self::answers::MAX_BACKLOG_BYTES;
 use self::demand::Demand;
 use self::intake::Intake;
 
+/// So many heartbeats gain nothing by waiting for more.
+const FULL_CALLS_BYTES: usize = 64 << 10;
+
 /// The policy that says how long each kind of traffic waits.
 pub(crate) trait Schedule {
-    /// Time has passed. The node serves this many `connections`, and requests cross up to so many `hops`.
-    fn advance(&mut self, now: Now, connections: usize, hops: u32);
+    /// Time has passed.
+    fn advance(&mut self, now: Now, setting: Setting);
 
     /// When `traffic` that is ready now should go. It may be in the past.
     fn deadline(&self, traffic: Traffic) -> Instant;
 
     /// A request has come from a peer.
     fn on_request(&mut self, from: NodeId);
+
+    /// Writes from this node's own clients have left for a partition.
+    fn on_writes_sent(&mut self, partition: PartitionId);
+
+    /// The acks of such writes have come back.
+    fn on_writes_saved(&mut self, partition: PartitionId);
+
+    /// Whether those have just been found too slow for a longer wait. Ask in each turn, and tell every node.
+    fn finds_no_slack(&mut self) -> bool;
+
+    /// This node or another has found that.
+    fn on_no_slack(&mut self);
 
     /// Proposals that are due should still wait until then, unless more requests come first.
     fn awaits_requests_until(&self) -> Instant;
@@ -46,6 +62,17 @@ pub(crate) trait Schedule {
 
     /// Before this, nothing that arrives is worth waking for.
     fn sleeps_until(&self) -> Instant;
+}
+
+/// What a schedule has to suit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Setting {
+    /// How many the node serves.
+    connections: usize,
+    /// The most that a request crosses.
+    hops: u32,
+    /// Whether nodes can tell each other that there is no slack.
+    can_agree: bool,
 }
 
 /// What may wait.
@@ -59,6 +86,8 @@ pub(crate) enum Traffic {
     Proposal,
     /// An ack on its way back through a relay, or to another cell.
     Ack(Leg),
+    /// An ack on its way straight back to an entry node in this cell.
+    DirectAck,
     /// An answer for one of this node's own clients. Their sockets are read at the same moments.
     Answer,
     /// Disk work that nobody waits for.
@@ -107,32 +136,41 @@ impl<T: Default> Batch<T> {
     }
 }
 
+/// What one of this node's own clients asks of a coordinator.
+pub(crate) type GroupCall = (Call, Box<GroupRequest>);
+
 pub(crate) struct Batcher {
     schedule: Box<dyn Schedule>,
     now: Instant,
     hops: u32,
+    version: Version,
     demand: Demand,
     writes: Intake,
     writes_due_at: Instant,
+    /// With their size.
+    group_calls: Batch<(Vec<GroupCall>, usize)>,
     proposals: Batch<Vec<PartitionRequest>>,
     /// For each leg, the peers whose messages wait in the transport.
     links: [Batch<FastSet<NodeId>>; 2],
-    /// The peers of this cell that have been given acks for their own clients in this turn.
-    acked_peers: FastSet<NodeId>,
+    /// The peers of this cell that have been given acks for their own clients.
+    acked_peers: Batch<FastSet<NodeId>>,
     answers: Answers,
     jobs: Batch<Vec<Job>>,
 }
 
 impl Batcher {
     pub fn new(schedule: Box<dyn Schedule>) -> Self {
-        let (now, demand, writes, proposals, links, acked_peers, answers, jobs) = Default::default();
+        let (now, demand, writes, group_calls, proposals, links, acked_peers, answers, jobs) =
+            Default::default();
         Self {
             schedule,
             now,
             hops: 1,
+            version: Version::NONE,
             demand,
             writes,
             writes_due_at: Instant::NEVER,
+            group_calls,
             proposals,
             links,
             acked_peers,
@@ -143,12 +181,28 @@ impl Batcher {
 
     pub fn set_time(&mut self, now: Now) {
         self.now = now.instant;
-        self.schedule.advance(now, self.demand.connections(), self.hops);
+        let (connections, can_agree) = (self.demand.connections(), self.version >= Version::SLACK);
+        self.schedule.advance(now, Setting { connections, hops: self.hops, can_agree });
     }
 
-    /// The cluster has so many `nodes`, and a request crosses up to so many `hops`.
-    pub fn set_cluster(&mut self, nodes: usize, hops: u32) {
-        (self.demand.nodes, self.hops) = (nodes, hops);
+    /// The cluster is at `version` and has so many `nodes`, and a request crosses up to so many `hops`.
+    pub fn set_cluster(&mut self, version: Version, nodes: usize, hops: u32) {
+        (self.version, self.demand.nodes, self.hops) = (version, nodes, hops);
+    }
+
+    /// Whether to tell the other nodes that writes are too slow for a stretched interval. Ask in each turn.
+    pub fn finds_no_slack(&mut self) -> bool {
+        let finds_none = self.schedule.finds_no_slack();
+        if finds_none {
+            marks::reached("writes were too slow for a stretched interval");
+            self.on_no_slack();
+        }
+        finds_none
+    }
+
+    /// Another node has said so.
+    pub fn on_no_slack(&mut self) {
+        self.schedule.on_no_slack();
     }
 
     pub fn on_client_frame(&mut self, conn: ConnId) {
@@ -193,12 +247,30 @@ impl Batcher {
         if self.writes.is_empty() {
             self.writes_due_at = Instant::NEVER;
         }
+        writes.iter().for_each(|writes| self.schedule.on_writes_sent(writes.partition));
         writes
     }
 
     /// Some partitions now have a reason not to wait.
     pub fn hurry_writes(&mut self, is_urgent: impl Fn(PartitionId) -> bool) {
         self.writes.hurry(is_urgent);
+    }
+
+    /// A heartbeat rides with the writes, and so shares their packets and their sync. Any other call goes at once, behind
+    /// those that wait. It is given back if there are none.
+    pub fn hold_group_call(&mut self, call: GroupCall) -> Option<GroupCall> {
+        let is_heartbeat = matches!(*call.1, GroupRequest::Change(_, GroupChange::Heartbeat(_)));
+        let bytes = self.group_calls.items.1 + codec::encoded_bytes(&call.1);
+        let may_wait = is_heartbeat && bytes < FULL_CALLS_BYTES;
+        let deadline = if may_wait { self.schedule.deadline(Traffic::Write) } else { self.now };
+        let Some(held) = self.group_calls.hold(self.now, deadline) else { return Some(call) };
+        held.0.push(call);
+        held.1 = bytes;
+        None
+    }
+
+    pub fn take_group_calls(&mut self) -> Vec<GroupCall> {
+        self.group_calls.take_if_due(self.now).0
     }
 
     /// Gives the request back if it should go at once.
@@ -234,15 +306,18 @@ impl Batcher {
             && self.links[leg as usize].hold(self.now, deadline).map(|it| it.insert(node)).is_some()
     }
 
-    /// An ack whose request came straight from `node`, in this cell, goes at the end of the turn. But if others are
-    /// waiting for that link, it goes with them.
+    /// An ack whose request came straight from `node`, in this cell, goes in time for that node's next answers. But if
+    /// others are waiting for that link, it goes with them.
     pub fn hold_direct_ack(&mut self, node: NodeId) {
-        self.acked_peers.insert(node);
+        let deadline = self.schedule.deadline(Traffic::DirectAck);
+        self.acked_peers.items.insert(node);
+        self.acked_peers.due_at = self.acked_peers.due_at.min(deadline);
     }
 
     pub fn take_links(&mut self) -> impl Iterator<Item = NodeId> {
-        self.acked_peers.retain(|node| !self.links[Leg::WithinCell as usize].items.contains(node));
-        self.links.iter_mut().flat_map(|links| links.take_if_due(self.now)).chain(self.acked_peers.drain())
+        let mut acked_peers = self.acked_peers.take_if_due(self.now);
+        acked_peers.retain(|node| !self.links[Leg::WithinCell as usize].items.contains(node));
+        self.links.iter_mut().flat_map(|links| links.take_if_due(self.now)).chain(acked_peers)
     }
 
     pub fn hold_answer(&mut self, conn: ConnId, frame: NodeFrame) {
@@ -250,6 +325,9 @@ impl Batcher {
     }
 
     pub fn hold_acks(&mut self, acks: WriteAcks) {
+        if acks.are_saved() {
+            self.schedule.on_writes_saved(acks.partition);
+        }
         self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
     }
 
@@ -276,9 +354,9 @@ impl Batcher {
     /// When something that waits is next due.
     pub fn wake_at(&self) -> Instant {
         let clients_at = self.wait().clients_at.unwrap_or(Instant::NEVER);
-        let links_at = self.links[0].due_at.min(self.links[1].due_at);
+        let links_at = self.links[0].due_at.min(self.links[1].due_at).min(self.acked_peers.due_at);
         let writes_at = if self.writes.has_urgent() { self.now } else { self.writes_due_at };
-        let held_at = writes_at.min(self.proposals_due()).min(self.jobs.due_at);
+        let held_at = writes_at.min(self.group_calls.due_at).min(self.proposals_due()).min(self.jobs.due_at);
         clients_at.min(links_at).min(held_at).min(self.answers.wake_at())
     }
 

@@ -1,8 +1,8 @@
-use tidelog_protocol::Timestamp;
-use tidelog_protocol::wire::{AckStatus, Batch as ClientBatch, Routes};
+use tidelog_protocol::wire::{AckStatus, Batch as ClientBatch, CallId, GroupKey, Heartbeat, Routes, Tenure};
+use tidelog_protocol::{MemberId, StreamId, Timestamp};
 
 use super::*;
-use crate::testing::{Recorder, at, batch, ms, write};
+use crate::testing::{Recorder, at, batch, caller, ms, write};
 
 const ME: NodeId = NodeId(1);
 const PEER: NodeId = NodeId(2);
@@ -14,8 +14,8 @@ fn set_time(batcher: &mut Batcher, millis: u64) {
 
 /// Its interval is 20 ms, and one has just begun, at 107 ms.
 fn busy(hops: u32) -> Batcher {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(20), 0)));
-    batcher.set_cluster(3, hops);
+    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(30), 0)));
+    batcher.set_cluster(Version::FIRST, 3, hops);
     set_time(&mut batcher, 107);
     batcher
 }
@@ -45,8 +45,8 @@ fn hold(batcher: &mut Batcher, conn: u64, batches: impl IntoIterator<Item = Clie
 #[test]
 fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
     let interval_with = |(clients, nodes): (u64, usize)| {
-        let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
-        batcher.set_cluster(nodes, 1);
+        let mut batcher = Batcher::new(Box::new(Aligned::new(ms(24), 160)));
+        batcher.set_cluster(Version::FIRST, nodes, 1);
         (0..3 * clients).for_each(|number| batcher.on_client_frame(ConnId(number / 3)));
         batcher.count_clients(std::iter::empty());
         set_time(&mut batcher, 100);
@@ -57,7 +57,7 @@ fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
 
 #[test]
 fn with_no_interval_nothing_is_held() {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
+    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(24), 160)));
     set_time(&mut batcher, 100);
     batcher.on_client_frame(ConnId(1));
     hold(&mut batcher, 1, [batch(1)]);
@@ -116,9 +116,10 @@ fn an_ack_rides_with_the_next_requests_on_its_link() {
 }
 
 #[test]
-fn a_direct_ack_goes_at_once_unless_others_wait_for_its_link() {
-    for (others_wait, sent_at) in [(false, 107), (true, 111)] {
+fn a_direct_ack_goes_a_step_before_its_clients_are_answered_unless_others_wait_for_its_link() {
+    for (saved_at, others_wait, sent_at) in [(112, false, 115), (116, false, 116), (116, true, 131)] {
         let mut batcher = busy(2);
+        set_time(&mut batcher, saved_at);
         batcher.hold_direct_ack(PEER);
         assert!(!others_wait || batcher.hold_link(PEER, Traffic::Ack(Leg::WithinCell)));
         assert_eq!(release_time(&mut batcher, |it| it.take_links().count() == 1), sent_at);
@@ -212,4 +213,74 @@ fn a_leader_waits_for_a_busy_peer_that_is_late_but_only_once_for_one_that_is_sil
         [proposed_at(127, 128), proposed_at(147, 155), proposed_at(167, 0), proposed_at(187, 0)],
         [131, 155, 179, 191]
     );
+}
+
+#[test]
+fn a_heartbeat_leaves_with_the_writes_or_ahead_of_a_later_call() {
+    let key = GroupKey { stream: StreamId(1), name: "billing".into() };
+    let call = |change| {
+        (Call { caller: caller(ME), id: CallId(1) }, Box::new(GroupRequest::Change(key.clone(), change)))
+    };
+    let (member, tenure, (progress, holding)) = (MemberId(1), Tenure::Since(1), Default::default());
+    let heartbeat = Heartbeat { member, tenure, seq: 1, progress, holding, lifeline: None, leaving: false };
+    let calls = [GroupChange::Heartbeat(heartbeat), GroupChange::ConnectionClosed(member)].map(call);
+    for (calls, sent_at) in [(&calls[..1], 127), (&calls[..], 115)] {
+        let mut batcher = busy(1);
+        set_time(&mut batcher, 115);
+        assert!(calls.iter().all(|call| batcher.hold_group_call(call.clone()).is_none()));
+        assert_eq!(release_time(&mut batcher, |it| it.take_group_calls() == calls), sent_at);
+    }
+}
+
+/// It may stretch its interval from 20 to 30 ms.
+fn stretchable() -> Batcher {
+    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(30), 0)));
+    batcher.set_cluster(Version::SLACK, 3, 1);
+    set_time(&mut batcher, 0);
+    batcher
+}
+
+/// Plays a second in which every write is saved after `commit_ms`. Says whether it found no slack, and its last interval.
+fn after_a_second(batcher: &mut Batcher, commit_ms: u64) -> (bool, Duration) {
+    let (from, mut saved_at, mut found_none) = (batcher.now.0 / 1000, None, false);
+    for millis in from..from + 1000 {
+        set_time(batcher, millis);
+        if saved_at.take_if(|at| *at == millis).is_some() {
+            batcher.hold_acks(WriteAcks::all(&Writes::one(ConnId(1), &batch(1)), &saved()));
+        }
+        hold(batcher, 1, saved_at.is_none().then(|| batch(1)));
+        saved_at = saved_at.or(batcher.take_writes().first().map(|_| millis + commit_ms));
+        found_none |= batcher.finds_no_slack();
+    }
+    (found_none, batcher.interval())
+}
+
+#[test]
+fn the_interval_is_stretched_while_commits_are_quick_and_again_only_once_they_are_quicker_still() {
+    let mut batcher = stretchable();
+    let seen = [14, 14, 17, 17, 14, 14, 10, 10, 10].map(|commit_ms| after_a_second(&mut batcher, commit_ms));
+    assert_eq!(
+        [1, 3, 5, 8].map(|at| seen[at]),
+        [(false, ms(30)), (true, ms(20)), (true, ms(20)), (false, ms(30))]
+    );
+}
+
+#[test]
+fn another_node_that_finds_no_slack_ends_the_stretch_for_a_while() {
+    let mut batcher = stretchable();
+    batcher.on_no_slack();
+    let intervals = [100, 900, 1100].map(|millis| {
+        set_time(&mut batcher, millis);
+        batcher.interval()
+    });
+    assert_eq!(intervals, [20, 20, 30].map(ms));
+}
+
+#[test]
+fn nothing_is_stretched_or_said_of_slack_behind_relays_or_at_an_old_version() {
+    for (version, hops) in [(Version::SLACK, 2), (Version::DIRECT_WRITES, 1)] {
+        let mut batcher = stretchable();
+        batcher.set_cluster(version, 3, hops);
+        assert_eq!([5, 18, 18].map(|it| after_a_second(&mut batcher, it)), [(false, ms(20)); 3]);
+    }
 }

@@ -180,6 +180,7 @@ impl Node {
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
+            PeerMessage::NoSlack => self.batcher.on_no_slack(),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }
@@ -215,7 +216,11 @@ impl Node {
                     self.take_hop(hop, request);
                 }
                 Effect::AskController(request) => self.metadata.ask(0, *request, map, cx),
-                Effect::AskCoordinator(call, request) => self.shards.ask(0, call, *request, map, cx),
+                Effect::AskCoordinator(call, request) => {
+                    if let Some((call, request)) = self.batcher.hold_group_call((call, request)) {
+                        self.shards.ask(0, call, *request, map, cx);
+                    }
+                }
                 Effect::ReportSoon => self.reporter.report_soon(cx.now.instant),
                 Effect::Joined => {
                     self.metadata.reconcile(map, cx);

@@ -231,7 +231,7 @@ impl Node {
         self.shards.reconcile(map, cx);
         cx.peers.follow(map);
         cx.router.follow(map);
-        self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
+        self.batcher.set_cluster(map.version(), map.nodes().len(), cx.router.hops());
         cx.suspicion.on_reconciled(map, &mut cx.store);
         self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
         self.carry_out_effects();
@@ -272,6 +272,9 @@ impl Node {
         let metadata_at = self.metadata.turn(&mut self.map, &mut self.cx);
         self.follow_map();
         self.batcher.take_writes().into_iter().for_each(|writes| self.on_writes(writes));
+        for (call, request) in self.batcher.take_group_calls() {
+            self.shards.ask(0, call, *request, self.map.map(), &mut self.cx);
+        }
         self.batcher.take_proposals().into_iter().for_each(|request| self.propose(request));
         self.carry_out_effects();
         // News of a partition goes ahead of its first call for votes, which peers would otherwise drop.
@@ -284,7 +287,7 @@ impl Node {
         let gives_way = Files::gives_way(&self.cx) && self.groups().any(Group::is_recovering);
         let (cx, map) = (&mut self.cx, self.map.map());
         let wake_times = [
-            self.shards.turn(map, cx),
+            self.shards.turn(self.batcher.wait().not_before, map, cx),
             self.partitions.feed_readers(map, cx, net),
             self.partitions.files_mut().turn(gives_way, map, cx),
             self.clients.turn(map, cx),
@@ -299,6 +302,10 @@ impl Node {
             .send_answers(net)
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
+        if self.batcher.finds_no_slack() {
+            let peers: Vec<_> = self.cx.peers.health().connected().collect();
+            peers.into_iter().for_each(|peer| self.cx.peers.post(peer, PeerMessage::NoSlack));
+        }
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
         if self.identity.has_passed()
             && self.unsupported_version().is_none()
