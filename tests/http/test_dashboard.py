@@ -155,6 +155,9 @@ def test_it_shows_a_keys_newest_records_through_a_split(browser, nodes, kinesis,
         expect(values).to_have_text([f"{n:04}" + "x" * 508 for n in range(999, 899, -1)])
         expect(note).to_have_text("The newest 100.")
 
+        kinesis.put_record(StreamName=stream, PartitionKey="van-7", Data=b"\x00\xff")
+        expect(values.first).to_have_text("00 ff")
+
         page.fill("#key", "van-9")
         expect(note).to_have_text("This key has none.")
         expect(values).to_have_count(0)

@@ -21,7 +21,7 @@ export function duration(ms) {
     [1000, "s"],
   ];
   const [size, unit] = units.find(([size]) => ms >= 2 * size) ?? [1, "ms"];
-  return `${(ms / size).toFixed(ms < 10 * size ? 1 : 0)} ${unit}`;
+  return `${(ms / size).toFixed(ms < 9.95 * size ? 1 : 0)} ${unit}`;
 }
 
 export const byId = (id) => document.getElementById(id);

@@ -81,13 +81,22 @@ fn size(record: Record<'_>) -> usize {
 
 /// Offsets and sequence numbers go as text, since JavaScript's numbers have only 53 bits.
 fn row(partition: PartitionId, SavedRecord { offset, saved_at, record }: &SavedRecord<'_>) -> Value {
-    let shown = &record.value[..record.value.len().min(MAX_VALUE_BYTES)];
     json!({
         "saved_at": saved_at,
         "partition": partition,
         "offset": offset.to_string(),
         "key_seq": record.key_seq.map(|seq| seq.to_string()),
-        "value": String::from_utf8_lossy(shown),
+        "value": start_of(record.value),
         "value_bytes": record.value.len(),
     })
+}
+
+/// As text if it is that, and otherwise in hex.
+fn start_of(value: &[u8]) -> String {
+    match str::from_utf8(value) {
+        Ok(text) if !text.contains(|c: char| c.is_control() && !c.is_whitespace()) => {
+            text[..text.floor_char_boundary(MAX_VALUE_BYTES)].into()
+        }
+        _ => value.iter().take(MAX_VALUE_BYTES).map(|byte| format!("{byte:02x} ")).collect(),
+    }
 }
