@@ -7,33 +7,69 @@ use tidelog_storage::MemoryDisk;
 use crate::object_store::archiving;
 use crate::script::*;
 
+fn disaster(nodes: usize, partitions: u32) -> Scenario {
+    archiving(nodes, partitions).losing_records()
+}
+
+fn cut_all_power(s: &mut Stage) {
+    s.nodes().for_each(|node| s.cut_power(node));
+}
+
+/// The nodes keep their folders, so they can be started again.
+#[track_caller]
+fn save_and_salvage_all(s: &mut Stage) {
+    s.save_everywhere();
+    cut_all_power(s);
+    s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+}
+
+#[track_caller]
+fn go_on_and_be_lost(s: &mut Stage) {
+    s.nodes().for_each(|node| s.start(node));
+    s.save_everywhere();
+    s.wait(secs(2));
+    cut_all_power(s);
+}
+
+/// No saved record may be lost.
+#[track_caller]
+fn restore_everything(s: &mut Stage) {
+    s.restore_beside(3);
+    s.review_restore(|_| true);
+}
+
+/// Saved records may be lost, but only each key's last, and only where the restore says so.
+#[track_caller]
+fn restore_a_prefix(s: &mut Stage) {
+    s.restore_beside(3);
+    s.review_restore(|_| false);
+}
+
 /// At some steps the merge is decided, and only its parents' logs say so.
 #[test]
 fn salvaging_two_folders_of_three_in_the_middle_of_a_merge_loses_nothing() {
     for step in Step::ALL.into_iter().filter(|step| *step != Step::Inheriting) {
-        archiving(3, 2).losing_records().variant(format!("{step:?}")).play(|s| {
+        disaster(3, 2).variant(format!("{step:?}")).play(|s| {
             s.start_traffic();
             let merge = s.merge(P1, P2);
             s.reach(&merge, step);
-            s.nodes().for_each(|node| s.cut_power(node));
+            cut_all_power(s);
             (0..2).for_each(|node| s.salvage(node).unwrap());
-            s.restore_beside(3);
-            s.review_restore(|_| true);
+            restore_everything(s);
         });
     }
 }
 
 #[test]
 fn one_of_two_salvaged_folders_is_behind() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         s.start_traffic();
         s.save_everywhere();
         s.cut_power(0);
         s.save_everywhere();
         (1..3).for_each(|node| s.cut_power(node));
         (0..2).for_each(|node| s.salvage(node).unwrap());
-        s.restore_beside(3);
-        s.review_restore(|_| true);
+        restore_everything(s);
     });
 }
 
@@ -50,83 +86,68 @@ fn save_without_node_0(s: &mut Stage) -> MemoryDisk {
 
 #[test]
 fn an_old_copy_of_a_folder_is_salvaged_after_the_folder() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         let backup = save_without_node_0(s);
         let copy = s.clone_machine(1, &backup, Restoration::Blocks);
         [0, 1, copy].into_iter().for_each(|node| s.salvage(node).unwrap());
-        s.restore_beside(3);
-        s.review_restore(|_| true);
+        restore_everything(s);
     });
 }
 
 /// Nothing shows that records are missing, so the restore must say that they may be.
 #[test]
 fn one_of_two_salvaged_folders_is_from_an_old_snapshot() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         let backup = save_without_node_0(s);
         s.restore(1, &backup, Restoration::Blocks);
         (0..2).for_each(|node| s.salvage(node).unwrap());
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        restore_a_prefix(s);
     });
 }
 
 /// The folders themselves bear no mark, so only the map can tell.
 #[test]
 fn a_cluster_goes_on_after_copies_of_its_folders_are_salvaged() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         s.start_traffic();
         s.save_everywhere();
-        s.nodes().for_each(|node| s.cut_power(node));
+        cut_all_power(s);
         for node in 0..3 {
             let folder = s.back_up(node);
             s.salvage_and_keep(node).unwrap();
             s.restore(node, &folder, Restoration::Blocks);
         }
-        s.nodes().for_each(|node| s.start(node));
-        s.save_everywhere();
-        s.wait(secs(2));
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        go_on_and_be_lost(s);
+        restore_a_prefix(s);
     });
 }
 
 #[test]
 fn a_cluster_goes_on_after_a_salvage_and_is_salvaged_again() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         s.start_traffic();
         for _ in 0..2 {
             s.nodes().for_each(|node| s.start(node));
-            s.save_everywhere();
-            s.nodes().for_each(|node| s.cut_power(node));
-            s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+            save_and_salvage_all(s);
         }
-        s.restore_beside(3);
-        s.review_restore(|_| true);
+        restore_everything(s);
     });
 }
 
 #[test]
 fn a_cluster_goes_on_after_a_salvage_and_is_lost_later() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         s.start_traffic();
-        s.save_everywhere();
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
-        s.nodes().for_each(|node| s.start(node));
-        s.save_everywhere();
-        s.wait(secs(2));
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        save_and_salvage_all(s);
+        go_on_and_be_lost(s);
+        restore_a_prefix(s);
     });
 }
 
 /// Its last record was never saved, and a later leader has saved another at that offset.
 #[test]
 fn only_a_deposed_leaders_folder_is_salvaged() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         s.save(Van(1));
         let leader = s.leader(P1);
         s.hold(appends(P1).from(leader));
@@ -139,28 +160,24 @@ fn only_a_deposed_leaders_folder_is_salvaged() {
         let producer = s.write_through(successor);
         let other = s.write(producer, Van(2), None).unwrap();
         s.saved(other);
-        s.nodes().for_each(|node| s.cut_power(node));
+        cut_all_power(s);
         s.salvage(leader).unwrap();
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        restore_a_prefix(s);
     });
 }
 
 /// No catalogue shows that the nodes have run again.
 #[test]
 fn a_cluster_goes_on_after_a_salvage_and_is_lost_before_its_next_catalogue() {
-    archiving(3, 1).losing_records().play(|s| {
+    disaster(3, 1).play(|s| {
         s.start_traffic();
-        s.save_everywhere();
-        s.nodes().for_each(|node| s.cut_power(node));
-        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+        save_and_salvage_all(s);
         s.hold_store_requests("catalogue/", secs(60));
         s.nodes().for_each(|node| s.start(node));
         s.save_everywhere();
-        s.nodes().for_each(|node| s.cut_power(node));
+        cut_all_power(s);
         s.set_store(Service::GOOD);
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        restore_a_prefix(s);
     });
 }
 
@@ -168,7 +185,7 @@ fn a_cluster_goes_on_after_a_salvage_and_is_lost_before_its_next_catalogue() {
 #[test]
 fn an_old_folder_shortens_a_parent_whose_child_has_opened() {
     for is_merge in [false, true] {
-        archiving(7, 2).losing_records().variant(format!("merge: {is_merge}")).play(|s| {
+        disaster(7, 2).variant(format!("merge: {is_merge}")).play(|s| {
             s.save_everywhere();
             let [lost, old, behind] = s.members(P2);
             s.cut_power(behind);
@@ -179,11 +196,10 @@ fn an_old_folder_shortens_a_parent_whose_child_has_opened() {
             s.reach(&reshard, Step::Opened);
             s.save_everywhere();
             s.assume(s.map().intent_of(P2).is_some());
-            s.nodes().for_each(|node| s.cut_power(node));
+            cut_all_power(s);
             s.restore(old, &backup, Restoration::Blocks);
             s.nodes().filter(|node| *node != lost).for_each(|node| s.salvage(node).unwrap());
-            s.restore_beside(3);
-            s.review_restore(|_| false);
+            restore_a_prefix(s);
         });
     }
 }
@@ -193,14 +209,14 @@ fn salvage_only(s: &mut Stage, kept: &[usize], lost: &[PartitionId]) {
     let has_lost = |node| lost.iter().any(|id| s.replicas_of((*id).into()).any(|(it, _)| it == node));
     let salvaged: Vec<_> = kept.iter().copied().filter(|node| !has_lost(*node)).collect();
     s.assume(salvaged.len() >= 2);
-    s.nodes().for_each(|node| s.cut_power(node));
+    cut_all_power(s);
     salvaged.into_iter().for_each(|node| s.salvage(node).unwrap());
 }
 
 /// No salvaged log shows the seal, so the merge is rolled back. But the child has saved the frozen parent's vans.
 #[test]
 fn only_the_frozen_parent_of_a_merge_is_salvaged() {
-    archiving(9, 2).losing_records().play(|s| {
+    disaster(9, 2).play(|s| {
         s.save_everywhere();
         let members = s.members::<3>(P2);
         s.hold(outcomes().or(signals!(Decided)));
@@ -211,15 +227,14 @@ fn only_the_frozen_parent_of_a_merge_is_salvaged() {
             s.save(van);
         }
         salvage_only(s, &members, &[P1, merge.child()]);
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        restore_a_prefix(s);
     });
 }
 
 /// A follower takes the seal from its leader, whatever its own map has.
 #[test]
 fn no_salvaged_map_knows_of_the_reshard_that_sealed_a_log() {
-    archiving(9, 1).losing_records().play(|s| {
+    disaster(9, 1).play(|s| {
         s.save_everywhere();
         let [_, followers @ ..] = s.members::<3>(P1);
         s.assume(s.replicas_of(METADATA).all(|(node, _)| !followers.contains(&node)));
@@ -231,7 +246,6 @@ fn no_salvaged_map_knows_of_the_reshard_that_sealed_a_log() {
         s.reach(&roll, Step::Opened);
         s.save_everywhere();
         salvage_only(s, &followers, &[roll.child()]);
-        s.restore_beside(3);
-        s.review_restore(|_| false);
+        restore_a_prefix(s);
     });
 }
