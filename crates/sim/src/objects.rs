@@ -64,7 +64,6 @@ pub(crate) struct State {
     pub version: u64,
     /// How often each name has been written.
     pub writes: BTreeMap<String, u32>,
-    pub gets: u64,
     now: Instant,
     random: Random,
     requests: Agenda<Request>,
@@ -77,8 +76,8 @@ pub(crate) struct Snapshot<'a>(pub &'a Objects);
 
 impl ObjectStore {
     pub fn new(service: Service, random: Random) -> Self {
-        let (objects, held, version, writes, gets, now, requests, awaited) = Default::default();
-        let state = State { objects, service, held, version, writes, gets, now, random, requests, awaited };
+        let (objects, held, version, writes, now, requests, awaited) = Default::default();
+        let state = State { objects, service, held, version, writes, now, random, requests, awaited };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -163,7 +162,6 @@ impl State {
 impl Bucket for ObjectStore {
     async fn get(&self, name: &str, span: Option<Range<u64>>) -> Result<Bytes, Error> {
         let owned = name.to_owned();
-        self.state().gets += 1;
         self.request(name, move |state| get(&state.objects, &owned, span)).await
     }
 

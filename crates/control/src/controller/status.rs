@@ -145,8 +145,8 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
         None if node.superseded => {
             format!("{address} lost its disk, and {held} replicas have yet to be made again")
         }
-        None => format!("{address} is down, with {held} replicas"),
-        Some(report) if report.stopping => format!("{address} is stopping, with {held} replicas"),
+        None => format!("{address} is down, with {held} replica(s)"),
+        Some(report) if report.stopping => format!("{address} is stopping, with {held} replica(s)"),
         Some(report) if report.disk_full => format!("{address} has a full disk"),
         Some(report) if !report.recovering.is_empty() => {
             format!("{address} has {} replicas catching up", report.recovering.len())

@@ -1,7 +1,7 @@
 //! Consumer groups, under Kafka's classic protocol.
 //!
-//! A client's entry node is named as the coordinator of all its groups, and relays to the real one. So that one can fail or
-//! move without the client hearing of it. KIP-848 and share groups are refused.
+//! A client's entry node is named as the coordinator of all its groups, and relays to the real one. So that one can
+//! fail or move without the client hearing of it. KIP-848 and share groups are refused.
 
 pub(crate) mod admin;
 pub(crate) mod commits;

@@ -67,11 +67,6 @@ impl World {
         self.objects.state().objects.keys().filter(|name| name.starts_with(folder)).cloned().collect()
     }
 
-    /// How many reads the store has been sent.
-    pub fn store_gets(&self) -> u64 {
-        self.objects.state().gets
-    }
-
     /// Replaces an object, or deletes it, and gives what it was. The store's checks end here.
     pub fn replace_object(&mut self, name: &str, bytes: Option<Vec<u8>>) -> Vec<u8> {
         self.checker.stored.is_excused = true;

@@ -135,9 +135,10 @@ impl Producer {
     /// Never returns. It speaks once, when records have been waiting for a while.
     async fn explain_stall(&self) {
         while timeout(SILENCE, self.pool.flush()).await.is_ok() {
-            sleep(SILENCE).await;
+            sleep(SILENCE / 10).await;
         }
-        output::note(format_args!("still trying: {}", self.pool.trouble()));
+        let trouble = self.pool.trouble();
+        output::note(format_args!("still trying, and `tidelog status` may say why. Last seen: {trouble}"));
         std::future::pending().await
     }
 }
