@@ -210,6 +210,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 ## Testing
 
 - [The simulator](simulator.md)
+- [Long searches](searches.md): what failed, and how often each rare branch ran
 - [Checking every record](checking-every-record.md)
 - [One history checker](one-history-checker.md)
 - [Mutants in place of switches](mutants.md)

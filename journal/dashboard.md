@@ -44,3 +44,12 @@ partition. That is fixed.
 
 The first screenshots showed two mistakes. The demo's noon kill struck the node that served the dashboard, just when there
 was most to see, so it now strikes the last node. And idle partitions were nearly the colour of the page.
+
+## A key's records
+
+The page wants a key's newest records, and a log is read forwards. Searching backwards through wider and wider spans of time would cost a seek for each,
+and would read a busy key's whole span at once. So the page reads forwards from the left edge of its chart, and keeps the last 100. Each answer is one plain reader
+with the viewer's credential, which stops after 256 KiB or 2 s and returns its checkpoint. The node keeps nothing between requests, and needs no access rules of its own.
+The price is that a key which takes more than about 1 MB a second is never caught up with. The page says so.
+
+In the first screenshot the demo's values, which are random bytes, were rows of replacement characters. They are now shown in hex.

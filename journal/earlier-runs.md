@@ -142,3 +142,25 @@ The slow disk meets the aim, though [a shorter run](slow-nodes.md#on-an-idle-mac
 Its waits are back where they were in 5 s, but they were over 50 ms before the fault. To slow or cut the network, the benchmark then passed all traffic
 through proxies, which at this rate tripled the waits. [It no longer does.](checking-every-record.md#cutting-the-network-without-root) With three threads for each proxy it was no better, as the machine was then full.
 At a quarter of the rate, with all 2,000 readers, the same three figures were 32, 1,343 and **29** ms. That run of `854a256` had its evening cut short.
+
+## Each fault in turn
+
+One run of `tidelog bench workloads/chaos.toml --rate-scale 0.15`, on nine nodes on one busy machine, with little data. "Healthy" is counted from the end of the fault.
+
+| fault | writes resumed | healthy |
+|---|---|---|
+| a leader dies in mid-reshard | 0.6 s | 2.8 s |
+| a leader is paused | 1.3 s | 2.6 s |
+| the metadata leader is cut off | 1.0 s | 2.8 s |
+| nothing gets out of a leader | 1.7 s | 2.6 s |
+| a partition's majority is down | 0.6 s | 1.5 s |
+| the metadata majority is cut off | 0.7 s | 0.8 s |
+| a zone is down | 0.6 s | 2.6 s |
+| every node restarts | 2.0 s | 4.0 s |
+| a node returns with an empty disk | 0.5 s | 5.2 s |
+| a node returns with an old copy of its folder | 0.3 s | 2.7 s |
+| a node returns with damaged files | 0.4 s | 1.5 s |
+| a leader's disk is full | 0.4 s | 3.9 s |
+
+In the audit, the longest write took 0.6 s with one node's syncs taking 12 s (`slow-disks`), and about 2 s with one node held to 1,000 or 100 kbit/s (`one-thin-link`).
+Under a flood, nodes told to stay under 128 MiB reached 111, and at the default of 512 they reached 240.

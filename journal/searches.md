@@ -1,10 +1,27 @@
-# How often each rare branch ran
+# Long searches of the simulator
 
-A rare branch is marked with one line, `marks::reached("…")`. It counts in the simulator, compiles to nothing in the program, and
-never changes what the code does. [Mutants](counterexamples.md#each-safety-rule-is-needed) show that the safety rules are needed.
+[The simulator](../docs/simulator.md) says what a seed does and checks.
+
+## What they found
+
+**`5ca52f7` passed 1,008,000 seeds.** They were not fresh: `2e34e27` had run them too, and its one failure was fixed. [How often each rare branch ran](#how-often-each-rare-branch-ran) is from the same seeds on `74e4b5b`.
+
+| commit | seeds | failed | of those, wrong answers |
+|---|---|---|---|
+| `854a256` | 1,365,000 | 5 | none |
+| `a0c4d51` | about 980,000 | 6 | 2: records out of order, in a stream that had been deleted |
+| `b7196fb` | 980,000 | 1 | none |
+| `f3e847b`, the first to let keys expire | about 600,000 | 130 | all but one: a record stored twice, or called refused, after its key had expired |
+| `2e34e27` | 1,008,000 | 1 | none |
+| `1a2f674`, `74e4b5b` and `5ca52f7` | the same | none | |
+
+Shorter searches in between found two more. [Each cause](bugs/what-the-fifth-search-found.md) is fixed, [key expiry's](bugs/one-slow-clock-deleted-history.md) too.
+The last searches of fresh seeds failed about once in a million, by missing a time limit. So expect another million to find one.
+
+## How often each rare branch ran
 
 From 1,008,000 seeds of commit `74e4b5b`, of which none failed. They came to 10.7 million simulated seconds, 16 million faults,
-879 million writes and 26 million partitions, and took 18 minutes on 80 cores. [Earlier searches did find failures](simulator.md#what-the-last-searches-found).
+879 million writes and 26 million partitions, and took 18 minutes on 80 cores.
 
 ```sh
 for first in $(seq 60000000 100000 61100000); do scripts/search --seed $first --count 84000 --marks; done
