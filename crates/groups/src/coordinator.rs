@@ -225,10 +225,10 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Hashes that have come free must not wait for their heir's next heartbeat.
+    /// Hashes that have come free must not wait for their successor's next heartbeat.
     fn notify_heirs(&mut self, shard: &CoordinatorShard, command: &Command, orders: &mut Vec<Order>) {
         for key in command.0.iter().filter_map(|step| step.subject().0).collect::<BTreeSet<_>>() {
-            let callers = shard.heirs(key).filter_map(|heir| self.liveness.notify(key, heir));
+            let callers = shard.successors(key).filter_map(|successor| self.liveness.notify(key, successor));
             orders.extend(callers.map(Order::Rebalance));
         }
     }

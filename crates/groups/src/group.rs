@@ -95,7 +95,7 @@ impl Group {
     }
 
     /// The members whose next heartbeat will be granted something.
-    pub fn heirs(&self) -> impl Iterator<Item = MemberId> {
+    pub fn successors(&self) -> impl Iterator<Item = MemberId> {
         let shares = self.unowned.ranges().next().into_iter().flat_map(|_| self.shares.iter());
         shares
             .filter(|(_, share)| self.unowned.ranges_within(*share).next().is_some())

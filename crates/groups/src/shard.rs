@@ -129,8 +129,8 @@ impl CoordinatorShard {
         self.groups.get(key).is_some_and(|group| group.relies_on(lifeline))
     }
 
-    pub(crate) fn heirs(&self, key: &GroupKey) -> impl Iterator<Item = MemberId> {
-        self.groups.get(key).into_iter().flat_map(Group::heirs)
+    pub(crate) fn successors(&self, key: &GroupKey) -> impl Iterator<Item = MemberId> {
+        self.groups.get(key).into_iter().flat_map(Group::successors)
     }
 
     /// The answer to a request that was step `number` of the last entry, and was not refused.

@@ -71,8 +71,10 @@ impl Shares {
     /// Gives a share to its narrower neighbour, and says whose it was.
     fn vacate(&mut self, index: usize) -> MemberId {
         let neighbours = [index.checked_sub(1), Some(index + 1).filter(|right| *right < self.0.len())];
-        if let Some(heir) = neighbours.into_iter().flatten().min_by_key(|heir| self.width(*heir)) {
-            self.0[heir].1 = self.both(heir.min(index));
+        if let Some(successor) =
+            neighbours.into_iter().flatten().min_by_key(|successor| self.width(*successor))
+        {
+            self.0[successor].1 = self.both(successor.min(index));
         }
         self.0.remove(index).0
     }

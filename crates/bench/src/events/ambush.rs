@@ -15,7 +15,7 @@ use tidelog_local::Signal;
 use tidelog_protocol::Random;
 use tokio::task::block_in_place;
 
-use super::Director;
+use super::Scheduler;
 
 const POLL: Duration = Duration::from_micros(100);
 /// Time for a signal to stop all of a process's threads.
@@ -42,7 +42,7 @@ struct Tail {
     line: Vec<u8>,
 }
 
-impl Director {
+impl Scheduler {
     /// Gives the leader, frozen, and where it was caught.
     pub(super) async fn ambush(&self, random: &mut Random) -> Result<(usize, String)> {
         let _turn = self.ambushing.lock().await;

@@ -8,7 +8,7 @@ use rand::Rng;
 use tidelog_local::Signal;
 use tokio::task::block_in_place;
 
-use super::{Director, Happening, Scene, Victim};
+use super::{EventRecord, Occurrence, Scheduler, Victim};
 use crate::clock::{Micros, micros};
 use crate::nodes::folder;
 use crate::workload::{Action, Target};
@@ -17,14 +17,14 @@ use crate::workload::{Action, Target};
 const QUOTA: &str = "quota";
 const SYNC_DELAY: &str = "sync-delay-ms";
 
-impl Director {
-    pub(super) async fn fault(&self, scene: &mut Scene) -> Result<Happening> {
-        let (event, lot, stage) = (scene.event, scene.random.random(), &self.stage);
+impl Scheduler {
+    pub(super) async fn fault(&self, occurrence: &mut Occurrence) -> Result<EventRecord> {
+        let (event, lot, stage) = (occurrence.event, occurrence.random.random(), &self.stage);
         let backed_up =
-            if event.action == Action::OldDisk { self.back_up(scene, lot).await? } else { Vec::new() };
-        let turn = self.cue(scene).await?;
+            if event.action == Action::OldDisk { self.back_up(occurrence, lot).await? } else { Vec::new() };
+        let turn = self.cue(occurrence).await?;
         let (nodes, detail, aiming) = if event.target == Target::ReshardingLeader {
-            let (node, whereabouts) = self.ambush(&mut scene.random).await?;
+            let (node, whereabouts) = self.ambush(&mut occurrence.random).await?;
             (vec![node], Some(whereabouts), None)
         } else {
             let aiming = self.aiming.lock().await;
@@ -34,23 +34,23 @@ impl Director {
         };
 
         let addresses = stage.nodes.addresses();
-        let mut happening = self.begin(scene);
+        let mut happening = self.begin(occurrence);
         happening.nodes = nodes.iter().map(|&node| addresses[node].clone()).collect();
         let victims =
             nodes.iter().map(|&node| Victim { node, action: event.action, passing: event.lasts.is_some() });
         self.change_victims(|all| all.extend(victims));
         happening.took_majority = event.action.disables() && self.majority_is_lost();
         happening.detail =
-            self.strike(scene, &nodes).await?.into_iter().chain(detail).reduce(|a, b| a + ", " + &b);
+            self.strike(occurrence, &nodes).await?.into_iter().chain(detail).reduce(|a, b| a + ", " + &b);
         if event.target == Target::ReshardingLeader && event.action != Action::Pause {
             stage.nodes.signal(&nodes, Signal::CONT)?;
         }
         drop((turn, aiming));
         self.announce(&happening);
 
-        let undo_at = self.undoing(scene, happening.at);
+        let undo_at = self.undoing(occurrence, happening.at);
         if event.action == Action::Stutter {
-            self.stutter(scene, &nodes, undo_at).await?;
+            self.stutter(occurrence, &nodes, undo_at).await?;
         }
         stage.clock.sleep_until(undo_at).await;
         happening.until = stage.clock.now();
@@ -65,13 +65,15 @@ impl Director {
     }
 
     /// Stops the victims for a third of the time, as a busy neighbour on their host would.
-    async fn stutter(&self, scene: &mut Scene, victims: &[usize], until: Micros) -> Result<()> {
-        let (clock, slice_s) = (self.stage.clock, scene.event.ms.unwrap_or(0.0) / 1e3);
+    async fn stutter(&self, occurrence: &mut Occurrence, victims: &[usize], until: Micros) -> Result<()> {
+        let (clock, slice_s) = (self.stage.clock, occurrence.event.ms.unwrap_or(0.0) / 1e3);
         while clock.now() < until {
             for (signal, slices) in [(Signal::STOP, 1.0), (Signal::CONT, 2.0)] {
                 self.stage.nodes.signal(victims, signal)?;
                 clock
-                    .sleep_until(clock.now() + micros(slices * slice_s * scene.random.random_range(0.5..1.5)))
+                    .sleep_until(
+                        clock.now() + micros(slices * slice_s * occurrence.random.random_range(0.5..1.5)),
+                    )
                     .await;
             }
         }
@@ -85,35 +87,35 @@ impl Director {
     }
 
     /// Copies the victims' folders while they run. It has to choose them now, unless nobody can know yet.
-    async fn back_up(&self, scene: &Scene, lot: u64) -> Result<Vec<usize>> {
-        let (event, stage) = (scene.event, &self.stage);
-        stage.clock.sleep_until(scene.due.saturating_sub(micros(event.age.unwrap_or(0.0)))).await;
+    async fn back_up(&self, occurrence: &Occurrence, lot: u64) -> Result<Vec<usize>> {
+        let (event, stage) = (occurrence.event, &self.stage);
+        stage.clock.sleep_until(occurrence.due.saturating_sub(micros(event.age.unwrap_or(0.0)))).await;
         let nodes = match event.target {
             Target::ReshardingLeader => self.free_nodes(),
             _ => self.look_for(|| self.aim(event, lot)).await?,
         };
         for &node in &nodes {
-            block_in_place(|| folder::copy(&stage.nodes.spec(node).dir, &self.backup_of(node, scene)))?;
+            block_in_place(|| folder::copy(&stage.nodes.spec(node).dir, &self.backup_of(node, occurrence)))?;
         }
         Ok(nodes)
     }
 
-    fn backup_of(&self, node: usize, scene: &Scene) -> PathBuf {
-        self.stage.nodes.spec(node).dir.with_extension(format!("backup-{}", scene.number))
+    fn backup_of(&self, node: usize, occurrence: &Occurrence) -> PathBuf {
+        self.stage.nodes.spec(node).dir.with_extension(format!("backup-{}", occurrence.number))
     }
 
     /// May say what it did.
-    async fn strike(&self, scene: &mut Scene, victims: &[usize]) -> Result<Option<String>> {
-        let (nodes, ms) = (&self.stage.nodes, scene.event.ms.unwrap_or(0.0));
+    async fn strike(&self, occurrence: &mut Occurrence, victims: &[usize]) -> Result<Option<String>> {
+        let (nodes, ms) = (&self.stage.nodes, occurrence.event.ms.unwrap_or(0.0));
         let write = |name, text: String| {
             victims.iter().try_for_each(|&n| fs::write(nodes.spec(n).dir.join(name), &text))
         };
-        match scene.event.action {
+        match occurrence.event.action {
             Action::Pause => nodes.signal(victims, Signal::STOP)?,
             Action::Stutter => {}
             Action::Isolate => nodes.impair(victims, "mute deaf")?,
             Action::CutOneWay => {
-                let mute = scene.random.random();
+                let mute = occurrence.random.random();
                 nodes.impair(victims, if mute { "mute" } else { "deaf" })?;
                 return Ok(Some(if mute { "nothing gets out" } else { "nothing gets in" }.into()));
             }
@@ -125,22 +127,21 @@ impl Director {
                     self.stage.admin.drain(nodes.addresses()[node].as_str().into()).await?;
                 }
             }
-            _ => return block_in_place(|| self.kill(scene, victims)),
+            _ => return block_in_place(|| self.kill(occurrence, victims)),
         }
         Ok(None)
     }
 
-    fn kill(&self, scene: &mut Scene, victims: &[usize]) -> Result<Option<String>> {
+    fn kill(&self, occurrence: &mut Occurrence, victims: &[usize]) -> Result<Option<String>> {
         self.stage.nodes.kill(victims)?;
         let mut flipped = 0;
         for &node in victims {
             let dir = self.stage.nodes.spec(node).dir;
-            match scene.event.action {
+            match occurrence.event.action {
                 Action::Wipe => fs::remove_dir_all(dir)?,
-                Action::OldDisk => {
-                    fs::remove_dir_all(&dir).and_then(|()| fs::rename(self.backup_of(node, scene), dir))?
-                }
-                Action::Corrupt => flipped += folder::corrupt(&dir, &mut scene.random)?,
+                Action::OldDisk => fs::remove_dir_all(&dir)
+                    .and_then(|()| fs::rename(self.backup_of(node, occurrence), dir))?,
+                Action::Corrupt => flipped += folder::corrupt(&dir, &mut occurrence.random)?,
                 _ => {}
             }
         }

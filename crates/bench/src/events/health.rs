@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 
-use super::{Director, Happening};
+use super::{EventRecord, Scheduler};
 use crate::clock::{MILLISECOND, Micros, SECOND};
 
 const POLL: Micros = 200 * MILLISECOND;
@@ -35,7 +35,7 @@ impl HealthLog {
     }
 
     /// Finds when health returned after each happening. A spell that a later fault cut short counts.
-    pub fn annotate(&self, happenings: &mut [Happening]) {
+    pub fn annotate(&self, happenings: &mut [EventRecord]) {
         let faults: Vec<Micros> = happenings.iter().filter(|h| h.action.is_fault()).map(|h| h.at).collect();
         for happening in happenings {
             let Some(from) = happening.healing_from else { continue };
@@ -50,7 +50,7 @@ impl HealthLog {
     }
 }
 
-impl Director {
+impl Scheduler {
     pub(super) async fn watch_health(&self) -> Infallible {
         let stage = &self.stage;
         loop {

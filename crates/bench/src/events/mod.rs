@@ -27,7 +27,7 @@ const RETRY: Micros = 50 * MILLISECOND;
 
 /// What one occurrence of an event did.
 #[derive(Clone, Debug)]
-pub struct Happening {
+pub struct EventRecord {
     pub action: Action,
     pub target: Target,
     pub at: Micros,
@@ -43,7 +43,7 @@ pub struct Happening {
 }
 
 /// What the events share.
-struct Director {
+struct Scheduler {
     stage: Arc<Stage>,
     state: Mutex<State>,
     /// Held from choosing victims to striking them, so that each fault sees those before it.
@@ -72,7 +72,7 @@ struct Victim {
 }
 
 /// One occurrence of an event.
-struct Scene {
+struct Occurrence {
     event: Event,
     number: usize,
     due: Micros,
@@ -80,58 +80,59 @@ struct Scene {
 }
 
 /// Returns once every event has happened and been undone, and the cluster has healed or time is up.
-pub async fn play(stage: Arc<Stage>, deadline: Micros) -> Result<Vec<Happening>> {
+pub async fn play(stage: Arc<Stage>, deadline: Micros) -> Result<Vec<EventRecord>> {
     let (state, aiming, awaiting_health, ambushing) = Default::default();
-    let director = Arc::new(Director { stage: stage.clone(), state, aiming, awaiting_health, ambushing });
+    let scheduler = Arc::new(Scheduler { stage: stage.clone(), state, aiming, awaiting_health, ambushing });
     let occurrences = stage.workload.events.iter().flat_map(|event| event.times().map(move |at| (event, at)));
-    let mut scenes = JoinSet::new();
+    let mut tasks = JoinSet::new();
     for (number, (event, at)) in
         occurrences.enumerate().filter(|(_, (_, at))| *at <= stage.workload.seconds())
     {
         let (due, random) = (stage.timetable().after(at), random_for(stage.workload.seed, "event", number));
-        scenes.spawn(director.clone().perform(Scene { event: *event, number, due, random }));
+        tasks.spawn(scheduler.clone().play(Occurrence { event: *event, number, due, random }));
     }
-    if scenes.is_empty() {
+    if tasks.is_empty() {
         return Ok(Vec::new());
     }
-    let performed = async {
-        let mut happenings: Vec<Happening> = scenes.join_all().await.into_iter().flatten().collect();
+    let played = async {
+        let mut happenings: Vec<EventRecord> = tasks.join_all().await.into_iter().flatten().collect();
         happenings.sort_by_key(|happening| happening.at);
         if happenings.iter().any(|happening| happening.healing_from.is_some()) {
-            director.await_health(deadline).await;
+            scheduler.await_health(deadline).await;
         }
         happenings
     };
     let mut happenings = tokio::select! {
-        happenings = performed => happenings,
-        never = director.watch_health() => match never {},
+        happenings = played => happenings,
+        never = scheduler.watch_health() => match never {},
     };
-    director.state().health.annotate(&mut happenings);
+    scheduler.state().health.annotate(&mut happenings);
     Ok(happenings)
 }
 
-impl Director {
+impl Scheduler {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the run")
     }
 
-    async fn perform(self: Arc<Self>, mut scene: Scene) -> Option<Happening> {
-        let (Event { action, target, .. }, at) = (scene.event, self.stage.timetable().elapsed_s(scene.due));
+    async fn play(self: Arc<Self>, mut occurrence: Occurrence) -> Option<EventRecord> {
+        let (Event { action, target, .. }, at) =
+            (occurrence.event, self.stage.timetable().elapsed_s(occurrence.due));
         let happened = match action {
-            Action::Split | Action::Merge => self.reshard(&mut scene).await,
-            Action::AddNodes => self.add_nodes(&scene).await,
-            Action::Silence | Action::RestartProducers => self.disturb_fleet(&mut scene).await,
-            _ => self.fault(&mut scene).await,
+            Action::Split | Action::Merge => self.reshard(&mut occurrence).await,
+            Action::AddNodes => self.add_nodes(&occurrence).await,
+            Action::Silence | Action::RestartProducers => self.disturb_fleet(&mut occurrence).await,
+            _ => self.fault(&mut occurrence).await,
         };
         happened
             .map_err(|error| self.stage.fail(format!("`{action}` of `{target}` at {at:.1} s: {error:#}")))
             .ok()
     }
 
-    /// Waits until the scene may begin. What it gives keeps the next event that wants health waiting.
-    async fn cue(&self, scene: &Scene) -> Result<Option<tokio::sync::MutexGuard<'_, ()>>> {
-        self.stage.clock.sleep_until(scene.due).await;
-        if !scene.event.wait_healthy {
+    /// Waits until the occurrence may begin. What it gives keeps the next event that wants health waiting.
+    async fn cue(&self, occurrence: &Occurrence) -> Result<Option<tokio::sync::MutexGuard<'_, ()>>> {
+        self.stage.clock.sleep_until(occurrence.due).await;
+        if !occurrence.event.wait_healthy {
             return Ok(None);
         }
         let turn = self.awaiting_health.lock().await;
@@ -154,10 +155,10 @@ impl Director {
         }
     }
 
-    fn begin(&self, scene: &Scene) -> Happening {
-        let (Event { action, target, .. }, at) = (scene.event, self.stage.clock.now());
+    fn begin(&self, occurrence: &Occurrence) -> EventRecord {
+        let (Event { action, target, .. }, at) = (occurrence.event, self.stage.clock.now());
         let (nodes, detail, took_majority, healing_from, healthy_at) = Default::default();
-        Happening {
+        EventRecord {
             action,
             target,
             at,
@@ -170,7 +171,7 @@ impl Director {
         }
     }
 
-    fn announce(&self, Happening { action, target, nodes, detail, .. }: &Happening) {
+    fn announce(&self, EventRecord { action, target, nodes, detail, .. }: &EventRecord) {
         let whom =
             (action.is_fault() && !matches!(target, Target::Any | Target::Last)).then(|| target.to_string());
         let words: Vec<_> = whom.iter().chain(nodes).chain(detail).map(String::as_str).collect();
@@ -178,35 +179,40 @@ impl Director {
     }
 
     /// When something that began `at` is to be undone.
-    fn undoing(&self, scene: &Scene, at: Micros) -> Micros {
-        scene.event.lasts.map_or(Micros::MAX, |lasts| at + micros(lasts)).min(self.stage.timetable().end())
+    fn undoing(&self, occurrence: &Occurrence, at: Micros) -> Micros {
+        occurrence
+            .event
+            .lasts
+            .map_or(Micros::MAX, |lasts| at + micros(lasts))
+            .min(self.stage.timetable().end())
     }
 
-    async fn add_nodes(&self, scene: &Scene) -> Result<Happening> {
-        let _turn = self.cue(scene).await?;
-        let happening = self.begin(scene);
-        let added = block_in_place(|| self.stage.nodes.add(scene.event.nodes.unwrap_or(0)))?;
+    async fn add_nodes(&self, occurrence: &Occurrence) -> Result<EventRecord> {
+        let _turn = self.cue(occurrence).await?;
+        let happening = self.begin(occurrence);
+        let added = block_in_place(|| self.stage.nodes.add(occurrence.event.nodes.unwrap_or(0)))?;
         let nodes = self.stage.nodes.addresses()[added].to_vec();
-        let happening = Happening { nodes, healing_from: Some(happening.at), ..happening };
+        let happening = EventRecord { nodes, healing_from: Some(happening.at), ..happening };
         self.announce(&happening);
         Ok(happening)
     }
 
-    async fn disturb_fleet(&self, scene: &mut Scene) -> Result<Happening> {
+    async fn disturb_fleet(&self, occurrence: &mut Occurrence) -> Result<EventRecord> {
         // Workers are told of a silence ahead of time, so that not one record slips into it.
-        let due = scene.due;
-        scene.due -= if scene.event.action == Action::Silence { NOTICE } else { 0 };
-        let _turn = self.cue(scene).await?;
-        let mut happening = self.begin(scene);
+        let due = occurrence.due;
+        occurrence.due -= if occurrence.event.action == Action::Silence { NOTICE } else { 0 };
+        let _turn = self.cue(occurrence).await?;
+        let mut happening = self.begin(occurrence);
         happening.at = happening.at.max(due);
-        let cohort = Cohort { share: scene.event.share.unwrap_or(0.0), seed: scene.random.random() };
+        let cohort =
+            Cohort { share: occurrence.event.share.unwrap_or(0.0), seed: occurrence.random.random() };
         let order = if happening.action == Action::Silence {
-            happening.until = self.undoing(scene, happening.at);
+            happening.until = self.undoing(occurrence, happening.at);
             Order::Silence(cohort, happening.at..happening.until)
         } else {
             Order::Restart(cohort)
         };
-        self.stage.crew.tell(Role::Producers, order).await?;
+        self.stage.workers.tell(Role::Producers, order).await?;
         happening.detail = Some(format!("{:.0}% of the producers", cohort.share * 100.0));
         self.announce(&happening);
         Ok(happening)

@@ -5,31 +5,31 @@ use rand::Rng;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::{PartitionStatus, Reshard, ReshardOutcome};
 
-use super::{Director, Happening, Scene};
+use super::{EventRecord, Occurrence, Scheduler};
 use crate::workload::{Action, Event, Target};
 
-impl Director {
+impl Scheduler {
     /// A refusal means that the partitions changed under us, so it chooses again. A rollback is an outcome.
-    pub(super) async fn reshard(&self, scene: &mut Scene) -> Result<Happening> {
-        let turn = self.cue(scene).await?;
+    pub(super) async fn reshard(&self, occurrence: &mut Occurrence) -> Result<EventRecord> {
+        let turn = self.cue(occurrence).await?;
         drop(turn);
-        let (lot, scene) = (scene.random.random(), &*scene);
+        let (lot, occurrence) = (occurrence.random.random(), &*occurrence);
         self.look_for(|| async move {
             let open = self.stage.observer.describe(&self.stage.stream, false).await?.partitions;
             let parents =
-                self.claim(open, scene.event, lot).context("no partition is free to be resharded")?;
+                self.claim(open, occurrence.event, lot).context("no partition is free to be resharded")?;
             let reshard = match parents[..] {
                 [left, right] => Reshard::Merge(left, right),
                 _ => Reshard::Split(parents[0], None),
             };
-            let happening = self.begin(scene);
+            let happening = self.begin(occurrence);
             let outcome = self.stage.admin.reshard(&self.stage.stream, reshard).await;
             self.state().resharding.retain(|id| !parents.contains(id));
             let detail = match outcome? {
                 ReshardOutcome::Done(children) => format!("{} became {}", list(&parents), list(&children)),
                 ReshardOutcome::RolledBack => format!("rolled back, leaving {}", list(&parents)),
             };
-            Ok(Happening { until: self.stage.clock.now(), detail: Some(detail), ..happening })
+            Ok(EventRecord { until: self.stage.clock.now(), detail: Some(detail), ..happening })
         })
         .await
     }

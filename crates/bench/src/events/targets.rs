@@ -6,10 +6,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tidelog_protocol::wire::Description;
 use tidelog_protocol::{Address, NodeId, Random};
 
-use super::Director;
+use super::Scheduler;
 use crate::workload::{Action, Event, Target};
 
-impl Director {
+impl Scheduler {
     /// Chooses by the cluster's state at this moment, and by `lot` where that leaves a choice.
     pub(super) async fn aim(&self, event: Event, lot: u64) -> Result<Vec<usize>> {
         let (stage, random) = (&self.stage, &mut Random::seed_from_u64(lot));

@@ -11,7 +11,7 @@ use super::machines::Machines;
 use super::{Event, History, Phase, Readers, Report, Workers, expect, footprint, html, ratio, round};
 use crate::check::Errors;
 use crate::clock::{Micros, SECOND, millis, seconds};
-use crate::events::Happening;
+use crate::events::EventRecord;
 use crate::link::Role;
 use crate::measure::{Kind, PhaseCounts};
 use crate::nodes::{Statement, Usage};
@@ -34,7 +34,7 @@ impl Report {
         rate_scale: f64,
         mut errors: Errors,
         lineage: &Description,
-        happenings: &[Happening],
+        happenings: &[EventRecord],
     ) -> Self {
         let mut statements = stage.statements.lock().expect("a panic ends the run").clone();
         statements.retain(|_, statement| statement.rss_mb > 0.0 || statement.usage.cpu_s > 0.0);
@@ -133,9 +133,9 @@ impl Gathered<'_> {
     }
 
     fn workers(&self) -> Workers {
-        let crew = &self.stage.crew;
-        let [producers, readers] = [Role::Producers, Role::Readers].map(|role| crew.count(role));
-        Workers { producers, readers, clock_error_ms: millis(crew.clock_error_ns / 1_000) }
+        let workers = &self.stage.workers;
+        let [producers, readers] = [Role::Producers, Role::Readers].map(|role| workers.count(role));
+        Workers { producers, readers, clock_error_ms: millis(workers.clock_error_ns / 1_000) }
     }
 
     fn readers(&self) -> Vec<Readers> {
@@ -165,8 +165,8 @@ impl Gathered<'_> {
         history.collect()
     }
 
-    fn event(&self, happening: &Happening, all: &[Happening]) -> Event {
-        let Happening { action, target, at, until, took_majority, .. } = *happening;
+    fn event(&self, happening: &EventRecord, all: &[EventRecord]) -> Event {
+        let EventRecord { action, target, at, until, took_majority, .. } = *happening;
         let next_fault = all.iter().find(|later| later.action.disables() && later.at > at + SECOND);
         let blamed_until = match action {
             Action::Silence => at,
@@ -190,7 +190,7 @@ impl Gathered<'_> {
 }
 
 /// When a majority may have been away: from a fault that took it, until any fault then in force was undone.
-fn outages(all: &[Happening]) -> Vec<Range<Micros>> {
+fn outages(all: &[EventRecord]) -> Vec<Range<Micros>> {
     let in_force = |at| all.iter().filter(move |it| it.action.disables() && (it.at..=it.until).contains(&at));
     let takers = all.iter().filter(|happening| happening.took_majority);
     takers.flat_map(|taker| in_force(taker.at).map(|fault| taker.at..fault.until)).collect()

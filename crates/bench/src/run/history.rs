@@ -30,7 +30,7 @@ pub async fn build(stage: &Stage, history: History) -> Result<()> {
             // Every generation of partitions gets its part of the records.
             let written_by = |step| history.records_per_cycle * step / steps;
             stage
-                .crew
+                .workers
                 .ask(Role::Producers, Order::WriteHistory(written_by(step + 1) - written_by(step)))
                 .await?;
             reshard_to(stage, count as usize).await?;

@@ -71,18 +71,18 @@ async fn unless_one_fails<T>(tasks: &mut Tasks, story: impl Future<Output = Resu
 
 /// Makes the stream and its history, and gets producers and readers into place.
 async fn prepare(stage: &Arc<Stage>) -> Result<()> {
-    let Stage { workload, admin, stream, crew, .. } = &**stage;
+    let Stage { workload, admin, stream, workers, .. } = &**stage;
     // The history is built by hand, and autoscaling would fight that.
     let settings = stage.settings(workload.history.is_none());
     admin.create_stream(stream, workload.stream.partitions, HashFunction::Xxh3, settings).await?;
     stage.say(format_args!("connecting {} producers", workload.fleet.producers));
-    let briefed = tokio::time::timeout(SET_UP_PATIENCE, crew.brief(stage.share()?));
-    briefed.await.context("the producers could not connect")??;
+    let assigned = tokio::time::timeout(SET_UP_PATIENCE, workers.assign(stage.share()?));
+    assigned.await.context("the producers could not connect")??;
     if let Some(history) = workload.history {
         history::build(stage, history).await?;
         admin.configure_stream(stream, stage.settings(true)).await?;
     }
-    crew.tell(Role::Readers, Order::PlaceReaders).await?;
+    workers.tell(Role::Readers, Order::PlaceReaders).await?;
     for (n, spec) in workload.readers.iter().enumerate().filter(|(_, spec)| spec.start_early()) {
         stage.say(format_args!("placing {} readers for {}", spec.members, spec.name));
         let placed = tokio::time::timeout(SET_UP_PATIENCE, watch::placing(stage.clone(), n));
@@ -95,7 +95,7 @@ async fn play(stage: &Arc<Stage>, rate_scale: f64) -> Result<Report> {
     let end = stage.timetable().end();
     let delivered = async {
         stage.clock.sleep_until(end).await;
-        stage.crew.ask(Role::Producers, Order::Settle(end + GRACE)).await?;
+        stage.workers.ask(Role::Producers, Order::Settle(end + GRACE)).await?;
         await_deliveries(stage, end + GRACE).await
     };
     let (happenings, errors) = tokio::try_join!(events::play(stage.clone(), end + GRACE), delivered)?;
@@ -103,7 +103,7 @@ async fn play(stage: &Arc<Stage>, rate_scale: f64) -> Result<Report> {
     let lineage = stage.admin.describe(&stage.stream, true).await.context("cannot get the final lineage")?;
     stage.learn(&lineage);
     let (seals, _) = stage.tally().reshards.announce(Micros::MAX);
-    stage.crew.tell(Role::Readers, Order::Seals(seals, Micros::MAX)).await?;
+    stage.workers.tell(Role::Readers, Order::Seals(seals, Micros::MAX)).await?;
     // Anything that turns up after all was delivered is a duplicate or a phantom, so look once more.
     stage.clock.sleep_until(stage.clock.now() + TICK).await;
     let errors = Errors { undelivered: errors.undelivered, ..await_deliveries(stage, end + GRACE).await? };
@@ -129,11 +129,11 @@ async fn await_deliveries(stage: &Stage, deadline: Micros) -> Result<Errors> {
         stage.clock.sleep_until(stage.clock.now() + TICK).await;
     }
     // In a cluster that has stalled it may never hear.
-    stage.crew.tell(Role::Readers, Order::WriteOff).await?;
+    stage.workers.tell(Role::Readers, Order::WriteOff).await?;
     audit(stage).await
 }
 
 async fn audit(stage: &Stage) -> Result<Errors> {
-    stage.crew.ask(Role::Readers, Order::HandIn).await?;
+    stage.workers.ask(Role::Readers, Order::HandIn).await?;
     Ok(block_in_place(|| stage.evidence().verdict(&stage.workload)))
 }

@@ -23,7 +23,7 @@ pub async fn lineage(stage: Arc<Stage>) -> Result<()> {
         if let Ok(mut description) = describe(&stage).await {
             stage.learn(&description);
             let (seals, known_until) = stage.tally().reshards.announce(asked);
-            stage.crew.tell(Role::Readers, Order::Seals(seals, known_until)).await?;
+            stage.workers.tell(Role::Readers, Order::Seals(seals, known_until)).await?;
             description.partitions.retain(|status| status.partition.ending.is_none());
             stage.open.send_replace(Some(description));
         }
@@ -80,7 +80,7 @@ pub async fn placing(stage: Arc<Stage>, readers: usize) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     if spec.from == Origin::End {
-        stage.crew.ask(Role::Producers, Order::Mark(readers)).await?;
+        stage.workers.ask(Role::Producers, Order::Mark(readers)).await?;
     }
     Ok(())
 }

@@ -1,10 +1,10 @@
 //! All that one run is made of, shared by the tasks that play it.
 
-mod crew;
 mod evidence;
-mod interview;
-mod staffing;
+mod handshake;
+mod roles;
 mod tally;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,10 +20,10 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use self::crew::Crew;
-pub use self::crew::listen;
 use self::evidence::Evidence;
 pub use self::tally::{Scaling, Tally};
+use self::workers::WorkerPool;
+pub use self::workers::listen;
 use crate::clock::{self, Clock, MILLISECOND, Micros, SECOND, Timetable};
 use crate::fleet::Shard;
 use crate::link::{Inbox, Order, Role, Share};
@@ -55,7 +55,7 @@ pub struct Stage {
     pub admin: Admin,
     /// For questions that are soon asked again anyway.
     pub observer: Admin,
-    pub crew: Crew,
+    pub workers: WorkerPool,
     pub nodes: Nodes,
     /// The open partitions, when last seen.
     pub open: watch::Sender<Option<Description>>,
@@ -76,7 +76,7 @@ impl Stage {
     pub async fn set(workload: Workload, options: &Options) -> Result<(Arc<Self>, Vec<Inbox>)> {
         let (clock, epoch) = (Clock { epoch_ns: clock::machine_ns() }, SystemTime::UNIX_EPOCH.elapsed()?);
         let nodes = block_in_place(|| Nodes::start(&workload, &options.hosting, &options.program))?;
-        let (crew, inboxes) = Crew::hire(&workload, options, clock).await?;
+        let (workers, inboxes) = WorkerPool::start(&workload, options, clock).await?;
         let hasty = ClientOptions { call_timeout: GLANCE_PATIENCE, ..Default::default() };
         let stage = Self {
             clock,
@@ -90,9 +90,9 @@ impl Stage {
             epoch,
             timetable: OnceLock::new(),
             tally: Mutex::new(Tally::new(&workload)),
-            evidence: Mutex::new(Evidence::new(&workload, crew.clock_error_ns)),
+            evidence: Mutex::new(Evidence::new(&workload, workers.clock_error_ns)),
             failures: Mutex::default(),
-            crew,
+            workers,
             nodes,
             workload,
         };
@@ -141,8 +141,8 @@ impl Stage {
         }
         let start = (self.clock.now() + NOTICE).next_multiple_of(SECOND);
         self.timetable.get_or_init(|| Timetable::new(&self.workload, start));
-        self.crew.tell(Role::Readers, Order::Start(start)).await?;
-        self.crew.tell(Role::Producers, Order::Start(start)).await
+        self.workers.tell(Role::Readers, Order::Start(start)).await?;
+        self.workers.tell(Role::Producers, Order::Start(start)).await
     }
 
     /// Leaves a cluster that is not ours as we found it.

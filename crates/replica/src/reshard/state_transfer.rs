@@ -32,7 +32,7 @@ pub(super) struct StateTransfer {
     /// The key table's base is measured in bytes, and the slot table's in rows.
     keys: Baseline,
     slots: Baseline,
-    heirs: Vec<Heir>,
+    recipients: Vec<Recipient>,
     /// Asked for as it began, and answered while the children elect their leaders.
     round: Round,
     /// The least that the slowest child has ever lacked.
@@ -54,7 +54,7 @@ impl Baseline {
     }
 }
 
-struct Heir {
+struct Recipient {
     id: PartitionId,
     range: HashRange,
     /// How much of the stream it has committed.
@@ -66,7 +66,7 @@ struct Heir {
     last_piece_took: Duration,
 }
 
-impl Heir {
+impl Recipient {
     fn resend_at(&self) -> Option<Instant> {
         self.in_flight.map(|(_, resend_at)| resend_at)
     }
@@ -82,7 +82,7 @@ impl Heir {
 
 impl StateTransfer {
     pub fn begin(intent: &Intent, turn: &mut Turn<'_>) -> Self {
-        let heir = |child: &tidelog_protocol::Child| Heir {
+        let recipient = |child: &tidelog_protocol::Child| Recipient {
             id: child.id,
             range: child.range,
             reached: Reach::default(),
@@ -96,7 +96,7 @@ impl StateTransfer {
             source: Source(turn.spec.id, turn.term),
             keys: Baseline { base: keys.encoded().len(), earlier_changes: keys.changes().len() },
             slots: Baseline { base: slots.row_count(), earlier_changes: slots.changes().len() },
-            heirs: intent.children.iter().map(heir).collect(),
+            recipients: intent.children.iter().map(recipient).collect(),
             round: turn.group.confirm_leadership(),
             least_left_bytes: turn.state.heritable_bytes(),
         }
@@ -111,41 +111,46 @@ impl StateTransfer {
     }
 
     pub fn on_inherited(&mut self, now: Instant, child: PartitionId, reached: Reach, leader: NodeId) {
-        if let Some(heir) = self.heirs.iter_mut().find(|heir| heir.id == child && reached > heir.reached) {
-            heir.last_piece_took =
-                heir.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
-            (heir.reached, heir.leader) = (reached, Some(leader));
+        if let Some(recipient) =
+            self.recipients.iter_mut().find(|recipient| recipient.id == child && reached > recipient.reached)
+        {
+            recipient.last_piece_took =
+                recipient.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
+            (recipient.reached, recipient.leader) = (reached, Some(leader));
         }
     }
 
     /// The child has opened, so it has all that it needs, from this leader or an earlier one.
     pub fn on_opened(&mut self, child: PartitionId) {
-        self.heirs.retain(|heir| heir.id != child);
+        self.recipients.retain(|recipient| recipient.id != child);
     }
 
     /// Sends each child its next piece, unless what is left would fit in the last.
     pub fn advance(&mut self, turn: &mut Turn<'_>) {
-        for place in 0..self.heirs.len() {
-            let heir = &self.heirs[place];
-            if self.has_nearly_all(heir, turn) {
-                self.heirs[place].in_flight = None;
-            } else if heir.resend_at().is_none_or(|at| turn.now >= at) {
+        for place in 0..self.recipients.len() {
+            let recipient = &self.recipients[place];
+            if self.has_nearly_all(recipient, turn) {
+                self.recipients[place].in_flight = None;
+            } else if recipient.resend_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
-                let piece = self.piece(heir, turn.tuning.piece_bytes, turn);
-                let (heir, signal) =
-                    (&mut self.heirs[place], Signal::TransferState(self.intent.clone(), piece));
-                match heir.leader.take() {
-                    Some(leader) => turn.effects.push(Effect::Signal(heir.id, Some(vec![leader]), signal)),
-                    None => turn.signal(&self.intent, heir.id, signal),
+                let piece = self.piece(recipient, turn.tuning.piece_bytes, turn);
+                let (recipient, signal) =
+                    (&mut self.recipients[place], Signal::TransferState(self.intent.clone(), piece));
+                match recipient.leader.take() {
+                    Some(leader) => {
+                        turn.effects.push(Effect::Signal(recipient.id, Some(vec![leader]), signal))
+                    }
+                    None => turn.signal(&self.intent, recipient.id, signal),
                 }
-                heir.on_sent(turn.now);
+                recipient.on_sent(turn.now);
             }
         }
     }
 
     /// Whether it is closer to its end than at any earlier call. One that writes outrun is not, and so is given up.
     pub fn has_progressed(&mut self, turn: &Turn<'_>) -> bool {
-        let left_bytes = self.heirs.iter().map(|heir| self.left_bytes(heir, turn)).max().unwrap_or(0);
+        let left_bytes =
+            self.recipients.iter().map(|recipient| self.left_bytes(recipient, turn)).max().unwrap_or(0);
         let has_progressed = left_bytes < self.least_left_bytes;
         self.least_left_bytes = self.least_left_bytes.min(left_bytes);
         has_progressed
@@ -160,50 +165,53 @@ impl StateTransfer {
         // The controller refuses such a merge too, but by reports that may be old.
         let is_too_large = self.intent.participant.is_some()
             && turn.state.heritable_bytes() > turn.tuning.max_key_table_bytes;
-        is_followed && !is_too_large && self.heirs.iter().all(|heir| self.has_nearly_all(heir, turn))
+        is_followed
+            && !is_too_large
+            && self.recipients.iter().all(|recipient| self.has_nearly_all(recipient, turn))
     }
 
     /// All that `child` still lacks, if that is little. Only for a parent that has stopped taking writes.
     pub fn last_piece(&self, child: PartitionId, turn: &Turn<'_>) -> Option<Piece> {
-        let heir = self.heirs.iter().find(|heir| heir.id == child)?;
+        let recipient = self.recipients.iter().find(|recipient| recipient.id == child)?;
         // Once the base is across, the rest is no more than was written since the last piece.
         let base = Reach { keys: self.keys.base as u64, slots: self.slots.base as u64 };
-        let may_finish = heir.reached >= base || self.has_nearly_all(heir, turn);
-        may_finish.then(|| self.piece(heir, usize::MAX, turn))
+        let may_finish = recipient.reached >= base || self.has_nearly_all(recipient, turn);
+        may_finish.then(|| self.piece(recipient, usize::MAX, turn))
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.heirs.iter().filter_map(Heir::resend_at).min().unwrap_or(Instant::NEVER)
+        self.recipients.iter().filter_map(Recipient::resend_at).min().unwrap_or(Instant::NEVER)
     }
 
-    fn has_nearly_all(&self, heir: &Heir, turn: &Turn<'_>) -> bool {
-        self.left_bytes(heir, turn) <= turn.tuning.piece_bytes / LAST_PIECE_SHARE
+    fn has_nearly_all(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {
+        self.left_bytes(recipient, turn) <= turn.tuning.piece_bytes / LAST_PIECE_SHARE
     }
 
-    fn left_bytes(&self, heir: &Heir, turn: &Turn<'_>) -> usize {
-        let (base, changes) = self.keys.left(heir.reached.keys, turn.state.keys.changes());
-        let (slots_base, slots_changes) = self.slots.left(heir.reached.slots, turn.state.slots.changes());
+    fn left_bytes(&self, recipient: &Recipient, turn: &Turn<'_>) -> usize {
+        let (base, changes) = self.keys.left(recipient.reached.keys, turn.state.keys.changes());
+        let (slots_base, slots_changes) =
+            self.slots.left(recipient.reached.slots, turn.state.slots.changes());
         let changed_rows = changes.len() + slots_changes.len().min(turn.state.slots.row_count());
         base.len() + slots_base.len() * SlotTable::ROW_BYTES + changed_rows * ROW_BYTES
     }
 
-    fn piece(&self, heir: &Heir, max_bytes: usize, turn: &Turn<'_>) -> Piece {
+    fn piece(&self, recipient: &Recipient, max_bytes: usize, turn: &Turn<'_>) -> Piece {
         let (keys, slots) = (&turn.state.keys, &turn.state.slots);
-        let (base, changes) = self.keys.left(heir.reached.keys, keys.changes());
+        let (base, changes) = self.keys.left(recipient.reached.keys, keys.changes());
         let base = keys.rows_in(base).map(|row| (row, row.bytes()));
-        let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), heir.reached, 0);
+        let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), recipient.reached, 0);
         for (row, length) in base.chain(changes.iter().map(|place| (keys.row_at(*place), 1))) {
             if scanned_bytes >= max_bytes {
                 break;
             }
-            if heir.range.contains(turn.spec.hash.hash(row.key)) {
+            if recipient.range.contains(turn.spec.hash.hash(row.key)) {
                 row.write(&mut rows);
             }
             (to.keys, scanned_bytes) = (to.keys + length as u64, scanned_bytes + row.bytes());
         }
 
         // A busy producer's row changes with every batch, and is sent once.
-        let (left, changes) = self.slots.left(heir.reached.slots, slots.changes());
+        let (left, changes) = self.slots.left(recipient.reached.slots, slots.changes());
         let (room, mut places) = (max_bytes.saturating_sub(scanned_bytes), BTreeSet::new());
         let changed = changes.iter().map(|place| *place as usize);
         for place in left.chain(changed) {
@@ -213,7 +221,7 @@ impl StateTransfer {
             places.insert(place);
             to.slots += 1;
         }
-        let slot_rows = slots.rows_for(turn.spec.slots_within(heir.range), places.into_iter());
-        Piece { source: self.source, from: heir.reached, to, rows: rows.into(), slot_rows }
+        let slot_rows = slots.rows_for(turn.spec.slots_within(recipient.range), places.into_iter());
+        Piece { source: self.source, from: recipient.reached, to, rows: rows.into(), slot_rows }
     }
 }

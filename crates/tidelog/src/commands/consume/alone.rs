@@ -7,7 +7,7 @@ use tidelog_client::{Client, ReaderOptions};
 use tidelog_protocol::HashRange;
 
 use super::lines::Lines;
-use super::{Args, EXCUSE_INTERVAL, every, open};
+use super::{Args, WAIT_NOTE_INTERVAL, every, open};
 use crate::interrupt::Interrupt;
 use crate::output;
 
@@ -34,7 +34,7 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     let Some(mut reader) = open(opening, client, interrupt).await? else {
         return Ok(());
     };
-    let (mut checkpoints, mut excuses) = (every(CHECKPOINT_INTERVAL), every(EXCUSE_INTERVAL));
+    let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());
     let mut left = args.max_records.unwrap_or(u64::MAX);
     while left > 0 {
@@ -44,7 +44,7 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
             biased;
             () = interrupt.raised() => break,
             _ = checkpoints.tick() => lines.progress(reader.checkpoint()),
-            _ = excuses.tick() => reader.waiting_for().into_iter().for_each(output::note),
+            _ = wait_notes.tick() => reader.waiting_for().into_iter().for_each(output::note),
             records = reader.next() => match records? {
                 Some(records) => {
                     let place_of = |offset| before.towards(&reader.checkpoint(), offset);

@@ -5,7 +5,7 @@ use tidelog_client::{Client, GroupEvent, GroupOptions};
 use tidelog_protocol::HashRange;
 
 use super::lines::Lines;
-use super::{Args, EXCUSE_INTERVAL, every, open};
+use super::{Args, WAIT_NOTE_INTERVAL, every, open};
 use crate::interrupt::Interrupt;
 use crate::output;
 
@@ -26,12 +26,12 @@ pub async fn run(
     let Some(mut member) = open(joining, client, interrupt).await? else {
         return Ok(());
     };
-    let mut excuses = every(EXCUSE_INTERVAL);
+    let mut wait_notes = every(WAIT_NOTE_INTERVAL);
     loop {
         tokio::select! {
             biased;
             () = interrupt.raised() => break,
-            _ = excuses.tick() => member.waiting_for().into_iter().for_each(output::note),
+            _ = wait_notes.tick() => member.waiting_for().into_iter().for_each(output::note),
             event = member.next() => match event? {
                 Some(GroupEvent::Records(records)) => lines.records(&records),
                 Some(GroupEvent::Expelled) => output::note("the group took this member for dead, so some records may be printed twice"),

@@ -18,7 +18,7 @@ use crate::session::Session;
 use lines::Lines;
 
 /// How often it says what it is waiting for, when that is more than new records.
-const EXCUSE_INTERVAL: Duration = Duration::from_secs(5);
+const WAIT_NOTE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -64,12 +64,12 @@ async fn open<T>(
     client: &Client,
     interrupt: &Interrupt,
 ) -> Result<Option<T>> {
-    let (mut opening, mut excuses) = (std::pin::pin!(opening), every(EXCUSE_INTERVAL));
+    let (mut opening, mut wait_notes) = (std::pin::pin!(opening), every(WAIT_NOTE_INTERVAL));
     loop {
         tokio::select! {
             opened = &mut opening => return Ok(Some(opened?)),
             () = interrupt.raised() => return Ok(None),
-            _ = excuses.tick() => {
+            _ = wait_notes.tick() => {
                 output::note(format_args!("waiting for the cluster at {}", output::list(client.seeds())));
             }
         }

@@ -1,4 +1,4 @@
-//! The coordinator's workers: hiring them, and orders to them.
+//! The coordinator's workers: starting them, and sending them orders.
 
 use std::path::Path;
 use std::process::Stdio;
@@ -11,8 +11,8 @@ use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::sync::{Mutex, Semaphore};
 
-use super::interview::{Applicant, interview};
-use super::{Options, Stage, staffing};
+use super::handshake::{Joined, accept};
+use super::{Options, Stage, roles};
 use crate::clock::Clock;
 use crate::fleet::Shard;
 use crate::link::{Inbox, News, Order, Outbox, Role, Share};
@@ -21,8 +21,8 @@ use crate::workload::Workload;
 const LOCAL_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
-pub struct Crew {
-    hands: Vec<Hand>,
+pub struct WorkerPool {
+    links: Vec<WorkerLink>,
     /// Keeps two questions from taking each other's answers.
     asking: Mutex<()>,
     /// The most by which two workers' clocks can differ.
@@ -31,7 +31,7 @@ pub struct Crew {
 }
 
 #[derive(Debug)]
-struct Hand {
+struct WorkerLink {
     role: Role,
     shard: Shard,
     epoch_ns: i64,
@@ -39,26 +39,26 @@ struct Hand {
     done: Semaphore,
 }
 
-impl Crew {
+impl WorkerPool {
     /// Starts workers, or waits for them to join. Each one's inbox is for [`listen`].
-    pub async fn hire(workload: &Workload, options: &Options, clock: Clock) -> Result<(Self, Vec<Inbox>)> {
-        let places = staffing::places(workload, options)?;
-        let (processes, mut interviews) = match &options.listener {
-            Some(listener) => (Vec::new(), interview(listener, places.len(), Duration::MAX).await?),
+    pub async fn start(workload: &Workload, options: &Options, clock: Clock) -> Result<(Self, Vec<Inbox>)> {
+        let places = roles::places(workload, options)?;
+        let (processes, mut handshakes) = match &options.listener {
+            Some(listener) => (Vec::new(), accept(listener, places.len(), Duration::MAX).await?),
             None => {
                 let listener = TcpListener::bind("127.0.0.1:0").await?;
                 let start = |_| start_worker(&options.program, &listener);
                 let processes = places.iter().map(start).collect::<Result<_>>()?;
-                (processes, interview(&listener, places.len(), LOCAL_PATIENCE).await?)
+                (processes, accept(&listener, places.len(), LOCAL_PATIENCE).await?)
             }
         };
         // The places alternate, so each machine gets its share of both kinds of work.
-        interviews.sort_by_key(|(machine, _)| *machine);
-        let (mut hands, mut inboxes, mut clock_error_ns) = (Vec::new(), Vec::new(), 0);
-        for ((role, shard), (_, interview)) in places.into_iter().zip(interviews) {
-            let Applicant { inbox, outbox, ahead_ns, error_ns } = interview.await??;
+        handshakes.sort_by_key(|(machine, _)| *machine);
+        let (mut links, mut inboxes, mut clock_error_ns) = (Vec::new(), Vec::new(), 0);
+        for ((role, shard), (_, handshake)) in places.into_iter().zip(handshakes) {
+            let Joined { inbox, outbox, ahead_ns, error_ns } = handshake.await??;
             clock_error_ns = clock_error_ns.max(2 * error_ns);
-            hands.push(Hand {
+            links.push(WorkerLink {
                 role,
                 shard,
                 epoch_ns: clock.epoch_ns + ahead_ns,
@@ -67,24 +67,24 @@ impl Crew {
             });
             inboxes.push(inbox);
         }
-        Ok((Self { hands, asking: Mutex::default(), clock_error_ns, _processes: processes }, inboxes))
+        Ok((Self { links, asking: Mutex::default(), clock_error_ns, _processes: processes }, inboxes))
     }
 
     /// Gives each worker its share, and waits until all are ready.
-    pub async fn brief(&self, common: Share) -> Result<()> {
-        for Hand { role, shard, epoch_ns, outbox, .. } in &self.hands {
+    pub async fn assign(&self, common: Share) -> Result<()> {
+        for WorkerLink { role, shard, epoch_ns, outbox, .. } in &self.links {
             let share = Share { role: *role, shard: *shard, epoch_ns: *epoch_ns, ..common.clone() };
             outbox.send(&Order::Take(share)).await?;
         }
-        for hand in &self.hands {
-            hand.done.acquire().await?.forget();
+        for link in &self.links {
+            link.done.acquire().await?.forget();
         }
         Ok(())
     }
 
     pub async fn tell(&self, role: Role, order: Order) -> Result<()> {
-        for hand in self.with(role) {
-            hand.outbox.send(&order).await.context("a worker has died")?;
+        for link in self.with(role) {
+            link.outbox.send(&order).await.context("a worker has died")?;
         }
         Ok(())
     }
@@ -93,8 +93,8 @@ impl Crew {
     pub async fn ask(&self, role: Role, order: Order) -> Result<()> {
         let _turn = self.asking.lock().await;
         self.tell(role, order).await?;
-        for hand in self.with(role) {
-            hand.done.acquire().await?.forget();
+        for link in self.with(role) {
+            link.done.acquire().await?.forget();
         }
         Ok(())
     }
@@ -103,8 +103,8 @@ impl Crew {
         self.with(role).count()
     }
 
-    fn with(&self, role: Role) -> impl Iterator<Item = &Hand> {
-        self.hands.iter().filter(move |hand| role.includes(hand.role))
+    fn with(&self, role: Role) -> impl Iterator<Item = &WorkerLink> {
+        self.links.iter().filter(move |link| role.includes(link.role))
     }
 }
 
@@ -126,7 +126,7 @@ fn start_worker(program: &Path, listener: &TcpListener) -> Result<Child> {
 pub async fn listen(stage: Arc<Stage>, worker: usize, mut inbox: Inbox) -> Result<()> {
     loop {
         match inbox.receive().await.with_context(|| format!("worker {worker} has died"))? {
-            News::Done => stage.crew.hands[worker].done.add_permits(1),
+            News::Done => stage.workers.links[worker].done.add_permits(1),
             News::Tick(tick) => stage.tally().add(*tick),
             News::Failed(failure) => stage.fail(failure),
             evidence => tokio::task::block_in_place(|| stage.evidence().add(evidence)),

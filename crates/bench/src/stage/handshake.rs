@@ -17,7 +17,7 @@ const CLOCK_PROBES: usize = 32;
 /// Hundreds of workers, questioned one after another, would take most of a minute.
 const AT_ONCE: usize = 16;
 
-pub struct Applicant {
+pub struct Joined {
     pub inbox: Inbox,
     pub outbox: Outbox,
     /// How far its clock is ahead of ours.
@@ -26,25 +26,25 @@ pub struct Applicant {
     pub error_ns: u64,
 }
 
-/// Waits for `count` workers, with `patience` for each. Gives each one's machine, and its interview under way.
-pub async fn interview(
+/// Waits for `count` workers, with `patience` for each. Gives each one's machine, and its handshake under way.
+pub async fn accept(
     listener: &TcpListener,
     count: usize,
     patience: Duration,
-) -> Result<Vec<(IpAddr, JoinHandle<Result<Applicant>>)>> {
-    let (mut interviews, turns) = (Vec::new(), Arc::new(Semaphore::new(AT_ONCE)));
+) -> Result<Vec<(IpAddr, JoinHandle<Result<Joined>>)>> {
+    let (mut handshakes, turns) = (Vec::new(), Arc::new(Semaphore::new(AT_ONCE)));
     for _ in 0..count {
         let (stream, address) =
             timeout(patience, listener.accept()).await.context("a worker did not start")??;
         let ((mut inbox, outbox), turn) = (link::open(stream)?, turns.clone().acquire_owned().await?);
-        let interview = tokio::spawn(async move {
+        let handshake = tokio::spawn(async move {
             let (ahead_ns, error_ns) = compare_clocks(&mut inbox, &outbox).await?;
             drop(turn);
-            Ok(Applicant { inbox, outbox, ahead_ns, error_ns })
+            Ok(Joined { inbox, outbox, ahead_ns, error_ns })
         });
-        interviews.push((address.ip(), interview));
+        handshakes.push((address.ip(), handshake));
     }
-    Ok(interviews)
+    Ok(handshakes)
 }
 
 /// How far the worker's clock is ahead of ours, and the most by which that can be wrong.
