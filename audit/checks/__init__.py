@@ -2,11 +2,12 @@
 
 from collections import namedtuple
 
-from . import groups, kafka, key_histories, libraries, lineage, nodes, readers, store, timing, writes
+from . import apis, groups, kafka, key_histories, libraries, lineage, nodes, readers, store, timing, writes
 from .registry import CHECKS
 
 __all__ = [
     "CHECKS",
+    "apis",
     "groups",
     "judge",
     "kafka",

@@ -7,7 +7,8 @@ from .registry import check
 
 @check("harness")
 def calls_were_cut_short(h):
-    drivers = [client for client in h.clients.values() if client.facts.get("api", "cli") not in ("cli", "kafka")]
+    recorded = (client for client in h.clients.values() if not client.facts.get("is_unrecorded"))
+    drivers = [client for client in recorded if client.facts.get("api", "cli") not in ("cli", "kafka")]
     if drivers and not any(note["cut_short"] for client in drivers for note in client.noted("done")):
         yield "no call was cancelled, interrupted or timed out"
 

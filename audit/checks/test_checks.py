@@ -5,7 +5,7 @@ import unittest
 
 from harness.hashing import key_hash
 
-from . import CHECKS, judge, kafka
+from . import CHECKS, apis, judge, kafka
 from .history import History
 
 KEY, NUMBERED = "aaa-00000001", "seq-00000099"
@@ -210,8 +210,8 @@ class Checks(unittest.TestCase):
 
     def test_each_check_finds_its_flaw(self):
         for name, (_, function) in CHECKS.items():
-            if function.__module__ == kafka.__name__:
-                continue  # test_kafka.py has their flaws.
+            if function.__module__ in (apis.__name__, kafka.__name__):
+                continue  # Their flaws are in files of their own.
             with self.subTest(name):
                 events = honest()
                 FLAWS[name](events)

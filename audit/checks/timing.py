@@ -38,7 +38,8 @@ def longest_waits(h, waits):
 
 
 def write_waits(h):
-    return longest_waits(h, ((write.sent_at, write.answered_at, write.answers[0]["partition"]) for write in h.saved))
+    waits = [(write.sent_at, write.answered_at, write.answers[0]["partition"]) for write in h.saved]
+    return longest_waits(h, waits + [wait for each in h.of("bulk") for wait in each["waits"]])
 
 
 @check("P4")

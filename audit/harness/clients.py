@@ -86,6 +86,7 @@ class Client:
 
     def __init__(self, cli, program, name, args, on_line, facts):
         self.name, self._record, self._on_line = name, cli.record, on_line
+        self._is_recorded = not facts.get("is_unrecorded")
         self.lines_sent = self.lines_received = self.records_received = 0
         self._record.add("spawn", client=name, args=list(map(str, args)), **facts)
         self._errors = tempfile.TemporaryFile()
@@ -115,7 +116,8 @@ class Client:
 
     def send(self, objects):
         lines = [json.dumps(each) for each in objects]
-        self._record.add("sent", client=self.name, lines=lines)
+        if self._is_recorded:
+            self._record.add("sent", client=self.name, lines=lines)
         self.lines_sent += len(lines)
         self._process.stdin.write("".join(line + "\n" for line in lines).encode())
         self._process.stdin.flush()
@@ -153,7 +155,8 @@ class Client:
             self._has_spoken.set()
             *whole, rest = (rest + chunk).split(b"\n")
             lines = [line.decode() for line in whole]
-            self._record.add("received", client=self.name, lines=lines)
+            if self._is_recorded:
+                self._record.add("received", client=self.name, lines=lines)
             if self._on_line:
                 for line in lines:
                     self._on_line(line)

@@ -31,24 +31,27 @@ class Node:
         self.dir, self.log = folder / "data" / name, folder / f"{name}.log"
         self.process = self.program = None
 
-    def fetch(self, path, body=None, headers=None):
+    def open(self, path, body=None, headers=None, patience_s=10):
         scheme, headers, handlers = "http", dict(headers or {}), [urllib.request.ProxyHandler({})]
         if self.secrets:
-            scheme, headers["Authorization"] = "https", _basic_authentication(self.secrets / "admin.toml")
+            scheme, basic = "https", base64.b64encode(":".join(self.id_and_secret()).encode()).decode()
+            headers.setdefault("Authorization", f"Basic {basic}")
             trust = ssl.create_default_context(cafile=self.secrets / "ca.pem")
             handlers.append(urllib.request.HTTPSHandler(context=trust))
         request = urllib.request.Request(f"{scheme}://{self.http}{path}", body, headers)
-        return urllib.request.build_opener(*handlers).open(request, timeout=10).read().decode()
+        return urllib.request.build_opener(*handlers).open(request, timeout=patience_s)
+
+    def fetch(self, path):
+        return self.open(path).read().decode()
+
+    def id_and_secret(self):
+        fields = dict(re.findall(r'^(id|secret) = "(.*)"', (self.secrets / "admin.toml").read_text(), re.MULTILINE))
+        return fields["id"], fields["secret"]
 
     def metric(self, name):
         return next(
             float(line.split()[1]) for line in self.fetch("/metrics").splitlines() if line.startswith(name + " ")
         )
-
-
-def _basic_authentication(credentials):
-    fields = dict(re.findall(r'^(id|secret) = "(.*)"', credentials.read_text(), re.MULTILINE))
-    return "Basic " + base64.b64encode(f"{fields['id']}:{fields['secret']}".encode()).decode()
 
 
 class Cluster:

@@ -16,7 +16,10 @@ class Record:
         self.background(self._watch_load)
 
     def now(self):
-        return round(time.monotonic() - self._origin, 5)
+        return self.time_of(time.monotonic())
+
+    def time_of(self, monotonic_s):
+        return round(monotonic_s - self._origin, 5)
 
     def add(self, kind, **fields):
         with self._lock:

@@ -22,6 +22,7 @@ from . import (
     shared_files,
     slowness,
     store,
+    syncs,
     upgrades,
 )
 
@@ -46,5 +47,6 @@ __all__ = [
     "shared_files",
     "slowness",
     "store",
+    "syncs",
     "upgrades",
 ]

@@ -2,29 +2,16 @@
 
 import base64
 import itertools
-import json
 import random
 import threading
-import urllib.error
-from http.client import HTTPException
 
+from harness.kinesis import NOT_STORED, ask
 from harness.resharder import open_partitions
 from harness.stage import scenario
 
 from .crashes import kills_and_pauses
 
 STREAM, VANS = "aws", 4
-NOT_STORED = "ProvisionedThroughputExceededException"
-
-
-def ask(node, operation, **request):
-    headers = {"X-Amz-Target": f"Kinesis_20131202.{operation}", "Content-Type": "application/x-amz-json-1.1"}
-    try:
-        return json.loads(node.fetch("/", json.dumps(request).encode(), headers))
-    except urllib.error.HTTPError as error:
-        return json.load(error)
-    except (OSError, HTTPException) as error:
-        return {"__type": repr(error)}
 
 
 @scenario()

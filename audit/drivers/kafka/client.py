@@ -113,6 +113,17 @@ def member():
     reader.close()
 
 
+def commit_each_line():
+    """Each line's value goes with a commit of its own, as its metadata."""
+    reader = consumer(**{"group.id": "marks"})
+    for number, line in enumerate(map(json.loads, sys.stdin)):
+        try:
+            (done,) = reader.commit(offsets=[TopicPartition(TOPIC, 0, 0, line["value"])], asynchronous=False)
+            say(line=number, outcome="unknown" if done.error else "saved")
+        except KafkaException as error:
+            say(line=number, outcome="unknown", reason=str(error))
+
+
 def watch():
     """Keeps asking where the group is, and where a slot ends."""
     reader, slots = consumer(), [TopicPartition(TOPIC, slot) for slot in range(SLOTS)]
@@ -131,5 +142,5 @@ def watch():
 
 signal.signal(signal.SIGTERM, lambda *_: stop.set())
 say(note="ready")
-{"produce": produce, "consume": consume, "member": member, "watch": watch}[RECIPE]()
+{"produce": produce, "consume": consume, "member": member, "commit": commit_each_line, "watch": watch}[RECIPE]()
 os._exit(0)

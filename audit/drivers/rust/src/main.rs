@@ -5,12 +5,13 @@ mod lines;
 mod reading;
 mod writing;
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use serde_json::json;
-use tidelog_client::{Client, ClientOptions, Error};
+use tidelog_client::{Client, ClientOptions, Credentials, Error};
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Recipe {
@@ -26,6 +27,8 @@ struct Args {
     stream: String,
     #[arg(long, env = "TIDELOG_CLUSTER")]
     cluster: String,
+    #[arg(long, env = "TIDELOG_CREDENTIALS")]
+    credentials: Option<PathBuf>,
     #[arg(long)]
     json: bool,
     #[arg(long)]
@@ -74,7 +77,8 @@ async fn patiently<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> Result
 }
 
 fn client(args: &Args) -> Result<Client, Error> {
-    let mut options = ClientOptions::default();
+    let credentials = args.credentials.as_deref().map(|path| Credentials::load(path).expect("a credentials file"));
+    let mut options = ClientOptions { credentials, ..Default::default() };
     // Small buffers fill, so that calls wait and are cancelled. A deadline would not run meanwhile.
     match args.recipe {
         Recipe::Load => options.pool.buffer_bytes = 8 << 10,

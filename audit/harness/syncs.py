@@ -1,0 +1,49 @@
+"""Real syncs, delayed and watched from outside the program. See watched_syncs.c."""
+
+import struct
+import subprocess
+from pathlib import Path
+
+
+def fit(nodes, folder):
+    """Call it before the nodes start. Each disk begins quick and honest."""
+    library, source = folder / "watched_syncs.so", Path(__file__).with_name("watched_syncs.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-pthread", "-o", library, source], check=True)
+    for node in nodes:
+        _orders(node).touch()
+        behave(node)
+        variables = (f"LD_PRELOAD={library}", f"SYNC_ORDERS={_orders(node)}", f"SYNC_LOG={_log(node)}")
+        node.enter = [*node.enter, "env", *variables]
+
+
+def behave(node, delay_ms=0, fails=False, lies_about=""):
+    """Each sync takes from half the delay to one and a half times it, so that those of two files race."""
+    with open(_orders(node), "r+b") as file:
+        file.write(struct.pack("ii16s", delay_ms, fails, lies_about.encode()))
+
+
+def first_durable(node):
+    """For each mark, the monotonic time at which the node first had it synced, and the kind of file that it was in.
+
+    A sync covers what had been written to its file when it began. One that never ended leaves that to the next.
+    """
+    unsynced, covered, durable = {}, {}, {}
+    for line in _log(node).read_text().split("\n")[:-1]:
+        match line.split():
+            case "wrote", inode, mark:
+                unsynced.setdefault(inode, set()).add(int(mark))
+            case "began", inode, sync:
+                covered[sync] = {mark for mark in unsynced.get(inode, ()) if mark not in durable}
+                unsynced[inode] = set(covered[sync])
+            case "synced", sync, name, time_ns:
+                for mark in covered.pop(sync):
+                    durable.setdefault(mark, (int(time_ns) / 1e9, name.partition("-")[0]))
+    return durable
+
+
+def _orders(node):
+    return node.log.with_suffix(".orders")
+
+
+def _log(node):
+    return node.log.with_suffix(".syncs")

@@ -1,0 +1,105 @@
+/* Preloaded into a node, this delays its real syncs, and logs to $SYNC_LOG which marks each of them made durable.
+ * A mark is "mark-" and seven digits, anywhere in what is written to a file. syncs.py reads the log:
+ *
+ *     wrote INODE MARK      began INODE SYNC      synced SYNC NAME TIME
+ *
+ * The file $SYNC_ORDERS is mapped, so writing to it changes how the disk behaves. */
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { PREFIX = 5, DIGITS = 7 };
+
+static const volatile struct {
+    int32_t delay_ms;
+    int32_t fails;
+    char lies_about[16]; /* Syncs of files whose names begin so return before they are done. */
+} *orders;
+static int log_file;
+
+struct sync {
+    int call, file;
+    long id;
+    char name[64];
+};
+
+__attribute__((constructor)) static void open_files(void) {
+    int file = open(getenv("SYNC_ORDERS"), O_RDONLY);
+    orders = mmap(NULL, sizeof *orders, PROT_READ, MAP_SHARED, file, 0);
+    log_file = open(getenv("SYNC_LOG"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+    if (orders == MAP_FAILED || log_file < 0) abort();
+    close(file);
+}
+
+static long now_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+static unsigned long inode(int file) {
+    struct stat facts;
+    return fstat(file, &facts) ? 0 : facts.st_ino;
+}
+
+/* Any other way of writing goes unseen, which makes the check fail and not pass. */
+ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t place) {
+    ssize_t written = syscall(SYS_pwrite64, file, bytes, size, place);
+    if (written <= 0) return written;
+    const char *at = bytes, *end = at + written;
+    while ((at = memmem(at, end - at, "mark-", PREFIX)) && end - at >= PREFIX + DIGITS) {
+        char digits[DIGITS + 1] = {0};
+        at += PREFIX;
+        if (strspn(memcpy(digits, at, DIGITS), "0123456789") == DIGITS)
+            dprintf(log_file, "wrote %lu %s\n", inode(file), digits);
+    }
+    return written;
+}
+
+/* The delay comes first, so a node that is killed during it has synced nothing. */
+static int carry_out(const struct sync *sync) {
+    if (orders->delay_ms) usleep(orders->delay_ms * (500 + random() % 1000));
+    if (orders->fails) return errno = EIO, -1;
+    int failed = syscall(sync->call, sync->file);
+    if (!failed) dprintf(log_file, "synced %ld %s %ld\n", sync->id, sync->name, now_ns());
+    return failed;
+}
+
+static void *carry_out_later(void *later) {
+    struct sync *sync = later;
+    carry_out(sync);
+    close(sync->file);
+    free(sync);
+    return NULL;
+}
+
+static int watch(int call, int file) {
+    char link[32], path[4096] = "/?";
+    struct sync sync = {.call = call, .file = file, .id = now_ns() % 1000000000000 * 100000 + file};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    readlink(link, path, sizeof path - 1);
+    sscanf(strrchr(path, '/') + 1, "%63s", sync.name);
+    dprintf(log_file, "began %lu %ld\n", inode(file), sync.id);
+
+    const char *lie = (const char *)orders->lies_about;
+    if (!*lie || strncmp(sync.name, lie, strlen(lie))) return carry_out(&sync);
+    pthread_t thread;
+    sync.file = dup(file);
+    if (pthread_create(&thread, NULL, carry_out_later, memcpy(malloc(sizeof sync), &sync, sizeof sync))) abort();
+    return pthread_detach(thread);
+}
+
+int fsync(int file) { return watch(SYS_fsync, file); }
+
+int fdatasync(int file) { return watch(SYS_fdatasync, file); }

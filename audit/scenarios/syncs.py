@@ -1,0 +1,131 @@
+"""Real syncs are delayed, failed or faked from outside, while every API writes. Each ack is held to the syncs of its bytes.
+
+A killed process keeps its unsynced writes, and a simulated power loss keeps direct ones, so neither shows an early ack.
+"""
+
+import contextlib
+import time
+
+from harness import syncs
+from harness.apis import LARGE, SMALL, EveryApi
+from harness.bulk import Bulk
+from harness.record import within
+from harness.stage import scenario
+from harness.topic import open_kafka_ports
+
+from .kafka import WITH_KAFKA
+
+DELAY_MS, TURN_S = 200, 4
+# By the kind of file in which each is first durable: a value's size, and the producers that keep the nodes busy.
+LOADS = {"wal": (SMALL, 0), "segment": (LARGE, 0), "shared": (SMALL, 3)}
+
+
+def _prepare(s):
+    open_kafka_ports(s)
+    syncs.fit(s.cluster.nodes, s.folder)
+
+
+WATCHED = WITH_KAFKA | {"prepare": _prepare, "nodes": 3}
+
+
+@contextlib.contextmanager
+def _watched_writes(s, kind):
+    """Afterwards each write has `synced`: its first time and kind of file on each node that has it, earliest first."""
+    size, producers = LOADS[kind]
+    bulk = Bulk(s, "--partitions", 2)
+    with EveryApi(s, with_changes=True) as apis:
+        apis.size = size
+        bulk.start(producers)
+        yield apis
+        bulk.stop()
+    nodes = {
+        node.address: {mark: (s.record.time_of(at), file) for mark, (at, file) in syncs.first_durable(node).items()}
+        for node in s.cluster.nodes
+    }
+    s.record.add("synced", nodes=nodes)
+    for mark, write in apis.writes.items():
+        write["synced"] = sorted(durable[mark] for durable in nodes.values() if mark in durable)
+
+
+@contextlib.contextmanager
+def _disks(s, nodes, **behaviour):
+    s.cluster.note(f"syncs are {behaviour}", impaired=nodes)
+    for node in nodes:
+        syncs.behave(node, **behaviour)
+    yield
+    for node in nodes:
+        syncs.behave(node)
+    s.cluster.note("syncs are well again", well=nodes)
+
+
+def _delay_majorities(s):
+    """Each pair is slow in turn, and then all three. Nodes are killed between a write and its sync."""
+    nodes = s.cluster.nodes
+    for quick in nodes:
+        with _disks(s, [node for node in nodes if node is not quick], delay_ms=DELAY_MS):
+            time.sleep(TURN_S)
+    with _disks(s, nodes, delay_ms=2 * DELAY_MS):
+        for victims in ([s.victim()], nodes):
+            time.sleep(2 * TURN_S)
+            s.cluster.kill(*victims)
+            s.cluster.note("they return to slow disks", impaired=victims)
+            for node in victims:
+                s.cluster.launch(node)
+        time.sleep(3 * TURN_S)
+    s.cluster.await_healthy()
+
+
+def _writers(writes):
+    return {write["writer"] for write in writes}
+
+
+def _saved(apis):
+    return [write for write in apis.writes.values() if write.get("outcome") == "saved"]
+
+
+def _is_in(write, kind):
+    return any(file == kind for _, file in write["synced"])
+
+
+def delayed_syncs(s, kind):
+    with _watched_writes(s, kind) as apis:
+        _delay_majorities(s)
+    delayed = [write for write in _saved(apis) if write["answered_at"] - write["sent_at"] > DELAY_MS / 2000]
+    missing = _writers(apis.writes.values()) - _writers(delayed)
+    s.expect("harness", not missing, "every writer is acknowledged after a delay", missing)
+    s.expect("harness", any(_is_in(write, kind) for write in delayed), f"some writes are first durable in {kind}-N")
+
+
+def faked_syncs(s, kind):
+    """Syncs of one kind of file return before they are done, which is just what an early ack would look like."""
+    with _watched_writes(s, kind) as apis, _disks(s, s.cluster.nodes, delay_ms=2 * DELAY_MS, lies_about=kind):
+        time.sleep(3 * TURN_S)
+    early = [w for w in _saved(apis) if len(w["synced"]) > 1 and w["answered_at"] < w["synced"][1][0] and _is_in(w, kind)]
+    s.expect("control", early, f"early acks are seen in {kind}-N")
+    s.resharder.stop()
+    s.traffic.end_writing()
+
+
+@scenario(**WATCHED)
+def failed_syncs(s):
+    """With one node down, another's syncs fail. It must stop, and what it could not sync must not count."""
+    with _watched_writes(s, "wal"):
+        for _ in range(2):
+            absent, failing = s.random.sample(s.cluster.nodes, 2)
+            s.cluster.kill(absent)
+            time.sleep(2)
+            with _disks(s, [failing], delay_ms=DELAY_MS, fails=True):
+                has_stopped = within(10, lambda failing=failing: failing.process.poll() is not None)
+                last_line = failing.log.read_text().splitlines()[-1]
+                says_why = has_stopped and "Input/output error" in last_line
+                assert s.expect("D3", says_why, "a failed sync stops the node, which says why", last_line)
+            s.cluster.start(failing, absent)
+            s.cluster.await_healthy()
+            time.sleep(2)
+
+
+for kind, name in (("wal", "small"), ("segment", "large"), ("shared", "busy")):
+    scenario(f"delayed-syncs-{name}", **WATCHED)(lambda s, kind=kind: delayed_syncs(s, kind))
+    scenario(f"faked-syncs-{name}", **WATCHED, must_break="no_ack_precedes_its_syncs")(
+        lambda s, kind=kind: faked_syncs(s, kind)
+    )
