@@ -76,7 +76,8 @@ def every_api_reads_the_same(h):
 
 @check("K2")
 def nothing_is_behind_a_reader_that_has_caught_up(h):
-    acked_at = {write["mark"]: write["answered_at"] for write in _writes(h, "saved")}
+    """A record that may be stored twice is left out, since its second copy may be later than its ack."""
+    acked_at = {write["mark"]: write["answered_at"] for write in _writes(h, "saved") if not write.get("may_repeat")}
     for reader, read in _reads(h):
         if acked_at.get(read["mark"], math.inf) < read["caught_up_at"]:
             yield f"{reader} got {read}, which was acknowledged at {acked_at[read['mark']]:.3f} s"

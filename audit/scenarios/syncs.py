@@ -116,9 +116,9 @@ def failed_syncs(s):
             time.sleep(2)
             with _disks(s, [failing], delay_ms=DELAY_MS, fails=True):
                 has_stopped = within(10, lambda failing=failing: failing.process.poll() is not None)
+                assert s.expect("D3", has_stopped, "a failed sync stops the node")
                 last_line = failing.log.read_text().splitlines()[-1]
-                says_why = has_stopped and "Input/output error" in last_line
-                assert s.expect("D3", says_why, "a failed sync stops the node, which says why", last_line)
+                s.expect("D3", "Input/output error" in last_line, "it says why on its last line", last_line)
             s.cluster.start(failing, absent)
             s.cluster.await_healthy()
             time.sleep(2)
