@@ -71,7 +71,7 @@ def every_api_reads_the_same(h):
         for reader, reads in event["reads"].items():
             got = _by_key(reads)
             for key in sorted(key for key in log.keys() | got.keys() if got.get(key) != log.get(key)):
-                yield f"{reader} has {len(got.get(key, []))} records of {key}, and not the log's {len(log.get(key, []))}"
+                yield f"{reader} has {len(got.get(key, []))} of {key}, unlike the log's {len(log.get(key, []))}"
 
 
 @check("K2")
@@ -84,7 +84,7 @@ def nothing_is_behind_a_reader_that_has_caught_up(h):
 
 
 def _waits(h):
-    """From each record's sending until it is saved. Kinesis's are not retried, so any later one of the writer will do."""
+    """From each record's sending until it is saved. Kinesis's are not retried, so the writer's next will do."""
     next_saved_at = {}
     for write in (write for write in reversed(_writes(h)) if write["key"]):
         if write.get("outcome") == "saved":

@@ -74,7 +74,8 @@ class EveryApi:
         for reader in self._readers:
             reader.signal(signal.SIGTERM)
             await_exit(self._record, reader, PATIENCE_S)
-        self._record.add("mixed", writes=list(self.writes.values()), log=self._reads.pop("log"), reads=self._reads)
+        log = self._reads.pop("log")
+        self._record.add_at_the_end("mixed", writes=list(self.writes.values()), log=log, reads=self._reads)
 
     def _spawn(self, api, recipe, on_line, *flags):
         if api == "kafka":
@@ -145,7 +146,9 @@ class EveryApi:
             )
             for write, each in zip(writes, answer.get("Records") or itertools.repeat(answer)):
                 error = each.get("__type") or each.get("ErrorCode")
-                self._answer(write, "refused" if kinesis.NOT_STORED in str(error) else "unknown" if error else "saved", error)
+                self._answer(
+                    write, "refused" if kinesis.NOT_STORED in str(error) else "unknown" if error else "saved", error
+                )
             time.sleep(random.uniform(0, 2 * TICK_S))
 
     def _change(self, writer, command):

@@ -62,14 +62,16 @@ class Bulk:
             if (now := record.now()) > (began := sent_at[answer["line"] // KEYS]) + 0.5:
                 self.waits.append((began, now, answer.get("partition")))
         is_all = saved == len(sent_at) * KEYS
-        record.expect("I6", is_all, "a producer with no deadline gets every record saved", (saved, producer.stderr.read()))
+        record.expect(
+            "I6", is_all, "a producer with no deadline gets every record saved", (saved, producer.stderr.read())
+        )
 
-    def read(self, *flags, seen=None, kill_after=None):
+    def read(self, *flags, seen=None, stop_after=None):
         """Reads on from the counts in `seen`, and leaves there what its last checkpoint covers.
 
         Returns the exit code, that checkpoint, and the error. Every value must be the next of its key.
         """
-        reader, seen, token = self._run("consume", STREAM, "--until-end", *flags), {} if seen is None else seen, None
+        reader, seen, token = (self._run("consume", STREAM, "--until-end", *flags), {} if seen is None else seen, None)
         counts, wrong = dict(seen), []
         for number, line in enumerate(map(json.loads, reader.stdout)):
             if "checkpoint" in line:
@@ -80,7 +82,7 @@ class Bulk:
                 counts[line["key"]] = n + 1
                 if line["value"] != value_of(line["key"], n):
                     wrong.append((line["key"], n, line["partition"], line["offset"]))
-            if number == kill_after:
+            if number == stop_after:
                 reader.terminate()
         self._s.expect("P6", not wrong, "each value that is read is the next of its key, unchanged", wrong[:5])
         return reader.wait(), token, reader.stderr.read()

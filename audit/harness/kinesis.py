@@ -32,7 +32,10 @@ def _signature(node, headers, body):
     names, scope = ";".join(name for name, _ in signed), f"{now[:8]}/us-east-1/kinesis/aws4_request"
     request = "\n".join(["POST", "/", "", *map(":".join, signed), "", names, hashlib.sha256(body).hexdigest()])
     key = f"AWS4{secret}".encode()
-    for part in (*scope.split("/"), f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"):
+    for part in (
+        *scope.split("/"),
+        f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}",
+    ):
         key = hmac.digest(key, part.encode(), "sha256")
     proof = f"AWS4-HMAC-SHA256 Credential={key_id}/{scope}, SignedHeaders={names}, Signature={key.hex()}"
     return {"X-Amz-Date": now, "Authorization": proof}
@@ -51,10 +54,15 @@ def ask(node, operation, patience_s=10, **request):
 
 def _events(node, **request):
     """A subscription's events, until it ends or breaks."""
-    with contextlib.suppress(OSError, HTTPException), _open(node, "SubscribeToShard", request, READER_PATIENCE_S) as body:
+    with (
+        contextlib.suppress(OSError, HTTPException),
+        _open(node, "SubscribeToShard", request, READER_PATIENCE_S) as body,
+    ):
         while len(prelude := body.read(12)) == 12:
             size, headers_size, _ = struct.unpack(">III", prelude)
-            if len(rest := body.read(size - 12)) == size - 12 and "Records" in (event := json.loads(rest[headers_size:-4])):
+            if len(rest := body.read(size - 12)) == size - 12 and "Records" in (
+                event := json.loads(rest[headers_size:-4])
+            ):
                 yield event
 
 
@@ -109,7 +117,10 @@ class ShardReader:
                 if not (iterator := page.get("NextShardIterator")):
                     return page["ChildShards"]
                 for each in page["Records"][-1:]:
-                    start = {"ShardIteratorType": "AFTER_SEQUENCE_NUMBER", "StartingSequenceNumber": each["SequenceNumber"]}
+                    start = {
+                        "ShardIteratorType": "AFTER_SEQUENCE_NUMBER",
+                        "StartingSequenceNumber": each["SequenceNumber"],
+                    }
                 if page["MillisBehindLatest"] == 0:
                     caught_up_at = asked_at
             time.sleep(0 if page.get("MillisBehindLatest") else 0.1)

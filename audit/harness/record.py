@@ -11,6 +11,7 @@ class Record:
     def __init__(self, path):
         self._file = open(path, "w")
         self._lock = threading.Lock()
+        self._for_the_end = []
         self._origin = time.monotonic()
         self.add("begin", unix_time=time.time())
         self.background(self._watch_load)
@@ -25,6 +26,14 @@ class Record:
         with self._lock:
             self._file.write(json.dumps({"t": self.now(), "kind": kind, **fields}) + "\n")
             self._file.flush()
+
+    def add_at_the_end(self, kind, **fields):
+        """For one of many megabytes. While that is written, no client's lines can be read and given their times."""
+        self._for_the_end.append((kind, fields))
+
+    def end(self):
+        for kind, fields in self._for_the_end:
+            self.add(kind, **fields)
 
     def expect(self, promise, held, what, saw=None):
         """Notes a scripted question about a promise, and its answer."""

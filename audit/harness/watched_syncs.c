@@ -24,7 +24,7 @@ enum { PREFIX = 5, DIGITS = 7 };
 static const volatile struct {
     int32_t delay_ms;
     int32_t fails;
-    char lies_about[16]; /* Syncs of files whose names begin so return before they are done. */
+    char lies_about[16]; /* Syncs of files whose names begin so return at once, and are done a second later. */
 } *orders;
 static int log_file;
 
@@ -78,6 +78,7 @@ static int carry_out(const struct sync *sync) {
 
 static void *carry_out_later(void *later) {
     struct sync *sync = later;
+    sleep(1);
     carry_out(sync);
     close(sync->file);
     free(sync);

@@ -3,7 +3,10 @@
 from harness.stage import SCENARIOS
 
 from . import (
+    apis,
     billing,
+    busy,
+    certificates,
     crashes,
     crowds,
     cuts,
@@ -28,7 +31,10 @@ from . import (
 
 __all__ = [
     "SCENARIOS",
+    "apis",
     "billing",
+    "busy",
+    "certificates",
     "crashes",
     "crowds",
     "cuts",

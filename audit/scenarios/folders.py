@@ -4,11 +4,11 @@ import contextlib
 import subprocess
 import time
 
+from harness.kinesis import ask
 from harness.record import within
 from harness.stage import scenario
 
 from .crashes import LONG_S
-from .kinesis import ask
 
 DUPLICATE = "another process is running as this node"
 # Root may read anything. Without these rights it is held to a file's mode, as any user is.

@@ -4,8 +4,10 @@ import base64
 import itertools
 import random
 import threading
+import time
 
-from harness.kinesis import NOT_STORED, ask
+from harness.kinesis import NOT_STORED, ShardReader, ask
+from harness.record import within
 from harness.resharder import open_partitions
 from harness.stage import scenario
 
@@ -61,3 +63,52 @@ def _get_all(s):
             stored += [(each["PartitionKey"], int(base64.b64decode(each["Data"]))) for each in page["Records"]]
             iterator = page["MillisBehindLatest"] and page.get("NextShardIterator")
     return stored
+
+
+@scenario()
+def kinesis_reshards(s):
+    """A stream is made and resharded through the Kinesis API alone. A change that was answered shows at once."""
+    nodes, name = s.cluster.nodes, {"StreamName": "shards"}
+    assert "__type" not in ask(nodes[0], "CreateStream", ShardCount=2, **name)
+    got, saved, changes = [], [], 0
+    reader = ShardReader(s, "shards", lambda key, value, _: got.append((key, int(value))), subscribes=False)
+
+    def ask_any(operation, **request):
+        return ask(s.random.choice(nodes), operation, 2, **name, **request)
+
+    def open_shards():
+        shards = ask_any("ListShards", ShardFilter={"Type": "AT_LATEST"}).get("Shards", [])
+        return sorted(shards, key=lambda shard: int(shard["HashKeyRange"]["StartingHashKey"]))
+
+    faults, numbers = s.record.background(kills_and_pauses, s), itertools.count()
+    while faults.is_alive():
+        batch = [(f"van-{n % 10}", n) for n in itertools.islice(numbers, 30)]
+        records = [{"PartitionKey": key, "Data": base64.b64encode(b"%d" % n).decode()} for key, n in batch]
+        answers = ask_any("PutRecords", Records=records).get("Records", [])
+        saved += [each for each, answer in zip(batch, answers) if "SequenceNumber" in answer]
+        if shards := open_shards():
+            parents, answer = _reshard(s.random, shards, ask_any)
+            if "__type" not in answer:
+                changes += 1
+                left = parents & {shard["ShardId"] for shard in open_shards()}
+                s.expect("K3", not left, "a change is complete when it is answered", left)
+        time.sleep(0.1)
+    within(60, lambda: set(saved) <= set(got))
+    reader.stop()
+    is_right = changes > 0 and len(set(got)) == len(got)
+    is_right &= sorted(filter(set(saved).__contains__, got), key=_key) == sorted(saved, key=_key)
+    s.expect("K1", is_right, "each saved record is read once, in its key's order", (changes, len(saved), len(got)))
+
+
+def _key(record):
+    return record[0]
+
+
+def _reshard(rng, shards, ask_any):
+    place = rng.randrange(len(shards))
+    one, other = shards[place], shards[place - 1 if place else 1 % len(shards)]
+    if len(shards) > rng.randrange(2, 6):
+        answer = ask_any("MergeShards", ShardToMerge=one["ShardId"], AdjacentShardToMerge=other["ShardId"])
+        return {one["ShardId"], other["ShardId"]}, answer
+    middle = sum(map(int, one["HashKeyRange"].values())) // 2
+    return {one["ShardId"]}, ask_any("SplitShard", ShardToSplit=one["ShardId"], NewStartingHashKey=str(middle))

@@ -1,4 +1,4 @@
-"""Real syncs are delayed, failed or faked from outside, while every API writes. Each ack is held to the syncs of its bytes.
+"""Real syncs are delayed, failed or faked from outside while every API writes. Each ack is held to its own syncs.
 
 A killed process keeps its unsynced writes, and a simulated power loss keeps direct ones, so neither shows an early ack.
 """
@@ -42,7 +42,7 @@ def _watched_writes(s, kind):
         node.address: {mark: (s.record.time_of(at), file) for mark, (at, file) in syncs.first_durable(node).items()}
         for node in s.cluster.nodes
     }
-    s.record.add("synced", nodes=nodes)
+    s.record.add_at_the_end("synced", nodes=nodes)
     for mark, write in apis.writes.items():
         write["synced"] = sorted(durable[mark] for durable in nodes.values() if mark in durable)
 
@@ -98,9 +98,12 @@ def delayed_syncs(s, kind):
 
 def faked_syncs(s, kind):
     """Syncs of one kind of file return before they are done, which is just what an early ack would look like."""
-    with _watched_writes(s, kind) as apis, _disks(s, s.cluster.nodes, delay_ms=2 * DELAY_MS, lies_about=kind):
+    delay_ms = 2 * DELAY_MS if kind == "segment" else 0  # Only a backlog sends entries there.
+    with _watched_writes(s, kind) as apis, _disks(s, s.cluster.nodes, delay_ms=delay_ms, lies_about=kind):
         time.sleep(3 * TURN_S)
-    early = [w for w in _saved(apis) if len(w["synced"]) > 1 and w["answered_at"] < w["synced"][1][0] and _is_in(w, kind)]
+    early = [
+        w for w in _saved(apis) if len(w["synced"]) > 1 and w["answered_at"] < w["synced"][1][0] and _is_in(w, kind)
+    ]
     s.expect("control", early, f"early acks are seen in {kind}-N")
     s.resharder.stop()
     s.traffic.end_writing()

@@ -77,7 +77,8 @@ async fn patiently<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> Result
 }
 
 fn client(args: &Args) -> Result<Client, Error> {
-    let credentials = args.credentials.as_deref().map(|path| Credentials::load(path).expect("a credentials file"));
+    let credentials =
+        args.credentials.as_deref().map(|path| Credentials::load(path).expect("a credentials file"));
     let mut options = ClientOptions { credentials, ..Default::default() };
     // Small buffers fill, so that calls wait and are cancelled. A deadline would not run meanwhile.
     match args.recipe {
