@@ -6,6 +6,8 @@ import subprocess
 import threading
 
 from .group import PATIENCE_S
+from .record import within
+from .resharder import open_partitions
 
 STREAM, KEYS, VALUE_BYTES = "bulk", 20, 2000
 # Each producer offers 2 MB a second, in entries that are large enough for shared files and too small to bypass them.
@@ -22,9 +24,8 @@ class Bulk:
         self.counts, self.waits = {}, []
         assert s.cli.call("stream", "create", STREAM, *flags).code == 0
 
-    @property
-    def megabytes(self):
-        return sum(self.counts.values()) * VALUE_BYTES / 1e6
+    def await_megabytes(self, megabytes):
+        assert within(120, lambda: sum(self.counts.values()) * VALUE_BYTES > megabytes * 1e6), "the load is too light"
 
     def start(self, producers):
         self._stop.clear()
@@ -36,6 +37,10 @@ class Bulk:
             thread.join()
         self._s.record.add("bulk", waits=self.waits)
         self.waits = []
+
+    def roll_all(self):
+        for partition in open_partitions(self._s.cli, STREAM):
+            self._s.cli.call("partition", "roll", STREAM, partition["id"])
 
     def _run(self, *args):
         cli, pipe = self._s.cli, subprocess.PIPE

@@ -6,7 +6,6 @@ import time
 from harness import disks
 from harness.bulk import STREAM, Bulk
 from harness.record import within
-from harness.resharder import open_partitions
 from harness.stage import scenario
 
 from .crashes import LONG_S
@@ -15,15 +14,6 @@ from .store import CATCH_UP_S, WITH_A_STORE, sealed
 # The 30 s of I1 are for a small cluster, and repair gives way to writes.
 REFILLED_WITHIN_S = 120
 STAMP_NS = 7450
-
-
-def _fill(s, bulk, megabytes):
-    assert within(120, lambda: bulk.megabytes > megabytes), "the load is too light"
-
-
-def _roll_all(s):
-    for partition in open_partitions(s.cli, STREAM):
-        s.cli.call("partition", "roll", STREAM, partition["id"])
 
 
 def _shared_files(s, node):
@@ -37,7 +27,7 @@ def busy_restarts(s):
     """Each node goes in another way while 6 MB a second flow. It is brought up to date, and then relied on."""
     bulk = Bulk(s, "--partitions", 4, "--roll-bytes", "8MB")
     bulk.start(3)
-    _fill(s, bulk, 60)
+    bulk.await_megabytes(60)
     ways = ((s.cluster.kill, 0), (s.cluster.terminate, 2), (s.cluster.kill, LONG_S))
     for node, (strike, seconds) in zip(s.random.sample(s.cluster.nodes, 3), ways):
         _shared_files(s, node)
@@ -60,10 +50,10 @@ def busy_old_and_empty_disks(s):
     old, wiped, spared = s.random.sample(s.cluster.nodes, 3)
     bulk = Bulk(s, "--partitions", 4, "--roll-bytes", "8MB")
     bulk.start(2)
-    _fill(s, bulk, 40)
+    bulk.await_megabytes(40)
     _shared_files(s, old)
     image = disks.copy(old.dir)
-    _fill(s, bulk, 70)
+    bulk.await_megabytes(70)
     for node, harm in ((old, lambda folder: disks.restore_as_copy(folder, image)), (wiped, disks.wipe)):
         s.cluster.kill(node)
         harm(node.dir)
@@ -90,13 +80,13 @@ def _rot_unseen(s, node, part):
 
 @scenario(nodes=3, is_long=True)
 def rot_in_trusted_shared_files(s):
-    """Two nodes' shared files rot without a trace: one while it is down, and one while it runs. Readers come at once."""
+    """Two nodes' shared files rot without a trace: one while it is down, and one while it runs."""
     stopped, running, _ = s.random.sample(s.cluster.nodes, 3)
     bulk = Bulk(s, "--partitions", 4)
     bulk.start(4)
-    _fill(s, bulk, 150)
+    bulk.await_megabytes(150)
     bulk.stop()
-    _roll_all(s)
+    bulk.roll_all()
     s.cluster.await_healthy()
     s.cluster.kill(stopped)
     _rot_unseen(s, stopped, part=0)
@@ -115,9 +105,9 @@ def replay_of_large_objects(s):
     """Nodes fetch chunks ahead of wide readers, while they and the store fail. Then a later chunk is damaged."""
     bulk = Bulk(s, "--partitions", 2, "--local-retention", "10s")
     bulk.start(4)
-    _fill(s, bulk, 130)
+    bulk.await_megabytes(130)
     bulk.stop()
-    _roll_all(s)
+    bulk.roll_all()
 
     def large():
         return [each for each in sealed(s, STREAM) if each["end_offset"] > each["start_offset"]]

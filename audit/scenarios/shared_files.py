@@ -8,6 +8,7 @@ import threading
 import time
 
 from harness import disks, sealed
+from harness.bulk import Bulk
 from harness.resharder import open_partitions
 from harness.stage import scenario
 
@@ -56,6 +57,26 @@ def damaged_shared_files(s):
     _roll_all(s)
     s.cluster.await_healthy()
     s.compare_files(STREAM)
+
+
+@scenario(nodes=3, is_long=True)
+def touched_shared_files(s):
+    """A start reads only a sample of what it trusts, and 300 MB is beyond that. It must find what was touched."""
+    bulk, node = Bulk(s, "--partitions", 4, "--roll-bytes", "16MB"), s.random.choice(s.cluster.nodes)
+    bulk.start(4)
+    bulk.await_megabytes(300)
+    bulk.stop()
+    _roll_all(s)
+    s.cluster.await_healthy()
+    s.cluster.kill(node)
+    needed = sorted(_needed_shared_files(node))
+    for number in needed[0], needed[len(needed) // 2]:
+        with open(path := node.dir / f"shared-{number}", "r+b") as file:
+            _blank_pages(file, path.stat().st_size, s.random)
+    s.cluster.start(node)
+    s.cluster.await_healthy()
+    s.compare_files(STREAM)
+    bulk.expect_everything()
 
 
 def _roll_all(s):
