@@ -28,6 +28,14 @@ def _on_a_majority_at(event, mark):
     return times[len(times) // 2]
 
 
+@check("harness")
+def what_was_left_for_the_end_is_there(h):
+    """Without it, the checks below would pass on nothing."""
+    for due in h.of("due"):
+        if not (h.of(due["what"]) and _writes(h, "saved")):
+            yield f"the record lacks '{due['what']}', or has no saved writes in it"
+
+
 @check("D1")
 def no_ack_precedes_its_syncs(h):
     for event in h.of("synced"):
@@ -76,11 +84,12 @@ def every_api_reads_the_same(h):
 
 @check("K2")
 def nothing_is_behind_a_reader_that_has_caught_up(h):
-    """A record that may be stored twice is left out, since its second copy may be later than its ack."""
-    acked_at = {write["mark"]: write["answered_at"] for write in _writes(h, "saved") if not write.get("may_repeat")}
+    """Only a record's first copy counts. A producer that is not idempotent may store another after the ack."""
+    acked_at, seen = {write["mark"]: write["answered_at"] for write in _writes(h, "saved")}, set()
     for reader, read in _reads(h):
-        if acked_at.get(read["mark"], math.inf) < read["caught_up_at"]:
+        if (reader, read["mark"]) not in seen and acked_at.get(read["mark"], math.inf) < read["caught_up_at"]:
             yield f"{reader} got {read}, which was acknowledged at {acked_at[read['mark']]:.3f} s"
+        seen.add((reader, read["mark"]))
 
 
 def _waits(h):

@@ -21,6 +21,7 @@ def honest():
     writes = [write(0, "rust"), write(1, "rust"), write(2, "kinesis", node="B"), write(3, "kinesis", node="B")]
     return {
         **honest_stream(),
+        **{f"{what} is due": {"t": 0, "kind": "due", "what": what} for what in ("mixed", "synced")},
         "mixed": {"t": 9, "kind": "mixed", "writes": writes, "log": reads(), "reads": {"kafka": reads()}},
         "synced": {"t": 9, "kind": "synced", "nodes": {"A": durable(0.1), "B": durable(0.4), "C": durable(0.9)}},
     }
@@ -35,6 +36,7 @@ def read(events):
 
 
 FLAWS = {
+    "what_was_left_for_the_end_is_there": [lambda e: e.pop("mixed"), lambda e: e.pop("synced")],
     "no_ack_precedes_its_syncs": [
         lambda e: write(e, 0).update(answered_at=4.3),
         lambda e: e["synced"]["nodes"]["A"].pop("0"),

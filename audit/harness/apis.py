@@ -39,6 +39,7 @@ class EveryApi:
         assert s.cli.call("stream", "create", STREAM, "--slots", SLOTS, "--partitions", 2).code == 0
 
     def __enter__(self):
+        self._record.add("due", what="mixed")
         self._readers = [self._spawn(api, "consume", self._keeper(api)) for api in (*LIBRARIES, "kafka")]
         self._shard_readers = [
             kinesis.ShardReader(self._s, STREAM, self._keeper(name, is_parsed=True), name == "SubscribeToShard")

@@ -49,6 +49,7 @@ class Cli:
             "rust": [libraries / "rust-driver"],
             "blocking": [sys.executable, DRIVERS / "python/with_threads.py"],
             "asyncio": [sys.executable, DRIVERS / "python/with_asyncio.py"],
+            "admin": [sys.executable, DRIVERS / "python/administer.py"],
             "kafka": [sys.executable, DRIVERS / "kafka/client.py"],
         }
 

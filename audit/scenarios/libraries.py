@@ -1,6 +1,7 @@
 """The usual load, and more, from applications of each library. See drivers/README.md."""
 
 import contextlib
+import json
 import signal
 import time
 
@@ -66,6 +67,37 @@ def reset_connections(s):
             s.cluster.reset_connections(s.victim())
             time.sleep(1)
         time.sleep(LONG_S)
+
+
+@scenario(needs_libraries=True)
+def retried_administration(s):
+    """The metadata leader keeps losing its connections and dying, so calls are retried after they were carried out."""
+    notes = []
+
+    def keep(line):
+        notes.append(json.loads(line))
+
+    admins = [s.cli.spawn("bystander", name, api="admin", on_line=keep, is_unrecorded=True) for name in "abcd"]
+    for _ in range(5):
+        leader = s.cluster.at(s.cluster.status()["metadata"]["leader"])
+        for _ in range(8):
+            s.cluster.reset_connections(s.random.choice([leader, *s.random.sample(s.cluster.nodes, 1)]))
+            time.sleep(s.random.uniform(0.1, 0.5))
+        s.cluster.kill(leader)
+        s.cluster.start(leader)
+        s.cluster.await_healthy()
+    for admin in admins:
+        admin.signal(signal.SIGTERM)
+        await_exit(s.record, admin, PATIENCE_S)
+    wrong = [note for note in notes if not _is_true(note)]
+    s.expect("L9", len(notes) > 50 and not wrong, "each change is made once, and says so", (len(notes), wrong))
+
+
+def _is_true(note):
+    """A split may be refused or rolled back, as when the cluster has rolled that partition itself."""
+    if note["note"] == "split":
+        return len(note["children"]) < 2 if note["error"] else sorted(note["result"]) == sorted(note["children"])
+    return note["note"] == "ready" or not note["error"] and note["is_listed"] == (note["note"] == "created")
 
 
 for api in ("rust", "blocking", "asyncio"):

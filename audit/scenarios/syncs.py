@@ -31,6 +31,7 @@ WATCHED = WITH_KAFKA | {"prepare": _prepare, "nodes": 3}
 @contextlib.contextmanager
 def _watched_writes(s, kind):
     """Afterwards each write has `synced`: its first time and kind of file on each node that has it, earliest first."""
+    s.record.add("due", what="synced")
     size, producers = LOADS[kind]
     bulk = Bulk(s, "--partitions", 2)
     with EveryApi(s, with_changes=True) as apis:
