@@ -129,6 +129,28 @@ fn two_copies_that_have_both_caught_up_each_keep_one_member() {
     }
 }
 
+/// With the metadata group out of reach, the map cannot tell either copy of the other.
+#[test]
+fn two_copies_that_have_both_caught_up_hear_nothing_from_the_map() {
+    Scenario::of(8, 1).bootstrapped_by(3).play(|s| {
+        s.assume_apart(P1, METADATA);
+        let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+        let copy = clone_of(s, a, Restoration::Blocks);
+        separate(s, &[a, b, c, copy], &voters);
+        separate(s, &[a], &[copy]);
+        for (away, back) in [(a, copy), (copy, a)] {
+            separate(s, &[away], &[b, c]);
+            s.reconnect(&[Host::Node(back)], &[Host::Node(b), Host::Node(c)]);
+            s.start(back);
+            s.wait(secs(6));
+        }
+        separate(s, &[a, b], &[copy, c]);
+        s.reconnect(&[Host::Node(copy)], &[Host::Node(c)]);
+        try_writes_through(s, &[b, c]);
+        s.scrap(copy);
+    });
+}
+
 #[test]
 fn a_member_loses_power_before_it_has_saved_the_watermark_of_a_copy() {
     Scenario::of(3, 1).on_seeds(10).play(|s| {
