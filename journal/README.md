@@ -191,6 +191,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The real day, again](the-real-day-again.md)
 - [The merges that seemed to hold their range for nine seconds](late-gateways.md)
 - [On 221 machines, beside the floor](on-many-machines.md)
+- [A full cluster must not be made fuller](full-clusters.md)
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
   - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)

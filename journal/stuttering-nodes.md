@@ -22,7 +22,7 @@ The wait leaves out the node's own turns. So it measures the neighbours and not 
 merely busy is never accused this way.
 
 Moving an eighth of the work could tip a full cluster over. Nothing existing could tell that in time: the overload flag comes only afterwards. So nodes
-now report how busy their loops are, and from a median of 60% a new accusation takes 100 ms, as before. That figure is reasoning, and no run near the limit has tested it.
+now report how busy their loops are, and from a median of 60% a new accusation takes 100 ms, as before. That figure is reasoning. It did not help where it was the kernel that was full, and [another rule](full-clusters.md) now does.
 
 ## Measured
 
