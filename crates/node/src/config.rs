@@ -30,7 +30,7 @@ pub struct Config {
     /// The longest that writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
     pub batch_interval: Duration,
     /// So many busy connections call for 2/3 of that, or for the whole while writes are saved quickly. Half as many get
-    /// 1/3, and under a quarter get none.
+    /// 1/3, and under a quarter get none. Over a hundred nodes always take the whole.
     pub connections_for_batching: usize,
     /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
     pub hop_cost: usize,

@@ -37,6 +37,9 @@ const STRETCHED: Steps = Steps { count: 10, quiet: 5 };
 const REDIRECT_STEPS: u32 = 2;
 /// The stretched interval, in quarters of a busy node's usual one.
 const LONGEST_QUARTERS: u32 = 6;
+/// In a larger cluster each step has packets for ten peers or more. Too short a step makes some late, and each late one
+/// makes more, so the longest interval gives the shortest waits.
+const MOST_NODES_AT_USUAL_INTERVAL: usize = 100;
 /// How finely [`Now`] gives the wall clock.
 const WALL_GRAIN_US: u64 = 1000;
 
@@ -79,7 +82,7 @@ impl Aligned {
 
     /// Intervals halve, so that nodes with different ones still send together. A node with few connections has little
     /// to gain, and serves each at once.
-    fn begin_interval(&mut self, Setting { connections, hops, can_agree }: Setting) {
+    fn begin_interval(&mut self, Setting { connections, nodes, hops, can_agree }: Setting) {
         self.hops = hops;
         self.senders.begin_interval();
         let is_called_for = |quarters: &u32| connections * 4 >= self.full_connections * *quarters as usize;
@@ -89,6 +92,8 @@ impl Aligned {
         let is_stretched = self.is_stretchable && self.slack.exists(self.now);
         (self.interval, self.steps) = if is_stretched {
             (self.longest, STRETCHED)
+        } else if nodes > MOST_NODES_AT_USUAL_INTERVAL {
+            (self.longest, USUAL)
         } else {
             (self.longest * quarters / LONGEST_QUARTERS, USUAL)
         };

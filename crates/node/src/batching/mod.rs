@@ -69,6 +69,8 @@ pub(crate) trait Schedule {
 pub(crate) struct Setting {
     /// How many the node serves.
     connections: usize,
+    /// The cluster's.
+    nodes: usize,
     /// The most that a request crosses.
     hops: u32,
     /// Whether nodes can tell each other that there is no slack.
@@ -182,7 +184,8 @@ impl Batcher {
     pub fn set_time(&mut self, now: Now) {
         self.now = now.instant;
         let (connections, can_agree) = (self.demand.connections(), self.version >= Version::SLACK);
-        self.schedule.advance(now, Setting { connections, hops: self.hops, can_agree });
+        self.schedule
+            .advance(now, Setting { connections, nodes: self.demand.nodes, hops: self.hops, can_agree });
     }
 
     /// The cluster is at `version` and has so many `nodes`, and a request crosses up to so many `hops`.

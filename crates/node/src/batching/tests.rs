@@ -52,7 +52,8 @@ fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
         set_time(&mut batcher, 100);
         batcher.interval()
     };
-    assert_eq!([(8, 9), (50, 3), (8, 14), (0, 96), (5000, 3)].map(interval_with), [0, 4, 8, 16, 16].map(ms));
+    let intervals = [(8, 9), (50, 3), (8, 14), (0, 96), (5000, 3), (0, 132)].map(interval_with);
+    assert_eq!(intervals, [0, 4, 8, 16, 16, 24].map(ms));
 }
 
 #[test]
