@@ -25,8 +25,9 @@ pub async fn follow_the_gauge(stage: Arc<Stage>, max_nodes: usize) -> Result<()>
         Autoscaler { stage: stage.clone(), joining: BTreeMap::new(), leaving: BTreeMap::new() };
     loop {
         stage.clock.sleep_until(stage.clock.now() + SECOND / 2).await;
-        autoscaler.grow(max_nodes)?;
         if let Ok(status) = stage.observer.status().await {
+            // The last scrape may be older than the status, and would replace the nodes that have just been drained.
+            autoscaler.grow(max_nodes.min(status.wanted_nodes))?;
             autoscaler.shrink(&status).await?;
             autoscaler.time_nodes(&status);
         }
