@@ -9,7 +9,7 @@ use tidelog_protocol::LogPosition;
 pub use self::snapshot::StoredSnapshot;
 use self::tail::Tail;
 use crate::segment::Chunk;
-use crate::{Entry, HardState};
+use crate::{Entry, HardState, Options};
 
 /// About what a chunk takes up, in memory or checkpointed.
 const CHUNK_BYTES: usize = size_of::<Chunk>();
@@ -141,16 +141,25 @@ impl Content {
         self.outline.snapshot.take_if(|snapshot| snapshot.position.index > index);
     }
 
-    /// Takes a snapshot of an entry that the log [`has`](Self::has), and returns the one it replaces.
-    pub fn adopt(&mut self, snapshot: StoredSnapshot, kept_entries: Option<u64>) -> Option<StoredSnapshot> {
+    /// Takes a snapshot of an entry that the log [`has`](Self::has), and returns the one it replaces. The log is
+    /// compacted if there are `options` for that.
+    pub fn adopt(&mut self, snapshot: StoredSnapshot, options: Option<&Options>) -> Option<StoredSnapshot> {
         self.commit_to(snapshot.position.index);
-        let index = kept_entries.map_or(0, |kept| snapshot.position.index.saturating_sub(kept));
+        let index = options.map_or(0, |options| self.last_to_drop(&snapshot, options));
         if let Some(term) = self.term(index).filter(|_| index > self.outline.settled()) {
             self.outline.compacted = LogPosition { term, index };
             self.outline.terms.retain(|first| first.term >= term);
             self.tail.drop_through(index);
         }
         self.outline.snapshot.replace(snapshot)
+    }
+
+    /// Every checkpoint writes the kept entries again, while acks wait. And a follower that lacks more than the snapshot
+    /// weighs is better off with that.
+    fn last_to_drop(&self, snapshot: &StoredSnapshot, options: &Options) -> u64 {
+        let (last, most_bytes) = (snapshot.position.index, snapshot.bytes().max(options.chunk_bytes));
+        let first = last.saturating_sub(options.kept_entries).max(self.tail.before());
+        (first..last).find(|after| self.tail.memory_bytes(*after, last) <= most_bytes).unwrap_or(last)
     }
 
     /// Call this before dropping entries that damage has made useless.
@@ -168,5 +177,29 @@ impl Content {
         let outline =
             Outline { hard_state, demoted, lost, committed, compacted, snapshot, ..Outline::default() };
         *self = Image { outline, entries: Vec::new() }.into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Snapshot;
+
+    /// How many of 2,000 entries are left after a snapshot of the last.
+    fn kept(entry_bytes: usize, snapshot_bytes: usize) -> usize {
+        let mut content = Content::from(Image::default());
+        let entry = Entry { term: 1, command: vec![0; entry_bytes].into(), ..Entry::default() };
+        (1..=2000).for_each(|index| content.append(Entry { index, ..entry.clone() }));
+        let (position, state) = (LogPosition { term: 1, index: 2000 }, vec![0; snapshot_bytes].into());
+        content.adopt(StoredSnapshot::inline(Snapshot { position, state }), Some(&Options::default()));
+        content.image().entries.len()
+    }
+
+    #[test]
+    fn a_compacted_log_keeps_no_more_than_a_chunk_or_its_snapshot_weighs() {
+        assert_eq!(
+            [kept(10, 10), kept(50_000, 10), kept(50_000, 1 << 20), kept(1 << 20, 10)],
+            [1024, 5, 20, 0]
+        );
     }
 }

@@ -46,6 +46,13 @@ impl StoredSnapshot {
         Ok(Self { position: snapshot.position, place: Place::File { number, copies } })
     }
 
+    pub fn bytes(&self) -> usize {
+        match &self.place {
+            Place::Inline(state) => state.len(),
+            Place::File { copies, .. } => copies.first().map_or(0, |copy| copy.bytes as usize),
+        }
+    }
+
     /// `None` if it is damaged.
     pub fn read(&self, disk: &dyn Disk) -> Result<Option<Snapshot>, Fatal> {
         let snapshot = |state| Ok(Some(Snapshot { position: self.position, state }));

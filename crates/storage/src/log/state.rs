@@ -252,7 +252,7 @@ impl State {
         let compacts = self.partition().is_none();
         self.held_snapshot = compacts.then_some(snapshot);
         self.record(Op::Snapshot(self.id, stored.clone()), shared);
-        let old = self.content.adopt(stored, compacts.then_some(shared.options.kept_entries));
+        let old = self.content.adopt(stored, compacts.then_some(&shared.options));
         shared.delete_once_durable(old.and_then(|old| old.file()));
     }
 

@@ -88,7 +88,7 @@ impl Replay {
             Op::Snapshot(log, snapshot) => self.change(log, |content| {
                 let compacts = !matches!(log, LogId::Partition(_));
                 if content.has(snapshot.position) {
-                    content.adopt(snapshot, compacts.then_some(options.kept_entries));
+                    content.adopt(snapshot, compacts.then_some(options));
                 } else if compacts {
                     content.reset(Some(snapshot));
                 }
