@@ -54,8 +54,31 @@ So the miss was not the drains'. It was [bursts of uploads, and of deletions](ob
 | peak's p99 | 35 ms | 44 ms |
 | the longest drain | 13.6 s | 22.8 s |
 
-**It still misses, and the ramp is worse.** From second 128 to 200, something held writes for 200 to 300 ms about every six seconds. That began on three nodes, before any had joined.
-The disk's mean write took 0.2 ms, little was being trimmed, and the guest saw no time stolen until second 180. We do not know the cause. Much else changed between the two commits, and a smaller day on
-eight cores does not show it. The next run should be the same ramp without a store.
-
+**It still missed, and the ramp was worse.** From second 128 to 200, something held writes for 200 to 300 ms about every six seconds.
 A drain is slower because it waits for the spread of uploads, and then for a catalogue.
+
+## The stall every six seconds
+
+We guessed the catalogue, which is written every five. It was not the store at all.
+
+1. On eight cores most bad seconds followed the processor time that the host withheld, on two machines at once. And one stall of 222 ms, at night, was the virtual disk holding
+   three nodes' writes together, which no mean would show. So nodes now count their long writes and long turns, and the report plots those and the stolen time.
+2. With that noise known, a ramp on 32 cores had slow seconds at 84, 91, 98, 104, 110 and 115, and others at 86, 93, 100, 106 and 112. The period shrank as the rate rose, so it went by bytes.
+   There were two series, and the nodes had started in two batches.
+3. Ten samples a second of each thread's writes then showed it: the write-ahead log's thread wrote 2.6 MB in each, and 7 to 13 MB more every 6.15 s.
+
+That is a checkpoint of the logs that have no chunks, which comes every 160 MB. Such a log kept 1,024 entries before its snapshot, whatever their size, and a consumer group's entry holds
+all the heartbeats of an interval. Its snapshots were under 100 KB. Replicas that started together write at the same rate, so a majority did it at the same moment.
+
+| option | |
+|---|---|
+| Checkpoint each log at a different point | It adds a rule, and still writes megabytes for nothing. Not built. |
+| Keep 128 entries | The map's are small, and a node that lacks one is sent the whole map. Not built. |
+| **Keep no more than the snapshot weighs, or a chunk if that is more** | A follower that lacks more is better off with the snapshot anyway. |
+
+At 104,000 records a second on three nodes, the most written in a tenth of a second fell from 15.5 MB to 3.8, with a median of 2.7 in both. The host was too busy by then to compare waits.
+The stalls that we traced were of 50 to 150 ms. That the first ones, of 200 to 300, had the same cause rests on their period and their rate.
+
+Before that fix, the ramp alone, to 216,000 records a second on 32 cores, had a p99 of 36 ms and a reshard wait of 38. A quarter of the day on eight cores, with a quarter of the clients, met every limit:
+p99 42 ms in the worst phase, a reshard wait of 35, 62% of the node-seconds, 4.5 s to join and 19 s to leave. It also showed the benchmark starting three nodes just after it had drained three,
+by a scrape that was a second old. It now starts none that the status does not want too.

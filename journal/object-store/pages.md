@@ -44,5 +44,10 @@ and have no records. There are 10,000 real ones before them and 10,000 after. Th
 | A 256th of the keys, from the oldest record to the newest | | 4.5 s |
 | Every key | | 52 s |
 
+A later run had 32 to 39 MB idle and 45 to 66 after, a start in 0.8 s and a join in 1.0. The listing took 6.4 s, and every key 42 s.
+
 The dashboard opened on that stream with 220 KB of history, and said "1,280 sealed". It now also says how many it leaves out. Kinesis's `ListShards` gave
 its first page in 20 ms, but took 3.9 s with `AT_TRIM_HORIZON`, which goes through every page.
+
+**Without a store** nothing is paged, and the map goes in fragments. To see that beyond the 128 MiB of a frame, we made 7,800 streams with 150 MB of tags. A fourth node joined, and the cluster was healthy, in 4.0 s.
+It works, but is no way to live: voters took 900 MB each, one write waited 2.2 s meanwhile, and nodes were quarantined eight times as the map grew.

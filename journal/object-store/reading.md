@@ -19,7 +19,7 @@ While a reader waits for the store it is sent an empty page every 100 ms. That n
 
 An object of up to 256 KiB is fetched whole with its footer, in one request. Deep lineage is mostly those.
 
-## One wide reader: a miss
+## One wide reader
 
 `scripts/replay 10000000` puts 2,173 MB in 16 objects in SeaweedFS, on the same machine as three nodes and the reader. Plain GETs are of 16 MiB, 16 at once.
 The reader's rate is in keys and values, which are 92% of the objects' bytes. The aim was half.
@@ -34,8 +34,23 @@ The reader's rate is in keys and values, which are 92% of the objects' bytes. Th
 It fetches each byte once, in 129 to 144 GETs. One key of 100,000 takes 17 GETs of 210 to 260 KB.
 
 On eight cores the store took 5.5 processor-seconds, decoding 3.6, the nodes' loops 1.5 and the reader 1.6, so we took it for a lack of cores. Four times the cores gave nothing, so that was wrong.
-The limit is about 1 GB/s for one reader, with its task about 60% busy. We have not found what it waits for. The untried suspects are its window of half a MiB for each partition, and the one
-page that a subscription is sent in each turn. Touching records first gained nothing and was taken out: gathering them costs only 1.3 times a plain copy.
+It was waiting for two things:
+
+- **Nothing was fetched ahead.** Reading ahead could use half of the cache, 72 MiB, and a node's five or six partitions fill that by themselves. So all sixteen were fetched, and then all were sent.
+  The next chunk may now take all but a sixteenth, unless another reader is waiting for room. More memory alone had gained nothing, probably because of the next point.
+- **The reader's task spent a third of its time in page faults.** The system's allocator gave the buffer's memory back each time that it emptied. Turning that off by its variables showed the gain, but a library
+  cannot ask that of its application. So the reader [uses its large pages' memory again](../../crates/client/src/machine/read/spares.rs).
+
+Decoding also asks for each record eight records early, and takes its numbers without serde, which saved a tenth of those threads' time. These runs alternated, with the same objects, store and plain GETs as each other:
+
+| machine | plain GETs, MB/s | one reader of every key | of the median |
+|---|---|---|---|
+| 8 cores, before | 3,247, 2,916, 3,108 | 1,438, 1,367, 1,229, 1,234, 1,333, 1,351 | 43% |
+| 8 cores, after | 3,102, 3,086, 2,956 | 1,517, 1,568, 1,497, 1,575, 1,600, 1,565 | **51%** |
+| 32 cores, after | 3,470, 3,606, 3,664 | 1,511, 1,481, 1,531 | **42%, a miss** |
+
+The eight cores were faster than those of the first table, so only these two rows compare. The 32 were a quiet machine, but not the one above, and the old code was not run on it.
+There every part took 1.6 to 2 times the processor time for the same bytes, and the reader 1.65 s in a run of 1.3. So its one task, which reads every socket, is the likely limit. A task for each connection is the next thing to try.
 
 ## Many narrow readers
 

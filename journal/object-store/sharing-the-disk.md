@@ -56,4 +56,18 @@ A record costs about 2 µs to archive: it is read, sorted into a large chunk, wr
 a second, the threads that do it took 16 processor-seconds in the 32 s in which most of a run's 10 million records went up. Two alternating pairs of runs could not confirm a total, since the machine's speed
 changed by a quarter between them: 183 and 225 processor-seconds without a store, and 257 and 220 with one. Scaled by each run's own peak, in which nothing is uploaded, the store added 14%.
 
-In the ten-minute day at full size, those threads took 167 of the nodes' 2,566 processor-seconds, which is 7% on top of the rest. `day.toml` itself has not been run at full size with a store.
+In the ten-minute day at full size, those threads took 167 of the nodes' 2,566 processor-seconds, which is 7% on top of the rest.
+
+Then we played a third of `day.toml` on eight cores, so that each node had its real load: three nodes, and a third of the rate, keys, clients, readers and partitions. Runs without a store and with one alternated.
+
+| | records a CPU-second, without and with | the store adds | reshard wait p99, ms | stolen by the host, s |
+|---|---|---|---|---|
+| written twice | 38,700 and 36,300 | 7% | 38 and 38 | 39 and 37 |
+| | 40,900 and 38,200 | 7% | 34 and 34 | 10 and 14 |
+| shared files | 33,800 and 31,100 | 8% | 60 and 45 | 76 and 43 |
+| | 38,600 and 33,700 | 15% | 36 and 45 | 38 and 78 |
+| | 34,100 and 28,400 | 20% | 36 and 63 | 88 and 168 |
+| | 31,400 and 29,600 | 6% | 55 and 43 | 108 and 115 |
+
+Both the cost and the waits follow the stolen time, with a store or without. The pairs that lost the same to the host give 6 or 7%. In a profile of the peak and the evening with shared files,
+when nearly everything is uploaded, the archiving threads had 10% of the nodes' time.
