@@ -127,12 +127,14 @@ async fn serve(
             () = accept(socket, &mut tasks, connections, &greeter) => {}
             () = until_unfit(&mut standing) => {}
         }
-        tracing::info!("closed the Kafka port");
-        if *standing.borrow() == Standing::Stopping {
+        // The process is about to end, and its last line must say why.
+        let has_loop_ended = standing.has_changed().is_err();
+        if has_loop_ended || *standing.borrow() == Standing::Stopping {
             return tasks.detach_all();
         }
         // The port has gone first, so that no client comes straight back.
         drop(tasks);
+        tracing::info!("closed the Kafka port");
         socket = loop {
             if standing.wait_for(|it| *it == Standing::Sound).await.is_err() {
                 return;

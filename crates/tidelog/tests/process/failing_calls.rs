@@ -57,6 +57,19 @@ fn a_node_whose_sync_fails_stops_and_acknowledges_nothing() {
 }
 
 #[test]
+fn the_kafka_port_says_nothing_after_a_nodes_last_words() {
+    let (mut cluster, is_failing) = (TestCluster::planned(1), Arc::<AtomicBool>::default());
+    cluster.listen_for_kafka().unwrap();
+    cluster.up().unwrap();
+    restart_failing(&mut cluster, 0, Kind::Sync, libc::EIO, &is_failing);
+    cluster.expect_healthy();
+    is_failing.store(true, Ordering::Relaxed);
+    let _writing = cluster.tidelog("stream create s --replicas 1").spawn();
+    expect_stop(&mut cluster, 0, "sync", libc::EIO);
+    assert!(!cluster.log(0).contains("the Kafka port"));
+}
+
+#[test]
 fn a_start_at_which_no_node_can_read_loses_nothing() {
     let (mut cluster, mut load) = with_history();
     let is_failing = Arc::new(AtomicBool::new(true));
