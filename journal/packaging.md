@@ -28,3 +28,6 @@ It took 17 minutes on 32 cores, which were mostly idle.
 - The test that fails each system call in turn spent 87 s on one life after another. With several at once it takes 14 s, for the same calls.
 - With 24 cores or more, what has no time limit runs side by side: lints, downloads, builds, the libraries' tests and the simulation. The tests of real processes then run alone. Last come the
   four suites of clients together, which mostly wait for timers. With fewer cores everything takes turns, as before.
+
+The first whole run, on a fresh clone, passed in 828 s. For the first 8 minutes other work held the load average at 130 to 190, so the builds took most of that: the tests of real
+processes began at 550 s and took 79, and the four suites took 198 together, against about 600 in turn.

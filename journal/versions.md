@@ -90,10 +90,11 @@ Four producers on their default timeouts wrote to five nodes, which were stopped
 |---|---|---|---|
 | hang up at once | 40 | 16 | 1.94 s |
 | **close the node's own connections, and Kafka's 50 ms later** | 40 | 1 | 1.02 s |
-| that, and list a failed broker for 1.5 s while its slots move (the commit "Try listing a broker that has just failed") | 20 | 10 | 7.99 s |
+| that, and list a failed broker for 1.5 s while its slots move (`5d9e795`) | 20 | 10 | 7.99 s |
 
 The second row removes the first cause and, for a node that is stopped and not killed, the third. The last row was meant for the second cause. It made the third far worse, since dropping
 a broker is what resets its backoff. So **the limit of a second can still be missed by about a tenth** for librdkafka.
+With the fix in both builds, the longest writes of two more runs of the audit's scenario took 0.95 and 1.12 s.
 
 The 50 ms is a new wait, though not a new constant. Nothing tells a node that its peers have seen its connections close. Telling them beforehand would need a new message, and a cluster version.
 
