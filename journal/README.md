@@ -193,6 +193,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The merges that seemed to hold their range for nine seconds](late-gateways.md)
 - [On 221 machines, beside the floor](on-many-machines.md)
 - [A full cluster must not be made fuller](full-clusters.md)
+- [On 238 machines: a longer interval, and the real day met](on-238-machines.md)
 - Bugs:
   - [With no fault at all, some partitions stalled for half a second](bugs/a-stall-of-half-a-second.md)
   - [With very slow syncs, one producer could not keep up](bugs/slow-syncs-cap-a-producer.md)

@@ -56,6 +56,8 @@ for each record, then the ack's p99 in ms.
 
 ![Packets, hops and peers](../docs/images/packets.svg)
 
+The plot has later counts, with [the longer interval](on-238-machines.md#the-interval) of clusters over 100 nodes.
+
 The wait no longer grows with the cluster. Ten nodes with ten clients do not batch at all. At this low rate a large cluster has about one record
 in a packet whichever way it goes, so cells save links and not packets, and the old design sent fewer by waiting longer. What cells bound is the
 packets of a *busy* node: one for each peer in an interval.

@@ -53,3 +53,5 @@ Six of 18 two-core servers were stopped for good, in alternating runs. This is t
 | 1,150,000 again | **20 s**, with 6 quarantines, and a disk of 8 GB filled up | 142 ms |
 
 Both changes are in those runs. The rolls alone made no clear difference there, with only 36 partitions.
+
+On 132 servers at 3 million a second, where the p99 had reached 14 s, it was then 132 ms, and no node was quarantined. [That run](on-238-machines.md) also had a longer batch interval.

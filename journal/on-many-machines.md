@@ -1,7 +1,9 @@
 # On 221 machines, beside the floor
 
-[The last real day](the-real-day-again.md) waited 87 ms at night and 112 at the peak, and we could not say how much of that was ours. [Sizing](../docs/sizing.md) has the results of these runs. This has the rest, and what we make of them.
+[The last real day](the-real-day-again.md) waited 87 ms at night and 112 at the peak, and we could not say how much of that was ours. This has what we made of the runs that followed. [Later ones](on-238-machines.md) answer most of its questions.
 All are single runs of `93eb01d` on two-core virtual machines. Their clocks drift by up to 14 parts in a million, so a script kept them within about a millisecond.
+
+On 132 servers with 500 pools, the day's reshard wait was 147 ms, and writes resumed 1.1 s after a power loss in mid-split. At a p99 of 100 ms, each of 96 servers carried 25,000 records a second, and each of six 40,000 to 60,000.
 
 ## Where the milliseconds are
 
@@ -56,7 +58,7 @@ Before these runs we made seeds name each node first in turn (`c36e78d`). By cha
 
 ## Losing a zone
 
-180 servers at 1.2 million a second did not notice much. 132 at 3 million had their writes back in 2 s, and began to fall behind when all 256 partitions rolled at once, 15 s later. Three of those rolls held their ranges for 2.5 s.
+180 servers at 1.2 million a second did not notice much. 132 at 3 million had their writes back in 2 s, and began to fall behind when all 256 partitions rolled at once, 15 s later. Three of those rolls held their ranges for 2.5 s. The p99 reached 14 s, and the longest stall 28 s.
 Rolls and copies for repair give no way to a cluster that is nearly full. The run fails its limit of 5 s.
 
 ## On one machine

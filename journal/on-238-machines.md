@@ -1,0 +1,69 @@
+# On 238 machines: a longer interval, and the real day met
+
+[The runs on 221 machines](on-many-machines.md) missed most of their aims, and left two things unexplained. We [mended the quarantine and repair](full-clusters.md) on 16 and 18 servers, and then ran everything again.
+[Sizing](../docs/sizing.md#what-was-measured) has the results. All are single runs of `24277a6` on two-core virtual machines, with clocks kept within a millisecond or so.
+Those on over 100 nodes had `--batch-interval 36ms`, which gave them the 24 ms that `81425c0` then made their default. That commit itself has run only in the simulator.
+
+## The interval
+
+At 23,000 records a second each, 18 servers were 37% busy and waited 24 / 42 ms, where the floor had 23 / 45. At the same rate each, 132 had been 71% busy, and so had their floor. So the size itself was filling them.
+A node of 180 has 25 peers, and a step of 3.2 ms in which to send to half of them. What is late goes in the next step, in packets of its own, which makes more things late.
+
+| the same 180 servers, 3 million records a second | delivery p50 / p99 | ack p50 / p99 | median server | segments in, a second |
+|---|---|---|---|---|
+| 16 ms | 39 / 110 ms | 63 / 139 ms | 65% busy | 17,900 |
+| **24 ms** | 40 / 90 ms | 81 / 130 ms | 53% | 12,800 |
+
+We had guessed the other way, and regretted having no CPU to spare for 8 ms. We did not get to try 32.
+
+On 96 servers the two were level up to 30,000 records a second each (82 against 79 ms). At 35,000 the longer was better (105 against 85), and at 45,000 both were full (240 against 1,655). Its median was about 6 ms longer.
+So clusters of over 100 nodes take 24 ms. That is one more threshold, and by size. Nothing existing could do it: all nodes must agree on the interval, and the size is the one thing that they all know.
+The price is an ack that takes 18 ms longer at the median. In the simulator, 300 and 1,000 nodes send 1.70 and 2.71 packets a record, where they had sent 2.30 and 3.35.
+
+The gap to the floor at the peak was 43 ms, and is now 20 (86 against 66). At night it is 3. The floor still has even load, one pair of followers for each leader, and no reshards. We have not split the 20 among those.
+
+## Every other second
+
+The p99 had been 25 ms higher in every other second, and we searched our code for a job with a period of 2 s. Then we counted segments on machines that ran nothing of ours.
+The tunnel between them sends about ten for each peer in every 2 s, in one or two bursts at a fixed moment: 360 among 37 machines, and 2,500 among 250. A burst of that size is some tens of milliseconds of a core.
+
+So it is very likely the test network's, though we could not switch that off to prove it. At 16 ms, odd and even seconds had 106 and 116 ms. At 24 ms they did not differ.
+
+## 50,000 connections
+
+The p99 at the peak went from 5.5 s to 254 ms, and no node was quarantined. Five things had changed, and we have not timed them apart:
+
+- 153 servers and 84 load machines, against 132 and 77. The 77 had been 87% busy, and so were part of the limit;
+- the interval;
+- the quarantine, which [on 16 servers](full-clusters.md#quarantine) was the difference between falling behind and catching up;
+- `fleet.buffer_bytes = 4_000_000`, so that the busiest gateway has a window of more than one linger;
+- a pool no longer asks the node to wait for acks of queues that it has not sent.
+
+The floor had 285 ms, which is more than we did. Programs were being copied to the machines during its 8 s, so that is not a gain.
+
+**Not built: acks that ride with the next send's.** A send costs four packets: the records, the acks, and TCP's acknowledgement of each. TCP waits only 40 ms for a ride, so with a linger of 200 ms one of the four can be saved at most.
+By our counts that is an eighth of a server's segments, for 150 ms more on every ack.
+
+## 96 against 6
+
+The share fell, from 42 to 62% to 33 to 50%. The 96 gained a fifth, and the six gained half or more. Nearly every record among 96 crosses a relay, each node has 18 peers and not 5, and a record meets six machines of
+which any may be a noisy one. We tried the longer interval, above. Nothing that we know of would get to 70% on machines whose cost is packets.
+
+## 1,000 nodes lose a zone
+
+Last, we put five nodes on each of 200 machines, with 1,024 partitions and 300,000 records a second, and cut off a third. There were no errors, but **the run failed its limit of 5 s:** the longest stall was 22 s,
+one record waited 34 s, and the p99 of most seconds stayed between 2 and 6.6 s for the 35 s that were left. [An earlier version](a-thousand-nodes.md) had passed at a tenth of the rate, with ten clients.
+
+The machines were 81% busy before the loss. After it each node dialled 130 times a second, which is what a node would that kept trying all 333 that were gone. Among 132 it had been all 44, and harmless.
+By our reading of [`cuts.rs`](../crates/node/src/routing/cuts.rs), a node that has lost a relay checks that cell five nodes at a time, together with the replicas of every partition that it is asked for meanwhile. With cells of 32 that
+takes seconds, and the dials grow with the square of the cluster. The next thing to try is to give a cell up after its first six relays, and go by another replica's. We had no machines left to see that work, so it is not built.
+
+## On one machine
+
+**Why 96 nodes write 400 MB/s** for 384,000 records a second: it is not padding. The records are 77 MB/s, and three replicas with their indexes write 4.3 bytes for each. One disk stands in for 96.
+
+**`stutter.toml`** ran six times on eight shared cores. Its last 15 s had a p99 of 118, 37, 58, 39, 35 and 51 ms, so it passed three times. The first had 138 ms before its fault began.
+We kept the logs of the last three, and each quarantined three nodes and let none back.
+
+**Connections with no linger.** With 4,700 of them and 28,000 records a second on each of three nodes, a node's loop was 80 to 90% busy. A third of that was reading and writing sockets, and no other part stood out.
+`day-unpooled.toml` asks 33,000 of each loop, which is about all that one can do.
