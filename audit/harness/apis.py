@@ -20,6 +20,8 @@ from .traffic import drain
 
 STREAM, SLOTS, TICK_S = "mixed", 8, 0.1
 SMALL, LARGE = 50, 100_000
+# The Rust application's buffer holds one large value. Without this limit, hundreds would wait in front of `send`.
+UNANSWERED_BYTES = 1_000_000
 LIBRARIES = ("cli", "rust", "blocking", "asyncio")
 
 
@@ -127,7 +129,9 @@ class EveryApi:
         producer = self._spawn(api, recipe, on_line, *flags)
         extras = {"headers": [], "timestamp": 1} if api == "kafka" else {}
         while self._is_writing:
-            if recipe == "produce" or len(sent) == 0 or "outcome" in sent[-1]:
+            unanswered = [write for write in sent if "outcome" not in write]
+            has_room = writer != "rust" or sum(write["size"] for write in unanswered) < UNANSWERED_BYTES
+            if has_room if recipe == "produce" else not unanswered:
                 sent.append(write := self._begin(writer, recipe == "produce", api=api, may_repeat="acks=1" in flags))
                 producer.send([{"key": write["key"], "value": value_of(write["mark"], write["size"]), **extras}])
             time.sleep(random.uniform(0, 2 * TICK_S))
