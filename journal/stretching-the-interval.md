@@ -2,7 +2,7 @@
 
 ## The problem
 
-`day.toml` saved 28,000 records a server CPU-second, and the aim was 45,000. Its reshard wait was 37 ms, under a limit of 50. **The aim is still missed: we gained about a tenth, for 9 ms.**
+`day.toml` saved 28,000 records a server CPU-second, and the aim was 45,000. Its reshard wait was 37 ms, under a limit of 50. **The aim is still missed.** We gained about a tenth for 9 ms, and [gave it back](#why-it-was-removed).
 
 Most figures here are from shared 8-core virtual machines, whose hosts withheld up to three cores. *A third* is the day with three nodes and a third of every count.
 
@@ -44,7 +44,7 @@ The wait grew by 1.7 times what the interval did, since the steps grew with it. 
 | the same, with clients read twice and not three times | reshard wait 48 ms against 46, and no less CPU |
 | the last read one step before the interval ends, not two | 47 and 54 ms, in noisy runs. It leaves a client 2.4 ms to send again |
 
-A node times its own clients' writes. If over a quarter are not saved by the quiet step, it sends `NoSlack` to its peers, and all use 16 ms for a second ([`slack.rs`](../crates/node/src/batching/slack.rs)).
+A node times its own clients' writes. If over a quarter are not saved by the quiet step, it sends `NoSlack` to its peers, and all use 16 ms for a second (`slack.rs` in that commit).
 That is a new threshold and a new message. Nothing that existed told all nodes the same thing about the time that commits take. The quiet step is at 12 ms when stretched and at 9.6 when not, which keeps it from flapping.
 
 Three smaller changes came with it. Members' heartbeats ride with the writes, and share their packets and syncs. Acks wait for one packet to each entry node. And the loop wakes on time, where its timer was rounded up to a
@@ -74,7 +74,12 @@ One run of each on an idle 32-core machine:
 | `fleet-16.toml` at 200,000 a second | 2.5; 27, 36 | 2.4; 36, 48 |
 | at 275,000 | 3.0; 37, 46 | 3.3; 40, 50 |
 
-There the day's peak has no slack, and runs as before, as does much of the evening. A fleet of producers with few readers gains little, and still waits longer. `--batch-interval 16ms` gives the wait back.
+There the day's peak has no slack, and runs as before, as does much of the evening. A fleet of producers with few readers gains little, and still waits longer.
+
+## Why it was removed
+
+The reshard wait is the number that matters, and this left 5 ms of slack under its limit where there had been 14. Two of six runs then missed the limit, against one of six. For that we had 4 to 10% of the CPU, where the aim
+needed 60, and nothing at the peak, which is what a cluster is sized for. It also took a threshold, a message and a cluster version. The whole design is in `24277a6`, with its scenario in `4203b56`. The three smaller changes stay.
 
 ## Wrong guesses
 

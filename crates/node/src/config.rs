@@ -27,10 +27,9 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The records a second that the cluster should have one such node for.
     pub records_per_s: f64,
-    /// The longest that writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
+    /// How long a busy node's writes wait to be sent together. Longer saves CPU and packets, and zero serves each at once.
     pub batch_interval: Duration,
-    /// So many busy connections call for 2/3 of that, or for the whole while writes are saved quickly. Half as many get
-    /// 1/3, and under a quarter get none. Over a hundred nodes always take the whole.
+    /// So many busy connections call for the whole of that. Half as many get half, and under a quarter get none.
     pub connections_for_batching: usize,
     /// How many more peers are as costly as a second hop for every request. It sets the number of cells.
     pub hop_cost: usize,
@@ -62,7 +61,7 @@ impl Config {
             suspect_disk: false,
             memory_bytes: 512 << 20,
             records_per_s: 20_000.0,
-            batch_interval: Duration::from_millis(24),
+            batch_interval: Duration::from_millis(16),
             connections_for_batching: 160,
             hop_cost: 12,
             cipher: None,

@@ -130,8 +130,6 @@ pub(crate) enum PeerMessage {
     DirectWrites(Writes),
     /// An `Answer` for the receiver's own clients. Since [`Version::DIRECT_WRITES`].
     DirectAcks(WriteAcks),
-    /// "My clients' writes are too slow for a stretched batch interval." Since [`Version::SLACK`].
-    NoSlack,
 }
 
 impl PeerMessage {

@@ -20,8 +20,6 @@ impl Version {
     pub const FIRST: Self = Self(1);
     /// Writes between nodes, and their acks, leave out a return address that the link implies.
     pub const DIRECT_WRITES: Self = Self(2);
-    /// Nodes agree on whether there is slack for a longer batch interval.
-    pub const SLACK: Self = Self(3);
 }
 
 /// The cluster versions that one build can run at.
@@ -35,7 +33,7 @@ pub struct Versions {
 
 impl Versions {
     /// What this build speaks.
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::SLACK };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::DIRECT_WRITES };
 
     /// Whether such a build can run in a cluster, or on a folder, that is at `version`.
     pub fn check(self, version: Version) -> Result<(), UnsupportedVersion> {

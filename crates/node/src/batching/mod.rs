@@ -9,7 +9,6 @@ mod answers;
 mod demand;
 mod intake;
 mod senders;
-mod slack;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +17,7 @@ use std::time::Duration;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Batches, Call, GroupChange, GroupRequest, NodeFrame, WriteAcks, Writes};
-use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, Version, codec, marks};
+use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, codec, marks};
 use tidelog_replica::PartitionRequest;
 use tidelog_storage::Job;
 
@@ -42,18 +41,6 @@ pub(crate) trait Schedule {
     /// A request has come from a peer.
     fn on_request(&mut self, from: NodeId);
 
-    /// Writes from this node's own clients have left for a partition.
-    fn on_writes_sent(&mut self, partition: PartitionId);
-
-    /// The acks of such writes have come back.
-    fn on_writes_saved(&mut self, partition: PartitionId);
-
-    /// Whether those have just been found too slow for a longer wait. Ask in each turn, and tell every node.
-    fn finds_no_slack(&mut self) -> bool;
-
-    /// This node or another has found that.
-    fn on_no_slack(&mut self);
-
     /// Proposals that are due should still wait until then, unless more requests come first.
     fn awaits_requests_until(&self) -> Instant;
 
@@ -73,8 +60,6 @@ pub(crate) struct Setting {
     nodes: usize,
     /// The most that a request crosses.
     hops: u32,
-    /// Whether nodes can tell each other that there is no slack.
-    can_agree: bool,
 }
 
 /// What may wait.
@@ -145,7 +130,6 @@ pub(crate) struct Batcher {
     schedule: Box<dyn Schedule>,
     now: Instant,
     hops: u32,
-    version: Version,
     demand: Demand,
     writes: Intake,
     writes_due_at: Instant,
@@ -168,7 +152,6 @@ impl Batcher {
             schedule,
             now,
             hops: 1,
-            version: Version::NONE,
             demand,
             writes,
             writes_due_at: Instant::NEVER,
@@ -183,29 +166,13 @@ impl Batcher {
 
     pub fn set_time(&mut self, now: Now) {
         self.now = now.instant;
-        let (connections, can_agree) = (self.demand.connections(), self.version >= Version::SLACK);
-        self.schedule
-            .advance(now, Setting { connections, nodes: self.demand.nodes, hops: self.hops, can_agree });
+        let (connections, nodes) = (self.demand.connections(), self.demand.nodes);
+        self.schedule.advance(now, Setting { connections, nodes, hops: self.hops });
     }
 
-    /// The cluster is at `version` and has so many `nodes`, and a request crosses up to so many `hops`.
-    pub fn set_cluster(&mut self, version: Version, nodes: usize, hops: u32) {
-        (self.version, self.demand.nodes, self.hops) = (version, nodes, hops);
-    }
-
-    /// Whether to tell the other nodes that writes are too slow for a stretched interval. Ask in each turn.
-    pub fn finds_no_slack(&mut self) -> bool {
-        let finds_none = self.schedule.finds_no_slack();
-        if finds_none {
-            marks::reached("writes were too slow for a stretched interval");
-            self.on_no_slack();
-        }
-        finds_none
-    }
-
-    /// Another node has said so.
-    pub fn on_no_slack(&mut self) {
-        self.schedule.on_no_slack();
+    /// The cluster has so many `nodes`, and a request crosses up to so many `hops`.
+    pub fn set_cluster(&mut self, nodes: usize, hops: u32) {
+        (self.demand.nodes, self.hops) = (nodes, hops);
     }
 
     pub fn on_client_frame(&mut self, conn: ConnId) {
@@ -250,7 +217,6 @@ impl Batcher {
         if self.writes.is_empty() {
             self.writes_due_at = Instant::NEVER;
         }
-        writes.iter().for_each(|writes| self.schedule.on_writes_sent(writes.partition));
         writes
     }
 
@@ -328,9 +294,6 @@ impl Batcher {
     }
 
     pub fn hold_acks(&mut self, acks: WriteAcks) {
-        if acks.are_saved() {
-            self.schedule.on_writes_saved(acks.partition);
-        }
         self.answers.add_acks(&acks, self.schedule.deadline(Traffic::Answer));
     }
 

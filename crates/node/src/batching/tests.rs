@@ -14,8 +14,8 @@ fn set_time(batcher: &mut Batcher, millis: u64) {
 
 /// Its interval is 20 ms, and one has just begun, at 107 ms.
 fn busy(hops: u32) -> Batcher {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(30), 0)));
-    batcher.set_cluster(Version::FIRST, 3, hops);
+    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(20), 0)));
+    batcher.set_cluster(3, hops);
     set_time(&mut batcher, 107);
     batcher
 }
@@ -45,8 +45,8 @@ fn hold(batcher: &mut Batcher, conn: u64, batches: impl IntoIterator<Item = Clie
 #[test]
 fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
     let interval_with = |(clients, nodes): (u64, usize)| {
-        let mut batcher = Batcher::new(Box::new(Aligned::new(ms(24), 160)));
-        batcher.set_cluster(Version::FIRST, nodes, 1);
+        let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
+        batcher.set_cluster(nodes, 1);
         (0..3 * clients).for_each(|number| batcher.on_client_frame(ConnId(number / 3)));
         batcher.count_clients(std::iter::empty());
         set_time(&mut batcher, 100);
@@ -58,7 +58,7 @@ fn the_interval_grows_with_the_busy_clients_and_with_the_cluster() {
 
 #[test]
 fn with_no_interval_nothing_is_held() {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(24), 160)));
+    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(16), 160)));
     set_time(&mut batcher, 100);
     batcher.on_client_frame(ConnId(1));
     hold(&mut batcher, 1, [batch(1)]);
@@ -230,58 +230,5 @@ fn a_heartbeat_leaves_with_the_writes_or_ahead_of_a_later_call() {
         set_time(&mut batcher, 115);
         assert!(calls.iter().all(|call| batcher.hold_group_call(call.clone()).is_none()));
         assert_eq!(release_time(&mut batcher, |it| it.take_group_calls() == calls), sent_at);
-    }
-}
-
-/// It may stretch its interval from 20 to 30 ms.
-fn stretchable() -> Batcher {
-    let mut batcher = Batcher::new(Box::new(Aligned::new(ms(30), 0)));
-    batcher.set_cluster(Version::SLACK, 3, 1);
-    set_time(&mut batcher, 0);
-    batcher
-}
-
-/// Plays a second in which every write is saved after `commit_ms`. Says whether it found no slack, and its last interval.
-fn after_a_second(batcher: &mut Batcher, commit_ms: u64) -> (bool, Duration) {
-    let (from, mut saved_at, mut found_none) = (batcher.now.0 / 1000, None, false);
-    for millis in from..from + 1000 {
-        set_time(batcher, millis);
-        if saved_at.take_if(|at| *at == millis).is_some() {
-            batcher.hold_acks(WriteAcks::all(&Writes::one(ConnId(1), &batch(1)), &saved()));
-        }
-        hold(batcher, 1, saved_at.is_none().then(|| batch(1)));
-        saved_at = saved_at.or(batcher.take_writes().first().map(|_| millis + commit_ms));
-        found_none |= batcher.finds_no_slack();
-    }
-    (found_none, batcher.interval())
-}
-
-#[test]
-fn the_interval_is_stretched_while_commits_are_quick_and_again_only_once_they_are_quicker_still() {
-    let mut batcher = stretchable();
-    let seen = [14, 14, 17, 17, 14, 14, 10, 10, 10].map(|commit_ms| after_a_second(&mut batcher, commit_ms));
-    assert_eq!(
-        [1, 3, 5, 8].map(|at| seen[at]),
-        [(false, ms(30)), (true, ms(20)), (true, ms(20)), (false, ms(30))]
-    );
-}
-
-#[test]
-fn another_node_that_finds_no_slack_ends_the_stretch_for_a_while() {
-    let mut batcher = stretchable();
-    batcher.on_no_slack();
-    let intervals = [100, 900, 1100].map(|millis| {
-        set_time(&mut batcher, millis);
-        batcher.interval()
-    });
-    assert_eq!(intervals, [20, 20, 30].map(ms));
-}
-
-#[test]
-fn nothing_is_stretched_or_said_of_slack_behind_relays_or_at_an_old_version() {
-    for (version, hops) in [(Version::SLACK, 2), (Version::DIRECT_WRITES, 1)] {
-        let mut batcher = stretchable();
-        batcher.set_cluster(version, 3, hops);
-        assert_eq!([5, 18, 18].map(|it| after_a_second(&mut batcher, it)), [(false, ms(20)); 3]);
     }
 }

@@ -180,7 +180,6 @@ impl Node {
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
-            PeerMessage::NoSlack => self.batcher.on_no_slack(),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }

@@ -231,7 +231,7 @@ impl Node {
         self.shards.reconcile(map, cx);
         cx.peers.follow(map);
         cx.router.follow(map);
-        self.batcher.set_cluster(map.version(), map.nodes().len(), cx.router.hops());
+        self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
         cx.suspicion.on_reconciled(map, &mut cx.store);
         self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
         self.carry_out_effects();
@@ -302,10 +302,6 @@ impl Node {
             .send_answers(net)
             .into_iter()
             .for_each(|conn| self.dismiss(conn, "read your answers", net));
-        if self.batcher.finds_no_slack() {
-            let peers: Vec<_> = self.cx.peers.health().connected().collect();
-            peers.into_iter().for_each(|peer| self.cx.peers.post(peer, PeerMessage::NoSlack));
-        }
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
         if self.identity.has_passed()
             && self.unsupported_version().is_none()

@@ -93,7 +93,7 @@ impl Setup {
         }
         // A few nodes and clients then behave as many would.
         if random.chance(0.3) {
-            config.batch_interval = random.span(ms(1), ms(30));
+            config.batch_interval = random.span(ms(1), ms(20));
             config.connections_for_batching = random.random_range(0..=20);
         }
         if random.chance(0.3) {

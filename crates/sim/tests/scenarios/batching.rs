@@ -97,26 +97,3 @@ fn a_write_to_a_range_that_is_being_resharded_waits_for_no_interval() {
         s.expect(Promise::Sanity, s.now() - began < INTERVAL * 3 / 2, "a redirected write waited");
     });
 }
-
-#[track_caller]
-fn expect_everywhere(s: &mut Stage, interval: Duration) {
-    let has_it =
-        |world: &World, node| world.node(node).is_some_and(|it| it.metrics().batch_interval == interval);
-    let holds = s.comes_true(secs(3), |world| world.nodes().all(|node| has_it(world, node)));
-    s.expect(Promise::Sanity, holds, format_args!("some node's interval is not {interval:?}"));
-}
-
-/// Only one node has clients that write.
-#[test]
-fn all_nodes_shorten_the_interval_while_writes_are_slow() {
-    let slow_writes = "writes were too slow for a stretched interval";
-    Scenario::of(4, 1).with_batch_interval(INTERVAL).reaches(slow_writes).play(|s| {
-        s.start_traffic();
-        s.wait(secs(1));
-        expect_everywhere(s, INTERVAL);
-        s.nodes().for_each(|node| s.slow_disk(node, INTERVAL / 2));
-        expect_everywhere(s, INTERVAL * 2 / 3);
-        s.nodes().for_each(|node| s.slow_disk(node, Duration::ZERO));
-        expect_everywhere(s, INTERVAL);
-    });
-}

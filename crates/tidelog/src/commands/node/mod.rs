@@ -55,9 +55,9 @@ pub struct Args {
     /// The records a second that the cluster should have one such node for. It sets `tidelog_wanted_nodes` [default: 20000]
     #[arg(long, env = "TIDELOG_NODE_RATE", value_name = "RECORDS", value_parser = units::rate)]
     node_rate: Option<f64>,
-    /// The longest that a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once
+    /// How long a busy node holds writes, to send them together. Longer saves CPU, and 0s sends each at once
     #[arg(long, env = "TIDELOG_BATCH_INTERVAL", value_name = "TIME", value_parser = units::short_wait)]
-    #[arg(default_value = "24ms")]
+    #[arg(default_value = "16ms")]
     batch_interval: Duration,
     /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
     #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
