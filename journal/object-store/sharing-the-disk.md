@@ -68,6 +68,9 @@ Then we played a third of `day.toml` on eight cores, so that each node had its r
 | | 38,600 and 33,700 | 15% | 36 and 45 | 38 and 78 |
 | | 34,100 and 28,400 | 20% | 36 and 63 | 88 and 168 |
 | | 31,400 and 29,600 | 6% | 55 and 43 | 108 and 115 |
+| shared files, and a batch interval of up to 24 ms, with which more entries are shared | 39,900 and 35,200 | 13% | 43 and 44 | 14 and 18 |
+| | 40,000 and 38,900 | 3% | 56 and 44 | 85 and 45 |
+| | 38,000 and 31,900 | 19% | 43 and 52 | 39 and 119 |
 
-Both the cost and the waits follow the stolen time, with a store or without. The pairs that lost the same to the host give 6 or 7%. In a profile of the peak and the evening with shared files,
+Both the cost and the waits follow the stolen time, with a store or without. The pairs that lost the same to the host give 6, 7, 7 and 13%. The last is probably because an upload reads shared entries one by one. In a profile of the peak and the evening with shared files,
 when nearly everything is uploaded, the archiving threads had 10% of the nodes' time.
