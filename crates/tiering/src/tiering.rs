@@ -132,7 +132,7 @@ impl Tiering {
         self.reads.cancel(tickets);
     }
 
-    /// Nobody is reading these hashes of a partition any more.
+    /// Nobody is reading these hashes of a partition for now.
     pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
         self.reads.abandon(now, partition, range);
     }

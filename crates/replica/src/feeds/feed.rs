@@ -60,8 +60,23 @@ impl Feed {
         self.subscribers.get(&key).filter(|it| it.next < end).map(|it| it.range)
     }
 
-    pub fn ranges(&self) -> impl Iterator<Item = HashRange> {
-        self.subscribers.values().map(|subscriber| subscriber.range)
+    /// Reports the ranges of the object store's readers that have just become idle, and says when the next may.
+    pub fn find_idle(&mut self, now: Instant, mut report: impl FnMut(HashRange)) -> Instant {
+        let mut next_at = Instant::NEVER;
+        if self.released_end.is_some() {
+            for subscriber in self.subscribers.values_mut() {
+                if subscriber.idle_at() <= now {
+                    subscriber.mark_idle();
+                    report(subscriber.range);
+                }
+                next_at = next_at.min(subscriber.idle_at());
+            }
+        }
+        next_at
+    }
+
+    pub fn ranges_being_read(&self) -> impl Iterator<Item = HashRange> {
+        self.subscribers.values().filter(|it| !it.is_idle()).map(|it| it.range)
     }
 
     pub fn on_committed(&mut self, block: Bytes) {

@@ -56,7 +56,7 @@ pub trait Source {
     /// Nobody wants the answers to these reads of the object store any more.
     fn cancel(&mut self, tickets: &BTreeSet<u64>);
 
-    /// A reader of these hashes has gone, and what was fetched for it from the object store is not needed.
+    /// A reader of these hashes has gone or is idle, so what was fetched for it from the object store may make way.
     fn abandon(&mut self, partition: PartitionId, range: HashRange);
 }
 
@@ -72,7 +72,7 @@ pub struct Feeds {
     reads: Reads,
     /// A subscription has ended since the last turn, while a read for it was under way.
     has_lost_subscribers: bool,
-    /// What the subscriptions that have been given up since the last turn were reading from the object store.
+    /// What the subscriptions that have been given up or become idle since the last turn were reading from the object store.
     left: Vec<(PartitionId, HashRange)>,
     catch_up_bytes: u64,
 }
@@ -165,7 +165,8 @@ impl Feeds {
             let supply = source.supply(partition);
             self.fetching.extend(matches!(supply, Supply::Fetching).then_some(partition));
             let (again_at, ended) = feed.serve(now, &supply, &mut self.reads, net);
-            self.look_at(partition, again_at);
+            let idle_at = feed.find_idle(now, |range| self.left.push((partition, range)));
+            self.look_at(partition, again_at.min(idle_at));
             ended.into_iter().for_each(|(conn, id)| self.unsubscribe(conn, id));
         }
         self.abandon_left(source);
@@ -211,7 +212,7 @@ impl Feeds {
         left.dedup();
         for of_one in left.chunk_by(|a, b| a.0 == b.0) {
             let wanted: BTreeSet<_> =
-                self.feeds.get(&of_one[0].0).into_iter().flat_map(Feed::ranges).collect();
+                self.feeds.get(&of_one[0].0).into_iter().flat_map(Feed::ranges_being_read).collect();
             let unwanted = of_one.iter().filter(|(_, range)| !wanted.contains(range));
             unwanted.for_each(|&(partition, range)| source.abandon(partition, range));
         }

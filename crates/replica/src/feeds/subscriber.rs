@@ -28,11 +28,21 @@ pub(super) struct Subscriber {
     told_at: Option<Instant>,
     pub subscribed_at: Instant,
     credit: i64,
+    demand: Demand,
     /// The next page is likely to be about as large as the last.
     last_page_bytes: usize,
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
+}
+
+/// A reader that only looks ahead takes its first credit, and gives no more until it has finished the parents.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Demand {
+    OnFirstCredit,
+    /// It has used that up, and has not come back for more.
+    Idle,
+    Reading,
 }
 
 impl Subscriber {
@@ -45,6 +55,7 @@ impl Subscriber {
             told_at: None,
             subscribed_at: now,
             credit: request.credit.into(),
+            demand: Demand::OnFirstCredit,
             last_page_bytes: 0,
             reading: false,
             leader_hinted: None,
@@ -55,7 +66,22 @@ impl Subscriber {
     pub fn grant(&mut self, bytes: u32) -> bool {
         let had_run_out = self.credit <= 0;
         self.credit = self.credit.saturating_add(bytes.into());
+        self.demand = Demand::Reading;
         had_run_out
+    }
+
+    /// When it is to be taken for a reader that only looks ahead, unless it gives more credit first.
+    pub fn idle_at(&self) -> Instant {
+        let has_run_out = self.demand == Demand::OnFirstCredit && self.credit <= 0;
+        self.told_at.filter(|_| has_run_out).map_or(Instant::NEVER, |at| at + 2 * RETRY)
+    }
+
+    pub fn mark_idle(&mut self) {
+        self.demand = Demand::Idle;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.demand == Demand::Idle
     }
 
     /// How large its next page may be.

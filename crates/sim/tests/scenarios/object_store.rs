@@ -271,3 +271,21 @@ fn readers_that_have_gone_do_not_hold_up_the_next() {
         s.expect(Promise::Recovery, has_finished, "the reader waits behind those that have gone");
     });
 }
+
+/// Found by the search: `journal/bugs/looking-ahead-held-a-reader-up.md`. The cache has room for one run.
+#[test]
+fn a_reader_does_not_wait_behind_its_own_look_ahead() {
+    let scenario = archiving(3, 1).with_nodes(|config| config.tiering.cache_bytes = 64);
+    scenario.reaches("a read of the object store waited for room").play(|s| {
+        let last = (0..12).fold(P1, |parent, _| {
+            (0..12).for_each(|van| _ = s.save(Reading { padding_bytes: 1000, ..Van(van).into() }));
+            s.rolled(parent)
+        });
+        s.rolled(last);
+        until_released(s, last);
+        let options = ReaderOptions { until_end: true, buffer_bytes: 64 << 10, ..ReaderOptions::default() };
+        let reader = s.read(options);
+        let has_finished = s.comes_true(secs(3), |world| *world.progress(reader) == Progress::Finished);
+        s.expect(Promise::Recovery, has_finished, "the reader waits for each partition that it looks into");
+    });
+}

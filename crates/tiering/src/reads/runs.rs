@@ -34,7 +34,7 @@ struct Run {
     pages: Vec<Page>,
     bytes: usize,
     kept_until: Instant,
-    /// Its reader has gone, and no other has asked for it since.
+    /// Its reader has gone or is idle, and no other has asked for it since.
     is_abandoned: bool,
 }
 
@@ -80,7 +80,7 @@ impl Runs {
         self.runs.insert(key, Run { pages, bytes, kept_until, is_abandoned });
     }
 
-    /// The last reader of these hashes has gone, so its runs may make way at once. A seek reads a little of many.
+    /// The last reader of these hashes has gone or is idle, so its runs may make way at once. A seek reads a little of many.
     pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
         let of_partition =
             self.runs.range_mut(Key::Run(partition, 0, range)..=Key::Run(partition, usize::MAX, range));

@@ -94,8 +94,10 @@ impl SlotProducer {
 
     fn send_due(&mut self, now: Instant, checker: &Checker) {
         for (slot, queue) in (0..).zip(&mut self.queues) {
+            // Like Kafka's clients, it lets what is in flight drain before it begins a new epoch.
+            let is_draining = queue.is_stuck(now, checker) && queue.has_batch_in_flight();
             for open in queue.window.iter_mut().filter(|open| open.send_at <= now) {
-                if open.sequence.is_some() && self.random.chance(self.sending.loss) {
+                if is_draining || open.sequence.is_some() && self.random.chance(self.sending.loss) {
                     open.send_at = now + RETRY_BACKOFF;
                     continue;
                 }
@@ -154,19 +156,29 @@ impl SlotProducer {
             (Err(error), _) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         };
         open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
-        let is_stuck = open.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT);
-        if is_stuck && checker.may_have_forgotten_sender(id) {
+        while queue.window.pop_front_if(|open| open.is_settled).is_some() {}
+        if queue.is_stuck(now, checker) {
             queue.begin_epoch();
         }
-        while queue.window.pop_front_if(|open| open.is_settled).is_some() {}
         Ok(())
     }
 }
 
 impl SlotQueue {
-    /// It waits for a moment at which its gateway has none of its batches.
+    fn is_stuck(&self, now: Instant, checker: &Checker) -> bool {
+        self.window.front().is_some_and(|oldest| {
+            oldest.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT)
+                && checker.may_have_forgotten_sender(oldest.id)
+        })
+    }
+
+    fn has_batch_in_flight(&self) -> bool {
+        self.window.iter().any(|open| !open.is_settled && open.send_at == Instant::NEVER)
+    }
+
+    /// It waits until its gateway has none of its batches.
     fn begin_epoch(&mut self) {
-        if self.window.iter().all(|open| open.is_settled || open.send_at != Instant::NEVER) {
+        if !self.has_batch_in_flight() {
             marks::reached("sim: a stuck producer began a new epoch");
             self.next = self.next.map(next_epoch);
             for open in self.window.iter_mut().filter(|open| !open.is_settled) {
