@@ -158,7 +158,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [The cluster called itself healthy with two replicas in one zone](bugs/healthy-with-two-replicas-in-a-zone.md)
   - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)
   - [Two waits that began again](bugs/two-waits-that-began-again.md)
-  - [A reader of the object store waited behind its own look-ahead](bugs/looking-ahead-held-a-reader-up.md)
+  - [What the sixth search found](bugs/what-the-sixth-search-found.md)
 
 ## Speed and scale
 

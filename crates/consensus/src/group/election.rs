@@ -217,7 +217,10 @@ impl Group {
                 self.raw.raft.become_follower(last.term, raft::INVALID_ID);
             }
             if self.is_leader() {
-                self.raw.ping();
+                // A heartbeat ends the campaign if it comes before the others' pre-votes, so a stalled leader sends none.
+                if !self.has_stalled_disk(now) {
+                    self.raw.ping();
+                }
                 return false;
             }
             // One replica with a bad link must not depose a leader that serves the others well.

@@ -14,6 +14,10 @@ use crate::{Checked, Host, broken, require};
 
 /// A record for each round trip of the slowest link and disk.
 const LEAST_TRICKLE: u64 = 20;
+/// So many records are more than the narrowest link, or the smallest pages of the object store, can carry in time.
+const MANY_RECORDS: u64 = 30_000;
+/// A record for each turn of the slowest node.
+const LEAST_RATE: u64 = 400;
 
 impl World {
     /// Makes the topic, and waits until that is done.
@@ -110,7 +114,8 @@ impl World {
     }
 
     /// A consumer with a buffer of a few kilobytes, on a slow link, may need longer than the others. It gets that
-    /// only for as long as it is given [`LEAST_TRICKLE`] records in every second.
+    /// only for as long as it is given [`LEAST_TRICKLE`] records in every second. So may one that has read
+    /// [`MANY_RECORDS`], at [`LEAST_RATE`].
     fn finish_topic_clients(&mut self) -> Checked {
         for index in 0..self.topic_clients.len() {
             self.topic_clients[index].finish();
@@ -118,11 +123,13 @@ impl World {
         }
         let deadline = self.now + RECOVERY_TIME;
         while self.topic_clients.iter().any(|client| client.lag(&self.checker).is_some()) {
-            let before: Vec<_> = self.topic_clients.iter().map(|client| client.records_trickled()).collect();
+            let before: Vec<_> = self.topic_clients.iter().map(|client| client.records_read()).collect();
             self.run_for(if self.now < deadline { ms(200) } else { secs(1) })?;
             let is_overdue = self.now > deadline + ms(200);
             let stuck = self.topic_clients.iter().zip(before).filter(|(it, before)| {
-                it.records_trickled() <= before.map(|before| before + LEAST_TRICKLE - 1)
+                let read = it.records_read() - before;
+                let is_trickling = it.has_tiny_buffer() && read >= LEAST_TRICKLE;
+                !(is_trickling || *before >= MANY_RECORDS && read >= LEAST_RATE)
             });
             if let Some(lag) = stuck.filter(|_| is_overdue).find_map(|(client, _)| client.lag(&self.checker))
             {

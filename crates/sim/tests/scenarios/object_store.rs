@@ -272,7 +272,7 @@ fn readers_that_have_gone_do_not_hold_up_the_next() {
     });
 }
 
-/// Found by the search: `journal/bugs/looking-ahead-held-a-reader-up.md`. The cache has room for one run.
+/// Found by the search: `journal/bugs/what-the-sixth-search-found.md`. The cache has room for one run.
 #[test]
 fn a_reader_does_not_wait_behind_its_own_look_ahead() {
     let scenario = archiving(3, 1).with_nodes(|config| config.tiering.cache_bytes = 64);

@@ -25,6 +25,27 @@ fn a_leaders_disk_stalls() {
     });
 }
 
+/// Found by the search: `journal/bugs/what-the-sixth-search-found.md`.
+#[test]
+fn a_stalled_leader_is_nearer_to_its_only_rival_than_the_third_replica_is() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, rival, behind] = s.members(P1);
+        s.hold(appends(METADATA).or(appends(P1).from(leader).to(behind)));
+        s.save(Van(1));
+        s.stall_disk(leader, secs(12));
+        let write = s.send(Van(1));
+        let deadline = s.now() + secs(3);
+        while s.answer(write).is_none() && s.now() < deadline {
+            let late = s.hold(raft(P1).from(behind).to(rival));
+            s.catch(late);
+            s.wait(ms(20));
+            s.release(late);
+            s.wait(ms(20));
+        }
+        s.expect(Promise::Majority, s.answer(write).is_some(), "the stalled leader spoils every election");
+    });
+}
+
 #[test]
 fn the_controllers_disk_stalls() {
     Scenario::of(4, 1).play(|s| {

@@ -83,6 +83,8 @@ impl SlotConsumer {
         match self.random.random_range(0..8) {
             0 if self.random.chance(0.2) => self.reader.shed(moment.local.instant),
             0..3 => place.is_paused = !place.is_paused,
+            // Its fetches carry on unbroken, so one that began too early may yet be answered.
+            3 | 4 if place.offset == Some(anywhere) => {}
             3 | 4 => (place.offset, place.is_a_guess) = (Some(anywhere), false),
             5 => (place.offset, place.is_a_guess) = (Some(end + self.random.magnitude(1, 100)), true),
             _ if self.searches.len() < 8 => {
@@ -181,8 +183,12 @@ impl TopicClient for SlotConsumer {
         self.places.iter_mut().for_each(|place| (place.is_paused, place.end) = (false, None));
     }
 
-    fn records_trickled(&self) -> Option<u64> {
-        (self.buffer_bytes < TINY_BUFFER_BYTES).then_some(self.records_read)
+    fn records_read(&self) -> u64 {
+        self.records_read
+    }
+
+    fn has_tiny_buffer(&self) -> bool {
+        self.buffer_bytes < TINY_BUFFER_BYTES
     }
 
     fn lag(&self, checker: &Checker) -> Option<String> {

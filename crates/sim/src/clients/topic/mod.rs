@@ -20,9 +20,14 @@ pub(crate) trait TopicClient: Client {
     /// It begins nothing more, and sees through what it has begun.
     fn finish(&mut self);
 
-    /// How many records it has read and kept, if its buffer is so small that each few take a round trip.
-    fn records_trickled(&self) -> Option<u64> {
-        None
+    /// How many records it has read and kept.
+    fn records_read(&self) -> u64 {
+        0
+    }
+
+    /// Whether its buffer is so small that each few records take a round trip.
+    fn has_tiny_buffer(&self) -> bool {
+        false
     }
 
     /// What it is still waiting for.
