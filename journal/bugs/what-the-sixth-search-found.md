@@ -26,6 +26,12 @@ the follower has merely forgotten it. That heartbeat came 8 ms before the third 
 disk recovered. It takes only a leader that is nearer to the candidate than the third replica is. A leader whose disk has stalled now sends no such heartbeat.
 Scenario: `a_stalled_leader_is_nearer_to_its_only_rival_than_the_third_replica_is`.
 
+## A producer would not cross a cut to a node that had been dead
+
+A producer found two nodes dead. They came back, but its entry node's relay was cut off from them, and referred it to them again and again. It stayed, since its other
+partitions were doing well, and it dials no node that is suspect, which a failure makes one for ten seconds. Now only a failure within the last connect timeout stops it.
+Scenario: `the_other_side_of_a_cut_comes_back_after_producers_have_found_it_dead`.
+
 ## Where the simulator was wrong
 
 Each of these was read by a second person.

@@ -89,6 +89,28 @@ fn both_sides_of_a_cut_lead_partitions() {
     }
 }
 
+/// Found by the search: `journal/bugs/what-the-sixth-search-found.md`.
+#[test]
+fn the_other_side_of_a_cut_comes_back_after_producers_have_found_it_dead() {
+    Scenario::of(6, 16).in_zones(3).play(|s| {
+        let mut load = Load::start(s);
+        load.run(s, secs(2), secs(1));
+        let [one, other] = sides(s);
+        s.cut(&one, &other);
+        [1, 3, 5].into_iter().for_each(|node| s.kill(node));
+        for tick in 0..40 {
+            if tick == 15 {
+                [1, 3, 5].into_iter().for_each(|node| s.start(node));
+            }
+            load.act(s);
+            s.wait(TICK);
+        }
+        let is_late =
+            |(sent_at, write): &(Instant, _)| s.now() - *sent_at > secs(1) && s.answer(*write).is_none();
+        s.expect(Promise::Majority, !load.open.iter().any(is_late), "a producer still takes them for dead");
+    });
+}
+
 #[test]
 fn both_sides_of_a_cut_have_relays() {
     let scenario = Scenario::of(72, 16);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use tidelog_protocol::timing::CONNECT_TIMEOUT;
 use tidelog_protocol::wire::{Contact, Members};
 use tidelog_protocol::{Address, FastMap, Instant, Random};
 
@@ -79,6 +80,12 @@ impl Directory {
 
     pub fn score(&self, now: Instant, address: &Address) -> Score {
         self.scores.get(address).filter(|(_, until)| now < *until).map_or(Score::Good, |(score, _)| *score)
+    }
+
+    /// Whether it is suspect for a failure so fresh that another try would only fail too.
+    pub fn has_just_failed(&self, now: Instant, address: &Address) -> bool {
+        let later = now + (FAILURE_MEMORY - CONNECT_TIMEOUT);
+        self.score(later, address) == Score::Suspect
     }
 
     pub fn demote(&mut self, now: Instant, address: &Address, score: Score) {

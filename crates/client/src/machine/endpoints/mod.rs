@@ -331,8 +331,8 @@ impl Endpoints {
         if has_moved_since || !self.may_roam() {
             return false;
         }
-        // The node may simply be dead, and then every partition of its own names it.
-        if self.score(now, address) != Score::Suspect {
+        // The node may simply be dead, and then every partition of its own names it. But it may soon be back.
+        if !self.directory.has_just_failed(now, address) {
             self.detours.extend(now, partition, address, &mut self.links, net);
         }
         self.detours.move_on(now, partition, &self.links);
