@@ -42,4 +42,5 @@ Each of these was read by a second person.
 - **An offset was rightly called out of range.** A consumer fetched from beyond the end, and while that answer was held up, it happened to seek to the very same offset,
   which by then existed. Its fetches had not changed, so the answer was to a question that it was still asking. A seek to where it already is now changes nothing.
 - **Thirty seconds were too few for 70,000 records** on a link of 500 kB/s, or from pages of one record each. The consumers were reading 1,500 to 4,000 a second when
-  time ran out. One that has read 30,000 may now go on, for as long as it is given 400 in every second. The reader that waited behind its look-ahead would still fail that.
+  time ran out. On links under 1 MB/s, or with pages under 128 bytes, one that has read 30,000 may now go on, for as long as it is given 400 in every second.
+  We first allowed that in any run, and the second reader pointed out that it would excuse a reader that is slow for no reason.

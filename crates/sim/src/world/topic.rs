@@ -14,7 +14,7 @@ use crate::{Checked, Host, broken, require};
 
 /// A record for each round trip of the slowest link and disk.
 const LEAST_TRICKLE: u64 = 20;
-/// So many records are more than the narrowest link, or the smallest pages of the object store, can carry in time.
+/// So many records are more than a narrow link, or tiny pages from the object store, can carry in time.
 const MANY_RECORDS: u64 = 30_000;
 /// A record for each turn of the slowest node.
 const LEAST_RATE: u64 = 400;
@@ -115,7 +115,7 @@ impl World {
 
     /// A consumer with a buffer of a few kilobytes, on a slow link, may need longer than the others. It gets that
     /// only for as long as it is given [`LEAST_TRICKLE`] records in every second. So may one that has read
-    /// [`MANY_RECORDS`], at [`LEAST_RATE`].
+    /// [`MANY_RECORDS`] through such a bottleneck, at [`LEAST_RATE`].
     fn finish_topic_clients(&mut self) -> Checked {
         for index in 0..self.topic_clients.len() {
             self.topic_clients[index].finish();
@@ -129,7 +129,7 @@ impl World {
             let stuck = self.topic_clients.iter().zip(before).filter(|(it, before)| {
                 let read = it.records_read() - before;
                 let is_trickling = it.has_tiny_buffer() && read >= LEAST_TRICKLE;
-                !(is_trickling || *before >= MANY_RECORDS && read >= LEAST_RATE)
+                !(is_trickling || self.has_bottleneck() && *before >= MANY_RECORDS && read >= LEAST_RATE)
             });
             if let Some(lag) = stuck.filter(|_| is_overdue).find_map(|(client, _)| client.lag(&self.checker))
             {
@@ -137,6 +137,12 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Whether links are narrow, or a node takes a turn for every record or two that it sends from the object store.
+    fn has_bottleneck(&self) -> bool {
+        let setup = &self.setup;
+        setup.conditions.bytes_per_ms < 1000 || setup.store.is_some() && setup.config.tiering.page_bytes < 128
     }
 
     /// In a restored cluster, a producer that the old one knew carries on, and every offset keeps its meaning.
