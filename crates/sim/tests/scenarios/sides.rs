@@ -102,7 +102,8 @@ fn the_other_side_of_a_cut_comes_back_after_producers_have_found_it_dead() {
             if tick == 15 {
                 [1, 3, 5].into_iter().for_each(|node| s.start(node));
             }
-            load.act(s);
+            // Some of each producer's writes are always saved, so it has no cause to leave its entry node.
+            (0..10).for_each(|_| load.act(s));
             s.wait(TICK);
         }
         let is_late =
