@@ -98,7 +98,7 @@ fn the_other_side_of_a_cut_comes_back_after_producers_have_found_it_dead() {
         let [one, other] = sides(s);
         s.cut(&one, &other);
         [1, 3, 5].into_iter().for_each(|node| s.kill(node));
-        for tick in 0..40 {
+        for tick in 0..28 {
             if tick == 15 {
                 [1, 3, 5].into_iter().for_each(|node| s.start(node));
             }
