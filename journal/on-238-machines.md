@@ -2,7 +2,7 @@
 
 [The runs on 221 machines](on-many-machines.md) missed most of their aims, and left two things unexplained. We [mended the quarantine and repair](full-clusters.md) on 16 and 18 servers, and then ran everything again.
 [Sizing](../docs/sizing.md#what-was-measured) has the results. All are single runs of `24277a6` on two-core virtual machines, with clocks kept within a millisecond or so.
-Those on over 100 nodes had `--batch-interval 36ms`, which gave them the 24 ms that `81425c0` then made their default. That commit itself has run only in the simulator.
+Those on over 100 nodes had their batch interval set to the 24 ms that `81425c0` then made their default. The six had an interval that could stretch to 24 ms, which has since been removed.
 
 ## The interval
 
