@@ -66,4 +66,4 @@ takes seconds, and the dials grow with the square of the cluster. The next thing
 We kept the logs of the last three, and each quarantined three nodes and let none back.
 
 **Connections with no linger.** With 4,700 of them and 28,000 records a second on each of three nodes, a node's loop was 80 to 90% busy. A third of that was reading and writing sockets, and no other part stood out.
-`day-unpooled.toml` asks 33,000 of each loop, which is about all that one can do.
+`day-unpooled.toml` asks 33,000 of each loop, which is about all that one can do. So near the limit the machine's neighbours decide: twelve runs on eight shared cores had a p99 of anything from 33 to 293 ms.
