@@ -225,6 +225,26 @@ fn an_operator_waits_for_a_large_clusters_reports() {
     });
 }
 
+/// `tidelog node drain` polls the status, which a node that is cut off gives at once, from its own map.
+#[test]
+fn an_operator_who_polls_the_status_leaves_a_node_that_is_cut_off() {
+    Scenario::of(5, 1).play(|s| {
+        for node in s.nodes() {
+            let others: Vec<_> = s.nodes().filter(|other| *other != node).map(Host::Node).collect();
+            s.cut(&[Host::Node(node)], &others);
+            s.wait(secs(5));
+            let is_current = (0..3).any(|_| {
+                let call = s.call(Request::Admin(AdminRequest::Status));
+                s.comes_true(secs(5), |world| world.reply(call).is_some());
+                matches!(s.reply(call), Some(Ok(Response::Admin(AdminResponse::Status(it)))) if it.leader.is_some())
+            });
+            s.expect(Promise::Recovery, is_current, "the status stays out of date");
+            s.reconnect_all();
+            s.wait(secs(3));
+        }
+    });
+}
+
 #[test]
 fn a_node_is_not_safe_to_stop_while_another_is_behind() {
     Scenario::of(3, 1).play(|s| {

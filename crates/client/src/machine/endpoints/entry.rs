@@ -175,10 +175,22 @@ impl Entry {
         let is_cut_off = directory.is_entry_node_cut_off();
         if !self.is_leaving && directory.len() > 1 && self.patience.runs_out(now, since, slack, is_cut_off) {
             marks::reached("client left an entry node that got nothing done");
-            // By now it knows which nodes it cannot reach, and those may be the way out.
-            self.is_leaving = true;
-            self.ask_for_members(net);
+            self.leave(net);
         }
+    }
+
+    /// The entry node has given the cluster's status from its own map. If it is cut off, that will never change.
+    pub fn on_stale_status(&mut self, directory: &Directory, net: &mut dyn Network) {
+        if !self.is_leaving && directory.len() > 1 {
+            marks::reached("client left an entry node that could not reach the controller");
+            self.leave(net);
+        }
+    }
+
+    /// By now the entry node knows which nodes it cannot reach, and those may be the way out.
+    fn leave(&mut self, net: &mut dyn Network) {
+        self.is_leaving = true;
+        self.ask_for_members(net);
     }
 
     pub fn on_failure(&mut self, now: Instant, random: &mut Random) {

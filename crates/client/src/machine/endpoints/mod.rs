@@ -25,7 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
+use tidelog_protocol::wire::{AdminResponse, CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
 
 pub use calls::Answer;
@@ -203,7 +203,12 @@ impl Endpoints {
                 self.trouble = Some(reason);
                 self.calls.retry_soon(now, id, &mut self.random);
             }
-            NodeFrame::Reply(id, answer) => self.calls.on_answer(now, id, answer),
+            NodeFrame::Reply(id, answer) => {
+                if matches!(&answer, Ok(Response::Admin(AdminResponse::Status(it))) if it.leader.is_none()) {
+                    self.entry.on_stale_status(&self.directory, net);
+                }
+                self.calls.on_answer(now, id, answer)
+            }
             NodeFrame::Pending(id) => self.calls.on_pending(now, id),
             NodeFrame::Reading => self.entry.patience.excused_at = now,
             NodeFrame::Referral(address) if self.may_roam() => self.directory.recommend(address),
