@@ -225,19 +225,25 @@ fn an_operator_waits_for_a_large_clusters_reports() {
     });
 }
 
-/// `tidelog node drain` polls the status, which a node that is cut off gives at once, from its own map.
+/// `tidelog node drain` polls the status. While no voters meet, a client gives up leaving the nodes that say that they
+/// are cut off. The one that it is at then answers from its own map after a second, which is soon enough for some.
 #[test]
 fn an_operator_who_polls_the_status_leaves_a_node_that_is_cut_off() {
+    let poll = |s: &mut Stage| {
+        s.wait(ms(500));
+        let call = s.call(Request::Admin(AdminRequest::Status));
+        s.comes_true(secs(5), |world| world.reply(call).is_some());
+        matches!(s.reply(call), Some(Ok(Response::Admin(AdminResponse::Status(it)))) if it.leader.is_some())
+    };
     Scenario::of(5, 1).play(|s| {
         for node in s.nodes() {
-            let others: Vec<_> = s.nodes().filter(|other| *other != node).map(Host::Node).collect();
-            s.cut(&[Host::Node(node)], &others);
-            s.wait(secs(5));
-            let is_current = (0..3).any(|_| {
-                let call = s.call(Request::Admin(AdminRequest::Status));
-                s.comes_true(secs(5), |world| world.reply(call).is_some());
-                matches!(s.reply(call), Some(Ok(Response::Admin(AdminResponse::Status(it)))) if it.leader.is_some())
-            });
+            let hosts: Vec<_> = s.nodes().map(Host::Node).collect();
+            s.cut(&hosts, &hosts);
+            (0..4).for_each(|_| _ = poll(s));
+            let others: Vec<_> = hosts.into_iter().filter(|other| *other != Host::Node(node)).collect();
+            s.reconnect(&others, &others);
+            s.wait(secs(4));
+            let is_current = (0..3).any(|_| poll(s));
             s.expect(Promise::Recovery, is_current, "the status stays out of date");
             s.reconnect_all();
             s.wait(secs(3));
