@@ -1,6 +1,18 @@
 # What the sixth search found
 
-This was the first long search since topics and cluster versions. About one seed in 30,000 failed. None was a wrong answer.
+This was the first long search since topics and cluster versions. At first about one seed in 25,000 failed. [What still fails](../searches.md) is listed apart.
+
+## A flipped bit in an entry's index went unseen
+
+**Found by** the million seeds of `0aa344e`, three times, as a panic: "entries are applied once, in order". The indexes were 71 for 7, 40 for 8 and 59 for 57.
+Test: `a_flipped_bit_in_an_entrys_index_changes_nothing`.
+
+An entry in a [shared file](../shared-files.md) has no checksum of its own. The chunk is rebuilt from its entries, and the chunk's checksum proves them. But a chunk does not store
+indexes, since it counts them back from its last. So that one field was never checked, and the scrub saw nothing wrong. The node stopped at every replay. Worse, a leader that read
+such an entry for a follower would have left it out if the wrong index was outside the range asked for. An append carries no indexes, so the follower could not have seen the gap. No seed did that.
+
+Entries for a log are now decoded from the chunk's checked bytes, as they are when it was written out. So no field can escape, and they are consecutive by construction.
+We first blamed the day's new reading of old entries in jobs. The hole was as old as shared files, and the wrong indexes, written in binary, gave it away.
 
 ## A reader of the object store waited behind its own look-ahead
 

@@ -248,6 +248,30 @@ fn old_entries_are_read_back_by_jobs_however_many_logs_want_them() {
     assert!(read.iter().all(|read| *read == entries));
 }
 
+/// Found by the simulator: `journal/bugs/what-the-sixth-search-found.md`. A chunk's checksum does not cover indexes.
+#[test]
+fn a_flipped_bit_in_an_entrys_index_changes_nothing() {
+    let (disk, entries) = (Arc::new(MemoryDisk::new()), entries(500, 20, 200, &mut seeded(0)));
+    let mut store = open(&disk, OPTIONS, &mut seeded(1));
+    let log = store.log(LogId::Partition(FIRST));
+    for entry in &entries {
+        log.append(vec![entry.clone()]);
+        log.commit_to(entry.index);
+        settle(&mut store);
+    }
+    let (start, mut flips) = (&tidelog_protocol::codec::encode(&entries[300])[..40], 0);
+    for name in disk.list().unwrap().into_iter().filter(|name| matches!(name, FileName::Shared(_))) {
+        disk.tamper(name, |file| {
+            if let Some(at) = file.windows(start.len()).position(|bytes| bytes == start) {
+                file[at] ^= 0x40;
+                flips += 1;
+            }
+        });
+    }
+    assert_eq!(flips, 1);
+    assert!(log.entries(1, u64::MAX, u64::MAX).unwrap() == entries);
+}
+
 #[test]
 fn a_check_may_trust_shared_files_only_while_they_have_their_stamps() {
     let mut node = Node::new(OPTIONS);

@@ -30,7 +30,7 @@ pub struct Stub {
     entries: Vec<Location>,
 }
 
-/// A chunk's entries and its bytes, both checked.
+/// A chunk's entries and its bytes, both checked, except for the entries' indexes: those are not in the bytes.
 pub struct Rebuilt {
     pub entries: Vec<Entry>,
     pub bytes: Vec<u8>,
