@@ -109,18 +109,20 @@ The build whose segments are not synced was not run again, nor were 24 machines.
 
 ## Release 0.2
 
-Six two-core machines and `0aa344e`. The faults were a little different: power losses of one machine three times, of one zone three times, of two zones once, and of all six five times, two of
+Six two-core machines. The faults were a little different: power losses of one machine three times, of one zone three times, of two zones once, and of all six five times, two of
 them five seconds apart. Two of those losses were inside a partition, one of which was one-way. One zone's clocks jumped by an hour and back, and another's by 3 s. Each row is one run.
 
 | build | saved | reshards | longest write | result |
 |---|---|---|---|---|
-| as it is | 2,779,940 | 193 | 4.3 s | no errors |
-| buffered writes, 8 MB log, [shared files](shared-files.md) from 256 bytes an entry; `key_seq` on | 2,779,940 | 188 | 4.1 s | no errors |
-| buffered writes, shared files from 256 bytes, records of 2 KB; 75 s, with four losses of all six and one of a zone | 539,916 | | 3.6 s | no errors |
-| buffered, 8 MB log, segments and snapshots not synced; two losses of all six | 312,902 | | | **312,902 undelivered**, 426,698 unanswered. Each node logged 88 to 99 lines about damage. |
+| `0aa344e` as it is | 2,779,940 | 193 | 4.3 s | no errors |
+| `0aa344e`, buffered writes, 8 MB log, [shared files](shared-files.md) from 256 bytes an entry; `key_seq` on | 2,779,940 | 188 | 4.1 s | no errors |
+| `0aa344e`, buffered writes, shared files from 256 bytes, records of 2 KB; 75 s, with four losses of all six and one of a zone | 539,916 | | 3.6 s | no errors |
+| `6a6eedd` as it is; `key_seq` on | 2,779,940 | 206 | 4.8 s | no errors |
+| `6a6eedd`, as in the third row | 539,916 | 116 | 2.9 s | no errors |
+| `0aa344e`, buffered, 8 MB log, segments and snapshots not synced; two losses of all six | 312,902 | | | **312,902 undelivered**, 426,698 unanswered. Each node logged 88 to 99 lines about damage. |
 
 The longest writes are shorter than before because the machines were off for less long. The workload's entries are too small for shared files, which are now the default,
-so the first run says nothing about them. A rehearsal with larger records found none in the folders either, and that is why the throwaway build lowers the threshold.
+so the runs of the build as it is say nothing about them. A rehearsal with larger records found none in the folders either, and that is why the throwaway build lowers the threshold.
 In the second run a node had at most a handful in the folders that we listed, and in the third 7 to 21.
 
 ## What it does not show

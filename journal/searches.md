@@ -4,7 +4,7 @@
 
 ## What they found
 
-**`5ca52f7` passed 1,008,000 seeds.** They were not fresh: `2e34e27` had run them too, and its one failure was fixed. [How often each rare branch ran](#how-often-each-rare-branch-ran) is from the same seeds on `74e4b5b`.
+**Release 0.2 does not pass a million seeds: 18 of 1,008,000 fresh ones fail on `6a6eedd`.** [They are listed below](#what-still-fails).
 
 | commit | seeds | failed | of those, wrong answers |
 |---|---|---|---|
@@ -14,132 +14,202 @@
 | `f3e847b`, the first to let keys expire | about 600,000 | 130 | all but one: a record stored twice, or called refused, after its key had expired |
 | `2e34e27` | 1,008,000 | 1 | none |
 | `1a2f674`, `74e4b5b` and `5ca52f7` | the same | none | |
+| `b03e769` and two commits soon after, the first with topics | about 350,000 | 14 | none |
+| with the fixes that came of those | about 100,000 | 2 | none |
+| `0aa344e` | 1,008,000 | 17 | 3: a salvage put a record at another offset. 3 more were a panic, whose cause could have given one |
+| `6a6eedd` | 1,008,000 others | 18 | 3: the same salvage |
 
-Shorter searches in between found two more. [Each cause](bugs/what-the-fifth-search-found.md) is fixed, [key expiry's](bugs/one-slow-clock-deleted-history.md) too.
-The last searches of fresh seeds failed about once in a million, by missing a time limit. So expect another million to find one.
+Shorter searches in between found two more. [Each cause](bugs/what-the-fifth-search-found.md) up to `5ca52f7` is fixed, [key expiry's](bugs/one-slow-clock-deleted-history.md) too.
+So are [the panic and three stalls](bugs/what-the-sixth-search-found.md) of the later ones.
+
+## What still fails
+
+None of these is fixed, and no check was changed for them. Seeds from 400,000,000 are of `6a6eedd`, and those from 300,000,000 of `0aa344e`.
+A *narrow* link here has under 1 MB/s, or a window of 1 KiB with a round trip of 10 to 30 ms, which is 35 to 100 kB/s.
+
+| what happens | seeds | what we know |
+|---|---|---|
+| **After a salvage, a record is at another offset than its ack said** | 400247437, 400542202, 400565884; 300108376, 300797836, 300815471 | The partition had lost a majority of its folders, or in one case had lost one and had another rolled back. The log that was left ended in writes that were never committed. The restore had listed each range as possibly lost. [It is now documented](../docs/object-store.md#if-the-nodes-disks-are-still-there). The cure is to restore only what was known to be committed there, or to move the rest to new offsets. |
+| **A topic's consumer gets nothing for 26 s or more** on a narrow link | 400622963, 400755665; 300439508, 300107955 | We traced 300439508. Pages of a subscription that it has given up fill the link, so it takes the holder for slow and subscribes again, from the start. |
+| **No leader while a partial cut lasts** | 300415001 | Five replicas, all restarted. The one with the longest log reaches two others, and so does not call itself stranded. One of those hears too few members to vote. The other will back no shorter log, and the rest need it. |
+| A topic's consumer reads steadily, and needs over 30 s | 400088955, 400207216, 400583801, 400846180, 400986997 | Narrow windows or small pages, and 1,000 to 3,000 records a second. The check makes no allowance for a narrow window. |
+| The same, but with a second in which it gets little or nothing | 400135316, 400392298; 300003043 | Not traced. The last two read from the object store through a cache of under 100 kB. |
+| A write waits over 5 s on a narrow link | 400120245, 400661212, 400999968; 300250572, 300438007, 300491392, 300970255 | In 300970255 the partitions were committing, and lost appends again and again. In 400661212 the client was still trying dead nodes. The others were not traced. |
+| A write waits over 5 s after restarts and a one-way cut | 400526777; 300153351 | In 300153351 a node learnt of the partition only after 3 s, and then waited 1.3 s for a silent member. The first was not traced. |
+| A folder was cloned, and the cluster ends a node or a replica short | 400146926, 400745411; 300599848 | The simulator seems to count on a spare that is only the clone. In the first, a demoted replica had not caught up when a machine was lost. Not traced further. |
+| A dead voter is replaced just as 30 s run out | 300515504 | It seems to be the deliberate wait before votes are crowded into fewer zones, which that seed drew as 27 s. The check ignores that wait. |
+
+The scenario `a_starved_cluster_is_offered_three_times_what_it_can_take` also still misses its floor of 300 a second on a few extra seeds. In the one that we looked at, the first
+second had 268 and the next 861, so it was late and did not collapse.
 
 ## How often each rare branch ran
 
-From 1,008,000 seeds of commit `74e4b5b`, of which none failed. They came to 10.7 million simulated seconds, 16 million faults,
-879 million writes and 26 million partitions, and took 18 minutes on 80 cores.
+From the 1,008,000 seeds of `6a6eedd`. They came to 11.6 million simulated seconds, 17.5 million faults, 874 million writes and 29 million partitions, and took 20 minutes on 128 cores.
 
 ```sh
-for first in $(seq 60000000 100000 61100000); do scripts/search --seed $first --count 84000 --marks; done
+scripts/search --seed 400000000 --count 1008000 --max-failures 1000 --marks
 ```
 
 ```text
        times    seeds  rare branch
-      125688    28638  a call for lineage was dropped
-      198929   118469  a peer's watermark exposed an old disk
-      155052    22876  a replaced member's heartbeat was refused
-     5104038   399919  archive: file copied
-       72760    45315  archive: file repaired
-     3253805   240671  archive: repair put off
-        7610      681  archive: too busy to lend
-    28917526   363984  archive: turned to another holder
-    17280433   884336  batch left a gap
-    19391624   285183  call found no controller
-     2233799   163998  call found no coordinator
-     7540600   671182  client left an entry node that got nothing done
-     3378561   522292  client left a silent entry node
-       72464    16922  client left a slow entry node
-      364315   169128  client went back to a node that it had passed over
-       66501    13253  congested link dropped a message
-     3639947   447686  controller demanded a decision
-      509303   154115  coordinator expired a member
-       20391     9720  coordinator forgave the silence of its own absence
-      194857     7699  coordinator gave up on an intent
-      108439    33365  coordinator waited for slow participants
-     2943709   180699  demoted replica caught up
-     9653013   402004  request waited too long
-      893245   124648  request was ahead of the map
-     4951265   314956  filler took a number
-     2284771    54731  follower had no room for records
-      106621    25673  frozen parent learnt of the abort from the map
-      431974    36455  frozen parent pressed for a decision
-      295482    53061  frozen parent thawed
-      578589    55377  gave up a membership
-      180545    67209  leadership transfer timed out
-          10        2  heartbeat beyond the log
-     6861406   355118  inquiry settled for a majority
-     7569968   213332  key table sent ahead of the seal
-    83401674   473853  key table turned a record away
-       58100     2105  leader is not a voter
-     4060636   489523  leader lost its majority
-      177409    92185  map replaced whole
-       10432     7347  member was expelled
-     3652231   171284  membership changed
-     1063851   359172  new leader carried on a decided reshard
-     1946650    98395  node superseded
-    10604664   788371  peer restarted
-     4535915   266611  producer asked again for a key_seq status
-           1        1  producer could not trust a bounce
-     3022386   530584  producer dialled across a cut
-    42527625   493268  producer gave up on a record in doubt
-     5700258   117013  producer held a key that is in doubt elsewhere
-    11574788   881417  producer sent records again
-      905846    53978  producer told to slow down
-       10215     4058  producer's partition had expired
-     2391813   433821  reader chased the end through a seal
-         106       61  reader doubted a stale name
-      147238    24602  reader dropped a page for lack of room
-     1227532   228450  reader filtered a page by its checkpoint
-     1980299   403161  reader left a silent holder
-      366392   119671  reader left a slow holder
-     9312340   786814  reader moved to the leader
-     1863741   260936  reader ran out of credit
-     8636245   420530  reader ran out of holders
-    40055138   921370  reader stepped over a spent partition
-      234398    34832  reader's checkpoint had expired
-    10266040   484755  repeated record skipped
-       90470    21033  replay met a damaged entry
-     1562807   108547  replica demoted
-      755102   220966  replica fell short of the seal
-      147757    48542  sealed file settled a session
-      811982   315022  sealed parent had records that were in doubt
-      917200   681119  sim: writes were demanded of a bare majority
-     1285363   277658  snapshot installed
-        9845     5837  snapshot sent again
-        1174      576  storage: a replica's bytes did not repair ours
-     2156879   249393  storage: chunk taken back for a seal
-        1576     1351  storage: damage found after a scrub's first step
-      167130    48478  storage: damage found in a partition's file
-   133150524   792663  storage: entries read back from a chunk
-         738      297  storage: flipped bytes put right
-      776628   145867  storage: out-of-line entry refilled
-    97959768   498919  storage: large entry written once
-      265052    48001  storage: no room for a write
-       41789    31293  storage: placed chunk given up
-        1901     1702  storage: placed chunk lost
-      434119   126317  storage: sector rebuilt from parity
-       11176     9166  storage: snapshot lost
-        2152     1863  storage: spare room used for a start
-        7156     6661  storage: torn write
-          11       11  storage: two damaged pieces spliced
-      715513    44117  storage: write lost from the middle of the log
-      681485   139322  storage: write-ahead file missing or replaced
-    44735501  1007988  storage: write-ahead file recycled
-      280123   193997  storage: write-ahead log grown ahead of need
-       66924    38724  successor was not ready to take over
-     2871190   422021  write left in doubt by a deposed leader
-    78644671   283754  write waited for the batch interval
+        2161      436  a Kafka commit came after a later connection's
+      296717    38907  a Kafka member's join came twice, or late
+       91509    46276  a Kafka member's session timed out
+      100985    86627  a Kafka rebalance timed out
+      129452    34570  a call for lineage was dropped
+         378      378  a catalogue was written behind the newest
+        5275     4834  a claim lost a race
+      431837    41000  a client forwarded a signal across a cut
+       56308    54664  a cluster found that it had been replaced
+        1229     1162  a leader's map was older than the catalogue
+      508044   178286  a lifeline that had closed was no longer relied on
+      302408     8347  a page expired
+      187130   107473  a peer's watermark exposed an old disk
+    42113517    35779  a read of the object store waited for room
+   158631735   232584  a reader was served from the object store
+      123302    21398  a replaced member's heartbeat was refused
+           2        2  a replaced member's output was fenced off
+    14200341   250680  a slot's batches were sent again
+     1806320   167669  a slot's cursor was parked
+       15868     3701  an object was asked to settle a session
+     4429119   380588  archive: file copied
+       63799    37996  archive: file repaired
+     3059321   218724  archive: repair put off
+        7813      631  archive: too busy to lend
+    26797726   346897  archive: turned to another holder
+    29578706   887049  batch left a gap
+    16012383   227764  batch left a gap in a slot
+    23672861   299792  call found no controller
+     5646710   256428  call found no coordinator
+     8597927   602203  client left a silent entry node
+     1772301   366257  client left a slow entry node
+         115       86  client left an entry node that could not reach the controller
+    10179094   683271  client left an entry node that got nothing done
+      247940   104937  client was sent to another entry node
+      395439   166265  client went back to a node that it had passed over
+        3911      556  cluster is at a version that this build does not speak
+      459398    30481  congested link dropped a message
+     5651652   487721  controller demanded a decision
+      335562   128383  coordinator dismissed a member whose lifeline had closed
+      206203    91858  coordinator expired a member
+       22893    11975  coordinator forgave the silence of its own absence
+      542896    25627  coordinator gave up on an intent
+     2421087   319030  coordinator waited for slow participants
+     2587763   150437  demoted replica caught up
+    16260803   342056  filler took a number
+     3232570    67976  follower had no room for records
+       21481    13369  forced seal finished an intent
+       93786    49444  forced seal rolled an intent back
+       75989    21187  found another process with this identity
+       17447     1881  frozen parent learnt of the abort from the map
+      537229    44992  frozen parent pressed for a decision
+       23975     6008  frozen parent thawed
+      581542    55052  gave up a membership
+       77274    27020  identity check got no answer
+     7075007   349063  inquiry settled for a majority
+    28101718   318181  key table sent ahead of the seal
+    88004768   515848  key table turned a record away
+       70330     1853  leader is not a voter
+     4396926   486487  leader lost its majority
+      208948    80375  leadership transfer timed out
+      177619    95081  map replaced whole
+        8880     6579  member was expelled
+      415114   167381  member withdrew its lifeline
+     3200756   150420  membership changed
+      550214   140806  message sent in fragments
+     1076712   366829  new leader carried on a decided reshard
+     1402264    74746  node superseded
+     8676622   155081  partitions were moved to a page
+    12010627   783398  peer restarted
+          23        2  pool throttled itself
+     6189724   326922  producer asked again for a key_seq status
+     3218487   499718  producer dialled across a cut
+    63538518   495078  producer gave up on a record in doubt
+     5951184   117757  producer held a key that is in doubt elsewhere
+    13257252   884570  producer sent records again
+     2195387    72271  producer told to slow down
+       11270     4477  producer's partition had expired
+     2527989   443870  reader chased the end through a seal
+         169      117  reader doubted a stale name
+      167448    33298  reader dropped a page for lack of room
+    23004859   402921  reader filtered a page by its checkpoint
+     3461566   439835  reader left a silent holder
+      424164   147193  reader left a slow holder
+    12411548   816442  reader moved to the leader
+     6593004   388518  reader ran out of credit
+    15001090   521055  reader ran out of holders
+    49288634   947515  reader stepped over a spent partition
+     1173402    69699  reader's checkpoint had expired
+    16533993   527859  repeated record skipped
+       99155    20232  replay met a damaged entry
+     7994131   143298  replica demoted
+      847345   230001  replica fell short of the seal
+    21100195   424733  request waited too long
+     1899354   156983  request was ahead of the map
+    22553232   315147  request went through a relay
+      204067    47588  sealed file settled a session
+      895567   339201  sealed parent had records that were in doubt
+       78145    78145  sim: a cluster was restored
+       27831    27831  sim: a salvage was to lose nothing
+         171      128  sim: a stuck producer began a new epoch
+      728040   192387  sim: the store carried a request out late
+      730432   186982  sim: the store lost an answer
+       63167    30096  sim: the store spoilt an upload
+      749679   562960  sim: writes were demanded of a bare majority
+      296841    10495  slot forgot an idle producer
+    50355614   248227  slot recognised a repeated batch
+      134341    27803  slot took up a forgotten producer
+     1361293   327344  snapshot installed
+       13240     8102  snapshot sent again
+        1221      573  storage: a replica's bytes did not repair ours
+   165386094   585310  storage: chunk left in shared files
+   448215680   563136  storage: chunk rebuilt from shared files
+     2405135   271485  storage: chunk taken back for a seal
+        3676     2834  storage: damage found after a scrub's first step
+      187331    41333  storage: damage found in a partition's file
+        1198     1128  storage: damaged stub repaired without help
+    40016275   833531  storage: entries read back from a chunk
+         605      230  storage: flipped bytes put right
+   202726550   603350  storage: large entry written once
+        4336     1650  storage: no room for a copy
+      260947    46862  storage: no room for a write
+     1208881   197752  storage: out-of-line entry refilled
+       54975    39553  storage: placed chunk given up
+        1665     1522  storage: placed chunk lost
+      458050   116678  storage: sector rebuilt from parity
+     9229691   361497  storage: shared file deleted
+     1436383   100886  storage: shared files compacted
+        8499     7130  storage: snapshot lost
+        1653     1444  storage: spare room used for a start
+     6625030   341599  storage: stub replaced by its chunk
+       10533     9703  storage: torn write
+           6        6  storage: two damaged pieces spliced
+      573683    32084  storage: write lost from the middle of the log
+      688117   135943  storage: write-ahead file missing or replaced
+    31373557   706850  storage: write-ahead file recycled
+    34160754   738417  storage: write-ahead log grown ahead of need
+       76377    43445  successor was not ready to take over
+      101688    51374  the map exposed another copy
+     1145619    85754  the object of a failed upload was swept
+     3927855   418484  write left in doubt by a deposed leader
+    70843054   284002  write waited for the batch interval
+   452762586   935663  writes were sent without a return address
 ```
 
-No seed reached these. The random search forces no seals, never damages every copy, starves no node, and has too few nodes for relays
-and too little data to fill a queue. So each has a test of its own.
+No seed reached these. The random search forces no seals, never damages every copy,
+and has too little data to fill a queue. So each has a test of its own.
 
 | rare branch | reached by |
 |---|---|
-| partition sealed by force; forced seal finished an intent, or rolled one back | `a_forced_seal_in_mid_reshard_keeps_all_that_survived` |
+| partition sealed by force | `a_forced_seal_in_mid_reshard_keeps_all_that_survived` |
 | every replica has lost committed entries | `a_partition_that_has_lost_saved_records_everywhere_takes_no_writes` |
 | partition's queue is full | `more_is_written_during_an_outage_than_a_partition_can_queue` |
 | controller's queue is full | `more_calls_come_at_once_than_the_controller_can_queue` |
-| request went through a relay | `writes_go_through_relays_while_their_partitions_reshard` |
-| pool throttled itself | `a_starved_cluster_is_offered_three_times_what_it_can_take` |
-| new key refused for want of memory | `scenarios/memory.rs` |
+| new key, or new producer of a slot, refused for want of memory | `scenarios/memory.rs`, `scenarios/topics.rs` |
 | redirect led nowhere new | `a_redirect_that_leads_nowhere_new_is_not_chased_round_and_round` |
 | late command ignored | `a_late_seal_or_freeze_is_below_the_floor` |
 | heartbeat beyond the log | `a_heartbeat_that_commits_beyond_the_log_commits_nothing` |
 | map's log was damaged | `a_log_that_cannot_be_read_is_replaced_so_that_later_changes_can_be` |
 
-The first seven rows run whole clusters in the simulator. The rest test one part alone.
+The first five rows run whole clusters in the simulator. The rest test one part alone. Two more were not reached either, and no scenario demands them by name:
+"producer could not trust a bounce" and "storage: a check trusted the stamps of shared files".

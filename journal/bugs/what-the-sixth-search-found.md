@@ -46,7 +46,7 @@ Scenario: `the_other_side_of_a_cut_comes_back_after_producers_have_found_it_dead
 
 ## Where the simulator was wrong
 
-Each of these was read by a second person.
+Each of these had a second reader.
 
 - **Its Kafka producer could not begin a new epoch.** A slot had forgotten the producer, and took it up again from a resent batch. The next batch
   then left a gap for ever, and Kafka's clients answer that with a new epoch, once nothing is in flight. Ours looked only when its oldest batch was answered, and by then it had
