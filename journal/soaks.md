@@ -65,3 +65,26 @@ Each workload ran once on `74e4b5b`, alone on an eight-core machine. Both passed
 
 Files and disk level off. **Memory is within the limit of a tenth, but it was still rising,** by 7 to 8% from the second third to the last. It rises as much where nodes restart every three
 minutes, which points away from a leak and towards something that they load. The live heap was steady through the 7,648 rolls above. We do not know the cause, and a longer run should settle it.
+
+## Release 0.2
+
+**It has had 45 minutes of faults, and not the hour.** The hour was begun on `0aa344e`, and its machine was lost after 38 minutes, with everything on it. We do not know why.
+The run below used 1.1 of its machine's 32 GB after 36 minutes, which points away from the program. By then `6a6eedd` had replaced that commit, and there was no time for another hour.
+
+Each is one run of `soak.toml` with fewer days (`--set repeat=N`), alone on an eight-core machine. None lost, doubled or reordered a record.
+
+| | `b03e769`, 15 minutes | `24277a6`, 24 minutes | `6a6eedd`, 45 minutes |
+|---|---|---|---|
+| records | 5.8 million | 9.4 million | 17.5 million |
+| faults | 58 | 93 | 175 |
+| the longest until writes resumed | 1.8 s | 1.3 s | 1.7 s |
+| the largest node's memory in each third, MB | 79, 87, 101 | 85, 90, 93 | 86, 90, 94 |
+| open files | 207, 330, 354 | 260, 340, 346 | 293, 348, 328 |
+| all disks, MB | 1,045, 2,048, 2,065 | 1,425, 2,085, 2,127 | 1,731, 2,118, 2,126 |
+| result | **failed:** memory grew by 17% | passed | passed |
+
+The first was still filling its disks in its middle third, so it may only have been too short. **Memory still rises,** by 4% from the second third to the last, and we still do not know why.
+We had guessed at the entries that compacted logs keep, but `6a6eedd` bounds those by their size. `soak-no-restarts.toml` was not run.
+
+`chaos.toml` passed once on `6a6eedd` and twice on `0aa344e`, on the same kind of machine. Writes resumed within 2.2 s. On `b03e769`, `overload.toml` and `stale-maps.toml` passed, and so did
+`pause-at-peak.toml` and `cut-at-peak.toml` at a fifth of their rate, with fewer clients and readers.
