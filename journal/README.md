@@ -157,6 +157,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A newcomer that never joined kept the cluster unhealthy](bugs/unseated-newcomer-kept-the-cluster-unhealthy.md)
   - [The cluster called itself healthy with two replicas in one zone](bugs/healthy-with-two-replicas-in-a-zone.md)
   - [A starved node did not say so](bugs/a-starved-node-did-not-say-so.md)
+  - [A drain polled a node that was cut off](bugs/a-drain-polled-a-node-that-was-cut-off.md)
   - [Two waits that began again](bugs/two-waits-that-began-again.md)
   - [What the sixth search found](bugs/what-the-sixth-search-found.md)
 

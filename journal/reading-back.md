@@ -46,7 +46,9 @@ Nine nodes on one eight-core machine, at 300,000 records a second for 50 s, with
 | on the loop, 64 partitions | 464 | 172 | 4.2 |
 | in jobs, and the old check | 329 | 87 | 4.3 |
 
-At 96 partitions entries are near the size at which a node begins to share, so the runs differ in how much they did. These say little more than that it is no worse. [The full workload](../docs/performance.md#faults-at-the-peak) is the test.
+At 96 partitions entries are near the size at which a node begins to share, so the runs differ in how much they did. These say little more than that it is no worse.
+
+The whole of `crash-at-peak.toml` on an idle 32-core machine is the test. In one run of `898a1b5`, **writes resumed within 303 ms, delivery p99 was 39 ms, and a byte cost 4.0 on disk.** It had been 6,295 ms, and 406 ms at 7.2 bytes without shared files.
 
 A wrong guess: we took the loop for the whole cause. With only that mended, the check still made 20,000 to 30,000 reads a second for the rest of the run. This disk could take that, and a cloud volume with 3,000 could not.
 On such a volume, replay after a power loss of the whole cluster could still take seconds, if each node has dozens of busy partitions. We have not measured that, and `--write-twice` is there for it.
