@@ -3,6 +3,71 @@
 The figures of earlier commits, newest first, each on an otherwise idle virtual machine with 32 cores unless said otherwise. The host was not the same one
 each time, so compare only within a table. [Performance](../docs/performance.md) has the present figures.
 
+## Before old entries were read in jobs
+
+These are from `e3ced07` to `432b2a4`. Shared files were on, except in `day`, `triple, written twice` and `crash-at-peak`. The last two columns of the first table alternated, and the earlier version is `f1b8aec`.
+
+|  | day | day, written once | day, earlier version |
+| --- | --- | --- | --- |
+| reshard wait p99, ms | 38 / 37 | 37 / 38 / 37 | 75 / 40 / 36 |
+| delivery p99 in the worst phase, ms | 37 / 38 | 35 / 39 / 36 | 87 / 44 / 37 |
+| ack p99 in the worst phase, ms | 41 / 42 | 38 / 43 / 38 | 98 / 48 / 42 |
+| longest stall, ms | 124 / 103 | 68 / 81 / 80 | 251 / 165 / 112 |
+| records a server CPU-second | 27,100 / 27,800 | 29,100 / 27,200 / 28,100 | 24,600 / 28,900 / 27,400 |
+| server cores at the peak | 7.7 / 7.4 | 7.0 / 7.9 / 7.2 | 9.5 / 7.3 / 7.9 |
+| generator cores at the peak | 6.7 / 6.6 | 6.4 / 6.9 / 6.4 | 9.6 / 7.9 / 8.3 |
+| bytes written to disk for each saved | 7.3 / 7.3 | 6.2 / 6.0 / 6.2 | 7.6 / 7.6 / 7.6 |
+| bytes sent for each saved | 8.2 / 8.2 | 8.3 / 8.3 / 8.3 | 8.6 / 8.6 / 8.6 |
+| largest node, MB | 259 / 263 | 248 / 242 / 249 | 224 / 220 / 204 |
+| met its limits | yes / yes | yes / yes / yes | **no** / yes / yes |
+
+|  | real rate × 0.4 | real rate × 0.5 | real rate × 0.6 | triple × 0.7 | triple | triple, written twice |
+| --- | --- | --- | --- | --- | --- | --- |
+| records saved a second, at the peak | 1,200,000 | 1,501,000 | 1,802,000 / 1,800,000 | 630,000 | 717,000 | 747,000 |
+| reshard wait p99, ms | 44 | 91 | 189 / 171 | 10,486 | 38,273 | 27,525 |
+| delivery p99 in the worst phase, ms | 42 | 72 | 238 / 114 | 12,059 | 44,827 | 27,001 |
+| ack p99 in the worst phase, ms | 47 | 90 | 258 / 130 | 9,503 | 38,535 | 27,001 |
+| records a server CPU-second | 73,900 | 84,900 | 102,800 / 93,300 | 45,000 | 63,400 | 62,600 |
+| server cores at the peak | 10.0 | 11.1 | 11.3 / 13.5 | 8.6 | 6.8 | 8.5 |
+| generator cores at the peak | 9.5 | 10.5 | 10.8 / 12.4 | 9.3 | 10.8 | 11.1 |
+| bytes written to disk for each saved | 5.4 | 4.9 | 4.9 / 4.8 | 4.3 | 5.1 | 5.9 |
+| largest node, MB | 252 | 246 | 255 / 286 | 450 | 590 | 479 |
+| met its limits | yes | **no** | **no** / **no** | **no** | **no** | **no** |
+
+|  | crash-at-peak | crash-at-peak, written once | crash-at-peak × 2, written once | consumer-crashes |
+| --- | --- | --- | --- | --- |
+| records saved a second, at the peak | 300,000 | 290,000 | 514,000 | 80,000 |
+| writes resumed within, ms | 406 | 6,295 | 52,430 | none |
+| delivery p99 in the worst phase, ms | 107 | 6,160 | 26,870 | 77 |
+| bytes written to disk for each saved | 7.2 | 4.3 | 4.3 | 7.6 |
+| met its limits | yes | **no** | **no** | yes |
+
+`day-elastic.toml`, at `ea90126`:
+
+| | aim | |
+|---|---|---|
+| errors | none | none |
+| node-seconds, against nine nodes all day | 70% | 62% |
+| a new node has its share of writes | 30 s | 8.0 s |
+| a node is drained, stopped and removed | 30 s | 22.8 s |
+| delivery p99 on the two nights and at the peak | 50 ms | 27, 28 and 44 ms |
+| delivery p99 on the ramp and in the evening | 50 ms | **89 and 55 ms, both misses** |
+| reshard wait p99 | 50 ms | **82 ms, a miss** |
+| the longest stall | 1 s | 338 ms |
+| the archiving threads' processor time, over all else of the nodes' | 15% | 7% |
+
+Beside Kafka, at `f48a677`:
+
+| | Kafka | tidelog | ratio of medians | aim |
+|---|---|---|---|---|
+| 16 partitions | 37,800 / 37,800 / 35,800 | 300,000 / 264,000 / 327,000 | **7.9, a miss** | 12 |
+| delivery p99 at that rate, ms | 45 / 39 / 42 | 35 / 49 / 47 | | |
+| ack p99 at that rate, ms | 36 / 31 / 35 | 48 / 68 / 63 | | |
+| 256 partitions | 10,700 / 8,100 / 9,100 | 184,000 / 192,000 / 192,000 | 21 | 20 |
+| delivery p99 at that rate, ms | 49.5 / 40 / 38 | 36 / 40 / 35 | | |
+| ack p99 at that rate, ms | 40 / 32 / 31 | 47 / 51 / 47 | | |
+| 256, with Kafka's clients and [tidelog's listener](kafka.md) | the same | 47,300 / 47,300 / 47,300 | 5.2 | |
+
 ## The write path in bulk
 
 `622f689` alternated three times with `f1b8aec`, which relayed and acknowledged each batch by itself, and wrote each record to disk twice.
