@@ -116,3 +116,15 @@ On these virtual machines the disk comes first. Three copies of the real rate ar
 A small record's stored hash is 13% of it, and would be the first thing to take out.
 
 A wrong guess: we took the quarter times four for the whole, which gave 19 cores. The same work costs about 1.5 times as much when all 32 are busy. We think that they share physical cores, but could not see that from inside.
+
+## It was the disk
+
+We had put the miss down to the processor too, from the slope above. At `6a6eedd` we played the real day up to the end of its peak with the nodes' folders in memory. One run on an idle machine:
+
+| | records a second | reshard wait p99 | delivery and ack p99 at the peak | cores: servers, generator |
+|---|---|---|---|---|
+| on the disk, the whole day | 1.5 million | 38 ms | 39, 44 ms | 8.6, 8.6 |
+| in memory | **3 million** | **37 ms** | 36, 41 ms | 11.2, 11.3 |
+
+So the slope was wrong, or the disk's waits cost processor time as well. A sync costs nothing in memory, so this does not show that a fast disk would pass. It shows that nothing else is in the way.
+What is left is bytes: a small record's stored hash is a tenth of them, and the snapshots of producers' tables about as much.
