@@ -67,3 +67,12 @@ We kept the logs of the last three, and each quarantined three nodes and let non
 
 **Connections with no linger.** With 4,700 of them and 28,000 records a second on each of three nodes, a node's loop was 80 to 90% busy. A third of that was reading and writing sockets, and no other part stood out.
 `day-unpooled.toml` asks 33,000 of each loop, which is about all that one can do. So near the limit the machine's neighbours decide: twelve runs on eight shared cores had a p99 of anything from 33 to 293 ms.
+
+**On an idle 32-core machine,** one run each of `6a6eedd`, with no errors:
+
+| | aim | |
+|---|---|---|
+| `scripts/spread 96`, with the nodes' folders in memory: delivery p99; segments a second from each node | 50 ms; 3,500 | 33 ms; 2,561, and at most 3,341. It was not run again on the one disk |
+| `stutter.toml`: delivery p99 before, while adapting, and after | 50 ms after | 33, 45 and 33 ms |
+| `thousand-nodes.toml --rate-scale 0.1` | its limits | met. The longest stall was 1.3 s |
+| `day-unpooled.toml`: reshard wait p99 | 50 ms | 44 ms |
