@@ -73,7 +73,7 @@ The run below used 1.1 of its machine's 32 GB after 36 minutes, which points awa
 
 Each is one run of `soak.toml` with fewer days (`--set repeat=N`), alone on an eight-core machine. None lost, doubled or reordered a record.
 
-| | `b03e769`, 15 minutes | `24277a6`, 24 minutes | `6a6eedd`, 45 minutes |
+| | `a7e7c0a`, 15 minutes | `24277a6`, 24 minutes | `6a6eedd`, 45 minutes |
 |---|---|---|---|
 | records | 5.8 million | 9.4 million | 17.5 million |
 | faults | 58 | 93 | 175 |
@@ -86,5 +86,5 @@ Each is one run of `soak.toml` with fewer days (`--set repeat=N`), alone on an e
 The first was still filling its disks in its middle third, so it may only have been too short. **Memory still rises,** by 4% from the second third to the last, and we still do not know why.
 We had guessed at the entries that compacted logs keep, but `6a6eedd` bounds those by their size. `soak-no-restarts.toml` was not run.
 
-`chaos.toml` passed once on `6a6eedd` and twice on `0aa344e`, on the same kind of machine. Writes resumed within 2.2 s. On `b03e769`, `overload.toml` and `stale-maps.toml` passed, and so did
+`chaos.toml` passed once on `6a6eedd` and twice on `0aa344e`, on the same kind of machine. Writes resumed within 2.2 s. On `a7e7c0a`, `overload.toml` and `stale-maps.toml` passed, and so did
 `pause-at-peak.toml` and `cut-at-peak.toml` at a fifth of their rate, with fewer clients and readers.

@@ -72,3 +72,8 @@ There the readers leave no core idle, and the generator itself was 67 and 138 ms
 
 Fetching ahead made room by evicting the chunk that the same request was about to read. The request then waited for a fetch that nobody had
 started, and the empty pages kept its reader patient for ever. The read now comes first, and waiting for nothing is an assertion.
+
+## The same workload in release 0.2
+
+On an idle machine `deep-history-archived.toml` had a live p99 of 46 ms at `6a6eedd`, where it had 38 at `ea90126`, and its largest node took 552 MB. Beside a compiler, `0aa344e` had 86 ms and a stall of 2.3 s.
+On eight starved cores, at 0.3 of the rate, it had 416 ms, and **a node took 1,028 MB** where its limit and its cache come to 704. We have not found what held that. Questions that wait keep their objects' footers, which nothing counts.
