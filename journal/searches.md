@@ -14,7 +14,7 @@
 | `f3e847b`, the first to let keys expire | about 600,000 | 130 | all but one: a record stored twice, or called refused, after its key had expired |
 | `2e34e27` | 1,008,000 | 1 | none |
 | `1a2f674`, `74e4b5b` and `5ca52f7` | the same | none | |
-| `a7e7c0a` and two commits soon after, the first with topics | about 350,000 | 14 | none |
+| `a7e7c0a` (with `5d9e795`'s change to Kafka's metadata) and two commits soon after, the first with topics | about 350,000 | 14 | none |
 | with the fixes that came of those | about 100,000 | 2 | none |
 | `0aa344e` | 1,008,000 | 17 | 3: a salvage put a record at another offset. 3 more were a panic, whose cause could have given one |
 | `6a6eedd` | 1,008,000 others | 18 | 3: the same salvage |

@@ -73,7 +73,7 @@ The run below used 1.1 of its machine's 32 GB after 36 minutes, which points awa
 
 Each is one run of `soak.toml` with fewer days (`--set repeat=N`), alone on an eight-core machine. None lost, doubled or reordered a record.
 
-| | `a7e7c0a`, 15 minutes | `24277a6`, 24 minutes | `6a6eedd`, 45 minutes |
+| | `a7e7c0a` (with `5d9e795`'s change to Kafka's metadata), 15 minutes | `24277a6`, 24 minutes | `6a6eedd`, 45 minutes |
 |---|---|---|---|
 | records | 5.8 million | 9.4 million | 17.5 million |
 | faults | 58 | 93 | 175 |
