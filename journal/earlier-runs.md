@@ -66,7 +66,7 @@ Beside Kafka, at `f48a677`:
 | 256 partitions | 10,700 / 8,100 / 9,100 | 184,000 / 192,000 / 192,000 | 21 | 20 |
 | delivery p99 at that rate, ms | 49.5 / 40 / 38 | 36 / 40 / 35 | | |
 | ack p99 at that rate, ms | 40 / 32 / 31 | 47 / 51 / 47 | | |
-| 256, with Kafka's clients and [tidelog's listener](kafka.md) | the same | 47,300 / 47,300 / 47,300 | 5.2 | |
+| 256, with Kafka's clients and [tidelog's listener](../docs/kafka.md) | the same | 47,300 / 47,300 / 47,300 | 5.2 | |
 
 ## The write path in bulk
 
