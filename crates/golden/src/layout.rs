@@ -118,9 +118,13 @@ impl Deserializer<'static> for &mut Tracer {
     }
 
     fn deserialize_tuple<V: Visitor<'static>>(self, count: usize, visitor: V) -> Result<V::Value, Error> {
-        let describe = |items: Vec<String>| match count > 3 && items.iter().all(|item| *item == items[0]) {
-            true => format!("({count} x {})", items[0]),
-            false => format!("({})", items.join(", ")),
+        let describe = |items: Vec<String>| match &items[..] {
+            // What only later versions read is given its own layout.
+            [only] if count > 1 => only.clone(),
+            [first, ..] if count > 3 && items.iter().all(|item| item == first) => {
+                format!("({count} x {first})")
+            }
+            _ => format!("({})", items.join(", ")),
         };
         self.nest(|tracer| visitor.visit_seq(Items(tracer, count)), describe)
     }

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use serde::Deserialize;
 
-/// `scripts/golden` sets it to `add` or `rewrite`.
+/// `scripts/golden` sets it to `add` or `rename`.
 const MODE_VARIABLE: &str = "GOLDEN";
 const HEADING: &str = "# Written by scripts/golden, at cluster version ";
 const SAMPLE_BYTES_A_LINE: usize = 48;
@@ -20,7 +20,7 @@ const ADVICE: &str = "\
 Nodes of two builds share a cluster during an upgrade, and data outlives both. So what is in a golden file must not change.
 To change a format, keep the old form and add a new one, such as a variant at the end of an enum. Add a cluster version in
 crates/protocol/src/version.rs, use the new form only from that version on, and run `scripts/golden`.
-If only names have changed, or the lines are of a version that was never released, run `scripts/golden --rewrite`.";
+Until that version is released, `scripts/golden` lets its lines change. If only names have changed, run `scripts/golden --rename`.";
 
 /// The formats of one golden file, as the code has them now.
 #[derive(Debug, Default)]
@@ -55,9 +55,10 @@ impl Formats {
 
     /// Panics unless they match the file called `name`. `newest` is the newest cluster version that this build speaks.
     pub fn check(self, name: &str, newest: u16) {
+        let released = last_released_version();
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../tests/golden/{name}.txt"));
         let golden = std::fs::read_to_string(&path).unwrap_or_default();
-        match self.review(&golden, newest, std::env::var(MODE_VARIABLE).ok().as_deref()) {
+        match self.review(&golden, (released, newest), std::env::var(MODE_VARIABLE).ok().as_deref()) {
             Ok(text) if text == golden => {}
             Ok(text) => std::fs::write(path, text).expect("the golden file can be written"),
             Err(difference) => {
@@ -67,7 +68,12 @@ impl Formats {
     }
 
     /// What the file should hold from now on, or else how the formats differ from it.
-    fn review(&self, golden: &str, newest: u16, mode: Option<&str>) -> Result<String, String> {
+    fn review(
+        &self,
+        golden: &str,
+        (released, newest): (u16, u16),
+        mode: Option<&str>,
+    ) -> Result<String, String> {
         let written_at =
             golden.lines().next().and_then(|it| it.strip_prefix(HEADING)?.parse().ok()).unwrap_or(0);
         let since: BTreeMap<_, _> =
@@ -75,8 +81,10 @@ impl Formats {
         let gone: Vec<_> = since.keys().filter(|line| !self.0.contains(**line)).collect();
         let added: Vec<_> = self.0.iter().filter(|line| !since.contains_key(line.as_str())).collect();
         let is_allowed = match mode {
-            Some("rewrite") => true,
-            Some(_) if newest > written_at => gone.is_empty(),
+            Some("rename") => gone.len() == added.len() && newest == written_at,
+            Some(_) if newest > released => {
+                gone.iter().all(|line| since[**line].parse().is_ok_and(|version: u16| version > released))
+            }
             _ => gone.is_empty() && added.is_empty() && newest == written_at,
         };
         let mut text = String::new();
@@ -90,11 +98,18 @@ impl Formats {
         let (newest, name_of) =
             (newest.to_string(), |line: &str| line.split(" = ").next().map(str::to_owned));
         for line in &self.0 {
-            let rewritten = || gone.iter().find(|old| name_of(old) == name_of(line)).map(|old| &since[**old]);
-            _ = writeln!(text, "{} {line}", since.get(line.as_str()).or_else(rewritten).unwrap_or(&&*newest));
+            let renamed = || gone.iter().find(|old| name_of(old) == name_of(line)).map(|old| &since[**old]);
+            _ = writeln!(text, "{} {line}", since.get(line.as_str()).or_else(renamed).unwrap_or(&&*newest));
         }
         Ok(format!("{HEADING}{newest}\n{text}"))
     }
+}
+
+/// The cluster version of the last release. Lines up to that one never change.
+pub fn last_released_version() -> u16 {
+    let last_release = include_str!("../../../tests/golden/last-release.toml");
+    let version = last_release.lines().find_map(|line| line.strip_prefix("cluster_version = ")?.parse().ok());
+    version.expect("last-release.toml names a cluster version")
 }
 
 #[cfg(test)]
@@ -132,12 +147,25 @@ mod tests {
     #[test]
     fn a_format_may_be_added_with_a_new_version_and_never_changed() {
         let first = || Formats::default().text("a", 1);
-        let golden = first().review("", 1, Some("add")).unwrap();
-        assert_eq!(first().review(&golden, 1, None), Ok(golden.clone()));
+        let golden = first().review("", (0, 1), Some("add")).unwrap();
+        assert_eq!(first().review(&golden, (1, 1), None), Ok(golden.clone()));
 
         let (longer, changed) = (first().text("b", 2), Formats::default().text("a", 2));
-        assert!(longer.review(&golden, 1, Some("add")).is_err() && longer.review(&golden, 2, None).is_err());
-        assert!(longer.review(&golden, 2, Some("add")).unwrap().ends_with("2\n1 a = 1\n2 b = 2\n"));
-        assert!(changed.review(&golden, 2, Some("add")).unwrap_err().contains("was: a = 1\n  now: a = 2"));
+        assert!(longer.review(&golden, (1, 1), Some("add")).is_err());
+        assert!(longer.review(&golden, (1, 2), None).is_err());
+        assert!(longer.review(&golden, (1, 2), Some("add")).unwrap().ends_with("2\n1 a = 1\n2 b = 2\n"));
+        let refusal = changed.review(&golden, (1, 2), Some("add")).unwrap_err();
+        assert!(refusal.contains("was: a = 1\n  now: a = 2"));
+    }
+
+    #[test]
+    fn only_the_formats_of_an_unreleased_version_may_change() {
+        let golden = format!("{HEADING}2\n1 a = 1\n2 b = 2\n");
+        let later = Formats::default().text("a", 1).text("b", 3).text("c", 4);
+        assert!(later.review(&golden, (1, 2), Some("add")).unwrap().ends_with("1 a = 1\n2 b = 3\n2 c = 4\n"));
+        assert!(later.review(&golden, (2, 2), Some("add")).is_err());
+        assert!(later.review(&golden, (2, 3), Some("add")).is_err());
+        assert!(later.review(&golden, (2, 2), Some("rename")).is_err());
+        assert!(Formats::default().text("a", 2).text("b", 2).review(&golden, (1, 2), Some("add")).is_err());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_control::{Change, Map};
+use tidelog_control::{Change, Map, Safeguards};
 use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard};
 use tidelog_protocol::{NodeId, Versions};
@@ -23,6 +23,7 @@ fn golden_formats_of_metadata() {
     Formats::default()
         .layout::<Change>("an entry of the metadata group")
         .layout::<Map>("its snapshot")
+        .layout::<Safeguards>("what follows a map, from version 3 on")
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")

@@ -20,6 +20,8 @@ impl Version {
     pub const FIRST: Self = Self(1);
     /// Writes between nodes, and their acks, leave out a return address that the link implies.
     pub const DIRECT_WRITES: Self = Self(2);
+    /// What the fixes for lost records and wrong answers need beyond release 0.2. docs/deploying.md lists it.
+    pub const SAFEGUARDS: Self = Self(3);
 }
 
 /// The cluster versions that one build can run at.
@@ -33,7 +35,9 @@ pub struct Versions {
 
 impl Versions {
     /// What this build speaks.
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::DIRECT_WRITES };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::SAFEGUARDS };
+    /// What the last release speaks. Its formats never change, and upgrades are tested from it.
+    pub const OF_THE_LAST_RELEASE: Self = Self { oldest: Version::FIRST, newest: Version::DIRECT_WRITES };
 
     /// Whether such a build can run in a cluster, or on a folder, that is at `version`.
     pub fn check(self, version: Version) -> Result<(), UnsupportedVersion> {

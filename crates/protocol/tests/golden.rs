@@ -99,3 +99,8 @@ fn golden_formats_of_records() {
         .text("a group's shard", GroupKey { stream: StreamId(1), name: "billing".into() }.shard(u32::MAX))
         .check("records", Versions::OF_THIS_BUILD.newest.0);
 }
+
+#[test]
+fn the_code_and_the_golden_files_name_the_same_last_release() {
+    assert_eq!(Versions::OF_THE_LAST_RELEASE.newest.0, tidelog_golden::last_released_version());
+}

@@ -22,6 +22,7 @@ mod producer_ids;
 mod reshard;
 mod restore;
 mod roster;
+mod safeguards;
 mod salvage;
 mod version;
 
@@ -47,10 +48,12 @@ pub use pages::{MapPage, Paged, Pages, Unloaded};
 pub use restore::{Inheritance, JUMP};
 pub use roster::NodeInfo;
 use roster::Roster;
+pub use safeguards::Safeguards;
 pub use salvage::{Folder, Salvaged};
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
     version: Version,
     index: u64,
@@ -81,6 +84,8 @@ pub struct Map {
     last_producer: u64,
     /// Those up to here may have written to a topic that is gone, and will carry on in the next of its name.
     last_producer_at_deletion: u64,
+    #[serde(skip)]
+    safeguards: Safeguards,
 }
 
 /// An open or sealed partition, and the map's notes on it.

@@ -141,7 +141,7 @@ impl Map {
         (self.last_stream.0, self.last_partition.0) = (old.last_stream.0 + JUMP, old.last_partition.0 + JUMP);
         self.last_intent = old.last_intent;
         // Its objects may be in the formats of that version.
-        self.version = old.version;
+        (self.version, self.safeguards) = (old.version, old.safeguards);
         self.last_producer = old.last_producer + JUMP;
         self.last_producer_at_deletion = self.last_producer;
         // A producer that knows the old routes takes only those of a later epoch.

@@ -8,7 +8,7 @@ use crate::dice::{Dice, ms};
 use crate::{Checked, World};
 
 const NEW: Versions = Versions::OF_THIS_BUILD;
-const OLD: Versions = Versions { newest: NEW.oldest, ..NEW };
+const OLD: Versions = Versions::OF_THE_LAST_RELEASE;
 
 pub(super) struct Upgrade {
     random: Random,

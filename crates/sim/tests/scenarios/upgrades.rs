@@ -6,13 +6,18 @@ use tidelog_protocol::{Version, Versions};
 
 use crate::script::*;
 
-const NEXT: Version = Version::DIRECT_WRITES;
-const OLD: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
-const NEW: Versions = Versions { oldest: Version::FIRST, newest: NEXT };
+const OLD: Versions = Versions::OF_THE_LAST_RELEASE;
+const FIRST: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
+const NEW: Versions = Versions::OF_THIS_BUILD;
+const NEXT: Version = NEW.newest;
 const UNSUPPORTED: &str = "cluster is at a version that this build does not speak";
 
 fn old_cluster(nodes: usize) -> Scenario {
     Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = OLD)
+}
+
+fn first_cluster(nodes: usize) -> Scenario {
+    Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = FIRST)
 }
 
 #[track_caller]
@@ -85,23 +90,25 @@ fn expect_unsafe(s: &mut Stage, node: usize, why: &str) {
 
 #[test]
 fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
-    old_cluster(3).on_seeds(1).reaches("writes were sent without a return address").play(|s| {
-        s.start_traffic();
-        for build in [NEW, OLD, NEW] {
-            restart_all_with(s, build);
-            expect_all_at(s, Version::FIRST);
-        }
-        assert!(upgrades(s, NEXT));
-        expect_all_at(s, NEXT);
-        restart_with(s, 0, NEW);
-        let goes_back = upgrades(s, Version::FIRST);
-        s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
-    });
+    for (cluster, old) in [(first_cluster(3), FIRST), (old_cluster(3), OLD)] {
+        cluster.on_seeds(1).reaches("writes were sent without a return address").play(|s| {
+            s.start_traffic();
+            for build in [NEW, old, NEW] {
+                restart_all_with(s, build);
+                expect_all_at(s, old.newest);
+            }
+            assert!(upgrades(s, NEXT));
+            expect_all_at(s, NEXT);
+            restart_with(s, 0, NEW);
+            let goes_back = upgrades(s, old.newest);
+            s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
+        });
+    }
 }
 
 #[test]
 fn a_new_build_writes_only_old_formats_until_the_switch() {
-    old_cluster(3).play(|s| {
+    first_cluster(3).play(|s| {
         let [_, entry, _] = s.members(P1);
         restart_with(s, entry, NEW);
         s.until_healthy();

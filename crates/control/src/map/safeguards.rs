@@ -1,0 +1,67 @@
+//! What the map has gained in [`Version::SAFEGUARDS`]. It is encoded after the rest, and only from that version on.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::Version;
+
+use super::Map;
+
+/// Below that version it must stay as it begins, since no snapshot would keep it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Safeguards {}
+
+impl Map {
+    /// Whether the cluster is at [`Version::SAFEGUARDS`] or later.
+    pub fn has_safeguards(&self) -> bool {
+        self.version >= Version::SAFEGUARDS
+    }
+}
+
+/// The fields that every version has.
+#[derive(Serialize)]
+#[serde(transparent)]
+struct FirstFields<'a>(#[serde(serialize_with = "Map::serialize")] &'a Map);
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct WithoutSafeguards(#[serde(deserialize_with = "Map::deserialize")] Map);
+
+impl Serialize for Map {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        debug_assert!(self.has_safeguards() || self.safeguards == Safeguards::default());
+        let mut parts = serializer.serialize_tuple(1 + usize::from(self.has_safeguards()))?;
+        parts.serialize_element(&FirstFields(self))?;
+        if self.has_safeguards() {
+            parts.serialize_element(&self.safeguards)?;
+        }
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Map {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Map;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a map")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Map, A::Error> {
+        let WithoutSafeguards(mut map) =
+            parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
+        if map.has_safeguards() {
+            map.safeguards = parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
+        }
+        Ok(map)
+    }
+}
