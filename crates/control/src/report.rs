@@ -62,7 +62,8 @@ pub struct Report {
     pub unchecked: usize,
     /// Its replicas that are demoted or catching up.
     pub recovering: Vec<LogId>,
-    /// The followers that do not keep up, in the groups that it leads.
+    /// The voters that it cannot count on: those that it cannot reach, those whose disks it finds stalled, and where it
+    /// leads, those that do not keep up. It names itself, with [`LogId::Map`], if its own disk has stalled.
     pub lagging: Vec<(LogId, NodeId)>,
     /// Peers that answer, but much too slowly.
     pub slow_peers: Vec<NodeId>,
@@ -80,6 +81,13 @@ pub struct Report {
     pub store_error: Option<String>,
     /// Some objects that the map names, and that it has found missing or damaged.
     pub bad_objects: Vec<String>,
+}
+
+impl Report {
+    /// Whether its disk has been at one sync for a long time.
+    pub fn has_stalled_disk(&self) -> bool {
+        self.lagging.contains(&(LogId::Map, self.member.id))
+    }
 }
 
 /// What a node adds to the size of its cluster.

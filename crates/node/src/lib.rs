@@ -30,6 +30,7 @@ mod golden;
 mod groups;
 mod health;
 mod identity;
+mod laggards;
 mod lookup;
 mod map_copy;
 mod membership;

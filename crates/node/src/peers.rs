@@ -286,6 +286,11 @@ impl Peers {
         self.disk.times(self.now, false).write
     }
 
+    /// The same for one of the syncs in that.
+    pub fn own_sync_time(&self) -> Duration {
+        self.disk.times(self.now, false).sync
+    }
+
     pub fn on_disk_step(&mut self, step: Option<Step>) {
         self.disk.observe(self.now, step);
     }

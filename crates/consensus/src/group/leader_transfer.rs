@@ -90,10 +90,15 @@ impl Group {
         }
     }
 
-    /// If it leads, the voters that it could not count on to take the next entry at once.
-    pub fn lagging_voters(&self, peers: &dyn Peers) -> impl Iterator<Item = NodeId> {
-        let followers = self.members.voters.iter().copied().filter(|voter| *voter != self.me);
-        followers.filter(|follower| self.is_leader() && !self.keeps_up(*follower, peers))
+    /// The other voters that it could not count on to take the next entry at once. If it leads, they must also have
+    /// the log up to `due`: one that gets nothing may be only a few entries behind.
+    pub fn lagging_voters(&self, due: u64, peers: &dyn Peers) -> impl Iterator<Item = NodeId> {
+        let has = move |voter: NodeId| self.raw.raft.prs().get(voter.0).is_some_and(|it| it.matched >= due);
+        let is_sound = move |voter| {
+            let answers = peers.is_reachable(voter) && !peers.has_stalled(voter);
+            answers && (!self.is_leader() || self.keeps_up(voter, peers) && has(voter))
+        };
+        self.members.voters.iter().copied().filter(move |voter| *voter != self.me && !is_sound(*voter))
     }
 
     fn lag(&self, follower: NodeId) -> Option<u64> {

@@ -34,8 +34,8 @@ pub(super) struct Liveness {
     policy: Policy,
     listening_since: Instant,
     heard: FastMap<NodeId, Heard>,
-    /// The actual voters of the metadata group and the coordinator shards, and when they were reported.
-    voters: BTreeMap<LogId, (Instant, Vec<NodeId>)>,
+    /// The actual voters of the metadata group and the coordinator shards, and when which leader reported them.
+    voters: BTreeMap<LogId, (Instant, NodeId, Vec<NodeId>)>,
     pub clock: Clock,
     pub quarantine: Quarantine,
     /// No sealed file has been given a new holder since this index.
@@ -46,6 +46,8 @@ pub(super) struct Liveness {
 pub(super) struct Heard {
     pub report: Report,
     pub at: Instant,
+    /// Those of [`Report::lagging`] that the report before had too, in order.
+    pub still_lagging: Vec<(LogId, NodeId)>,
     up_since: Instant,
 }
 
@@ -63,13 +65,17 @@ impl Liveness {
         }
         for (group, voters) in report.groups_led.drain(..) {
             if group != LogId::Metadata || report.member.id == self.me {
-                self.voters.insert(group, (now, voters));
+                self.voters.insert(group, (now, report.member.id, voters));
             }
         }
         report.lacking.sort_unstable();
+        report.lagging.sort_unstable();
+        let is_not_new =
+            |lag: &&_| same_boot.is_some_and(|last| last.report.lagging.binary_search(lag).is_ok());
+        let still_lagging = report.lagging.iter().filter(is_not_new).copied().collect();
         let up_since =
             same_boot.filter(|last| now - last.at < self.policy.gone_after).map_or(now, |it| it.up_since);
-        self.heard.insert(report.member.id, Heard { report, at: now, up_since });
+        self.heard.insert(report.member.id, Heard { report, at: now, still_lagging, up_since });
     }
 
     pub fn on_applied(&mut self, map: &Map, change: &Change) {
@@ -195,8 +201,13 @@ impl Liveness {
     pub fn voters(&self, now: Instant, map: &Map, group: LogId) -> Option<&[NodeId]> {
         self.voters
             .get(&group)
-            .filter(|(at, _)| now - *at < self.patience(map))
-            .map(|(_, voters)| &voters[..])
+            .filter(|(at, ..)| now - *at < self.patience(map))
+            .map(|(.., voters)| &voters[..])
+    }
+
+    /// Who last said that it leads the metadata group or a coordinator shard.
+    pub fn leader(&self, group: LogId) -> Option<NodeId> {
+        self.voters.get(&group).map(|(_, leader, _)| *leader)
     }
 
     /// Whether nothing names a node, in the map or in a group's Raft membership.

@@ -37,6 +37,7 @@ mod requests;
 mod retention;
 mod rolls;
 mod sizing;
+mod soundness;
 mod status;
 mod stopping;
 mod survey;

@@ -8,6 +8,7 @@ use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 use super::archiving;
 use super::liveness::Fitness;
 use super::sizing;
+use super::soundness::{Evidence, flaw_of_node};
 use super::survey::Survey;
 use crate::{Map, NodeInfo};
 
@@ -107,6 +108,9 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
     let Survey { now, map, liveness, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     let mut problems: Vec<_> = needed.filter_map(|node| node_problem(survey, node)).collect();
+    for ((node, flaw), groups) in (Evidence { survey, stop: None }).complaints() {
+        problems.extend(address(map, node).map(|address| format!("{address} {flaw}, in {groups} group(s)")));
+    }
     problems.extend(archiving::problems(survey));
     for (group, wanted) in map.groups() {
         let name = name_of(group);
@@ -147,7 +151,7 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
         }
         None => format!("{address} is down, with {held} replica(s)"),
         Some(report) if report.stopping => format!("{address} is stopping, with {held} replica(s)"),
-        Some(report) if report.disk_full => format!("{address} has a full disk"),
+        Some(report) if flaw_of_node(report).is_some() => format!("{address} {}", flaw_of_node(report)?),
         Some(report) if !report.recovering.is_empty() => {
             format!("{address} has {} replicas catching up", report.recovering.len())
         }

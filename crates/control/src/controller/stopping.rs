@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{Address, Instant, LogId, NodeId};
 
+use super::soundness::{Evidence, Stop};
 use super::survey::Survey;
 use super::{edits, status};
 use crate::{Report, Standing};
@@ -21,10 +22,11 @@ pub(super) fn obstacles(
         Ok(node) => node.member.id,
         Err(refusal) => return Some(Err(refusal)),
     };
-    let mut outlook = Outlook { survey, node, asked_at, consulted: BTreeSet::new() };
+    let evidence = Evidence { survey, stop: Some(Stop { node, asked_at }) };
+    let mut outlook = Outlook { survey, node, evidence, consulted: BTreeSet::new() };
     let obstacles = outlook.obstacles();
     // A follower may only seem to keep up because its leader has yet to report.
-    let is_awaited = |id: &NodeId| survey.is_up(*id) && outlook.report(*id).is_none();
+    let is_awaited = |id: &NodeId| survey.is_up(*id) && outlook.evidence.heard(*id).is_none();
     let is_settled = obstacles.is_empty() && !outlook.consulted.iter().any(is_awaited);
     let is_overdue = survey.now - asked_at >= survey.map.report_interval() * 2;
     (is_settled || is_overdue).then(|| Ok(status::abridged(obstacles)))
@@ -34,7 +36,7 @@ pub(super) fn obstacles(
 struct Outlook<'a> {
     survey: &'a Survey<'a>,
     node: NodeId,
-    asked_at: Instant,
+    evidence: Evidence<'a, 'a>,
     /// The members of its groups.
     consulted: BTreeSet<NodeId>,
 }
@@ -72,7 +74,8 @@ impl<'a> Outlook<'a> {
     fn lost_majority(&mut self, group: LogId, members: &[NodeId]) -> Option<String> {
         self.consulted.extend(members);
         let others = members.iter().filter(|member| **member != self.node);
-        let flaws: Vec<_> = others.filter_map(|id| Some((*id, self.flaw(*id, group, members)?))).collect();
+        let flaws: Vec<_> =
+            others.filter_map(|id| Some((*id, self.evidence.flaw(*id, group, members)?))).collect();
         if 2 * (members.len() - 1 - flaws.len()) > members.len() {
             return None;
         }
@@ -84,25 +87,9 @@ impl<'a> Outlook<'a> {
         Some(format!("would lose its majority: {reasons}"))
     }
 
-    /// What keeps a member from committing its group's next entry at once.
-    fn flaw(&self, id: NodeId, group: LogId, members: &[NodeId]) -> Option<&'static str> {
-        let finds_it_lagging =
-            |leader: &NodeId| self.report(*leader).is_some_and(|it| it.lagging.contains(&(group, id)));
-        match self.stays(id) {
-            None => Some("is down or stopping"),
-            Some(report) if report.disk_full => Some("has a full disk"),
-            Some(report) if report.recovering.contains(&group) => Some("is catching up"),
-            Some(_) => members.iter().any(finds_it_lagging).then_some("is behind its leader"),
-        }
-    }
-
-    /// The report of a node that will still be running.
+    /// The report of a node that will still be running, and can use its disk.
     fn stays(&self, id: NodeId) -> Option<&'a Report> {
-        self.report(id).filter(|report| id != self.node && !report.stopping)
-    }
-
-    fn report(&self, id: NodeId) -> Option<&'a Report> {
-        let Survey { now, map, liveness, .. } = *self.survey;
-        liveness.latest(now, map, id).filter(|heard| heard.at > self.asked_at).map(|heard| &heard.report)
+        let report = &self.evidence.heard(id).filter(|_| id != self.node)?.report;
+        (!report.stopping && !report.has_stalled_disk()).then_some(report)
     }
 }

@@ -81,10 +81,11 @@ impl Node {
         let (busy_percent, was_behind) =
             (self.load.take_busy_percent(interval), self.admission.take_was_behind());
         let (slow_peers, quick_peers) = self.cx.peers.take_outliers(self.map.map());
+        let mut laggards = std::mem::take(&mut self.laggards);
+        let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);
+        self.laggards = laggards;
         let (cx, files) = (&self.cx, self.partitions.files());
         let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
-        let lagging =
-            self.groups().flat_map(|group| group.lagging_voters(&cx.peers).map(|node| (group.id(), node)));
         Report {
             member: Member { id: cx.me, address: self.config.advertise.clone() },
             zone: self.config.zone.clone(),
@@ -112,7 +113,7 @@ impl Node {
             no_room_for: files.archive().no_room_for().take(MAX_LACKING).collect(),
             unchecked: files.unchecked(self.map(), &cx.store),
             recovering: self.groups().filter(|group| group.is_recovering()).map(Group::id).collect(),
-            lagging: lagging.collect(),
+            lagging,
             slow_peers,
             quick_peers,
             commit_waits,

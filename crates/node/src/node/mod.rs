@@ -22,6 +22,7 @@ use crate::forwarding::Forwarding;
 use crate::groups::CoordinatorShards;
 use crate::health::Load;
 use crate::identity::IdentityCheck;
+use crate::laggards::Laggards;
 use crate::map_copy::MapCopy;
 use crate::message::{ControllerRequest, PeerMessage};
 use crate::metadata::MetadataHost;
@@ -51,6 +52,7 @@ pub struct Node {
     shards: CoordinatorShards,
     clients: Clients,
     reporter: Reporter,
+    laggards: Laggards,
     was_reluctant: bool,
     tick_at: Instant,
     maintenance_at: Instant,
@@ -88,6 +90,7 @@ impl Node {
             shards: CoordinatorShards::new(snapshot_after_bytes, config.control.catalogue_every),
             clients: Clients::new(me.clone(), config.zone.clone()),
             reporter: Reporter::new(now.instant, seeds),
+            laggards: Laggards::default(),
             cx: Context {
                 me: me.id,
                 now,

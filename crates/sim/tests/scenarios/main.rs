@@ -18,6 +18,7 @@ mod damage;
 mod far_zones;
 mod floods;
 mod groups;
+mod health;
 mod kafka_groups;
 mod large;
 mod large_map;

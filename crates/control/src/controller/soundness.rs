@@ -1,0 +1,98 @@
+//! What keeps a replica from counting. `status`, `safe-to-stop` and the alerts all go by this.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelog_protocol::{Instant, LogId, NodeId};
+
+use super::liveness::Heard;
+use super::survey::Survey;
+use crate::{Report, Standing};
+
+const IS_BEHIND: &str = "is behind its leader";
+const IS_CUT_OFF: &str = "is cut off from another replica, or has a stalled disk";
+
+/// The reports that a judgement rests on.
+pub(super) struct Evidence<'s, 'a> {
+    pub survey: &'s Survey<'a>,
+    /// Whether to judge by this very moment, and as if some node had gone. If not, a lag must have lasted to count.
+    pub stop: Option<Stop>,
+}
+
+/// An operator's question.
+#[derive(Clone, Copy)]
+pub(super) struct Stop {
+    pub node: NodeId,
+    pub asked_at: Instant,
+}
+
+/// What keeps a node that is up from saving anything.
+pub(super) fn flaw_of_node(report: &Report) -> Option<&'static str> {
+    match report {
+        _ if report.stopping => Some("is stopping"),
+        _ if report.disk_full => Some("has a full disk"),
+        _ => report.has_stalled_disk().then_some("has a stalled disk"),
+    }
+}
+
+impl<'a> Evidence<'_, 'a> {
+    /// What keeps one of a group's `members` from committing its next entry at once.
+    pub fn flaw(&self, id: NodeId, group: LogId, members: &[NodeId]) -> Option<&'static str> {
+        let Some(Heard { report, .. }) = self.heard(id) else { return Some("is down") };
+        let is_recovering = report.recovering.contains(&group);
+        let own = flaw_of_node(report).or(is_recovering.then_some("is catching up"));
+        own.or_else(|| self.complaint(id, group, members))
+    }
+
+    /// What the other members say of `id`. A cut between two followers counts, since either may have to lead.
+    fn complaint(&self, id: NodeId, group: LogId, members: &[NodeId]) -> Option<&'static str> {
+        let finds_it_lagging = |other: &NodeId| {
+            let lagging =
+                |it: &'a Heard| if self.stop.is_some() { &it.report.lagging } else { &it.still_lagging };
+            self.heard(*other).is_some_and(|it| lagging(it).binary_search(&(group, id)).is_ok())
+        };
+        if self.leader(group).iter().any(finds_it_lagging) {
+            return Some(IS_BEHIND);
+        }
+        let stays = |other: &&NodeId| self.stop.is_none_or(|stop| stop.node != **other);
+        members.iter().filter(stays).any(finds_it_lagging).then_some(IS_CUT_OFF)
+    }
+
+    /// Each complaint against a node that finds nothing wrong with itself, and in how many groups it is made.
+    pub fn complaints(&self) -> BTreeMap<(NodeId, &'static str), usize> {
+        let heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
+        let accused: BTreeSet<_> = heard.flat_map(|it| &it.still_lagging).copied().collect();
+        let mut complaints = BTreeMap::new();
+        for (group, id) in accused {
+            let members = self.members(group);
+            if let Some(flaw @ (IS_BEHIND | IS_CUT_OFF)) = self.flaw(id, group, members)
+                && members.contains(&id)
+            {
+                *complaints.entry((id, flaw)).or_default() += 1;
+            }
+        }
+        complaints
+    }
+
+    pub fn heard(&self, id: NodeId) -> Option<&'a Heard> {
+        let Survey { now, map, liveness, .. } = *self.survey;
+        liveness.latest(now, map, id).filter(|heard| self.stop.is_none_or(|stop| heard.at > stop.asked_at))
+    }
+
+    fn leader(&self, group: LogId) -> Option<NodeId> {
+        match group {
+            LogId::Partition(id) => self.survey.loads.get(id)?.leader,
+            _ => self.survey.liveness.leader(group),
+        }
+    }
+
+    fn members(&self, group: LogId) -> &'a [NodeId] {
+        let Survey { now, map, liveness, .. } = *self.survey;
+        match group {
+            LogId::Partition(id) => match map.standing(id) {
+                Standing::Open(partition) => &partition.replicas,
+                _ => &[],
+            },
+            _ => liveness.voters(now, map, group).unwrap_or_default(),
+        }
+    }
+}

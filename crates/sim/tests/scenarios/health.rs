@@ -1,0 +1,78 @@
+//! `healthy` and `safe-to-stop` beside a replica that is up, and of no use: `journal/bugs/healthy-beside-a-useless-replica.md`.
+
+use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
+
+use crate::script::*;
+
+fn is_safe_to_stop(s: &mut Stage, node: usize) -> bool {
+    let answer = s.ask(Request::Admin(AdminRequest::SafeToStop(Host::Node(node).address())));
+    matches!(answer, Ok(Ok(Response::Admin(AdminResponse::Obstacles(obstacles)))) if obstacles.is_empty())
+}
+
+/// Both must say no for as long as the fault lasts.
+fn expect_warnings_against_stopping(s: &mut Stage, node: usize) {
+    s.wait(secs(4));
+    for _ in 0..5 {
+        let is_healthy = s.problem() == Ok(None);
+        s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
+        let is_safe = is_safe_to_stop(s, node);
+        s.expect(Promise::Majority, !is_safe, format_args!("n{node} is called safe to stop"));
+        s.wait(secs(1));
+    }
+}
+
+#[test]
+fn a_followers_disk_hangs_in_a_quiet_cluster() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, sick, _] = s.members(P1);
+        s.stall_disk(sick, secs(600));
+        s.save(Van(1));
+        expect_warnings_against_stopping(s, leader);
+    });
+}
+
+#[test]
+fn the_only_disk_hangs() {
+    Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1).play(|s| {
+        s.stall_disk(0, secs(600));
+        s.send(Van(1));
+        expect_warnings_against_stopping(s, 0);
+    });
+}
+
+#[test]
+fn a_follower_is_cut_off_from_its_leader_and_still_reports() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, one, other] = s.members(P1);
+        s.assume_apart(P1, METADATA);
+        let controller = s.leader(METADATA);
+        s.cut(&[Host::Node(leader)], &[Host::Node(one + other - controller)]);
+        s.save(Van(1));
+        expect_warnings_against_stopping(s, controller);
+    });
+}
+
+#[test]
+fn two_followers_are_cut_off_from_each_other() {
+    Scenario::of(6, 1).play(|s| {
+        let [leader, one, other] = s.members(P1);
+        s.assume(one.max(other) >= 3);
+        let controller = s.leader(METADATA);
+        s.assume(controller != one && controller != other);
+        s.cut(&[Host::Node(one)], &[Host::Node(other)]);
+        expect_warnings_against_stopping(s, leader);
+        let is_safe = is_safe_to_stop(s, one);
+        s.expect(Promise::Recovery, is_safe, "neither end of the cut may be stopped");
+    });
+}
+
+#[test]
+fn a_follower_answers_pings_and_gets_no_entries() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, starved, _] = s.members(P1);
+        s.save(Van(1));
+        s.hold(appends(P1).to(starved));
+        s.save(Van(1));
+        expect_warnings_against_stopping(s, leader);
+    });
+}
