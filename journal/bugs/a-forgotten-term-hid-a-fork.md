@@ -20,5 +20,5 @@ The number is drawn, since a disk can forget a skip too. A skip also makes sure 
 
 ## What is left
 
-There is no skip if C still has a leader, since that would depose it whenever a node restarts while another is down. So if C was paused as the leader through all of this, and B and C
-later hold elections before A returns, a term can still be held twice. A node that is rolled back without restarting, with its memory, skips nothing either.
+At first there was no skip if C still had a leader. It is now [put off until the next election](a-forked-node-overwrote-the-only-copy.md). A node that is rolled back
+without restarting, with its memory, skips nothing.

@@ -5,7 +5,8 @@
 //! term as one that it has voted in, and neither campaigns nor votes with a log behind the best answer.
 //!
 //! If a member stays silent, it may be the only one to know of later terms. Were one of those held again, two different
-//! logs would look alike to Raft, and that member would never find out that it has forked. So many terms are skipped.
+//! logs would look alike to Raft, and that member would never find out that it has forked. So the next election
+//! skips many terms.
 //!
 //! Damage may have cut every log short. So members also say how far theirs are known to have gone, and no
 //! log will do that lacks an entry which may have been committed. The group then has no leader.
@@ -14,10 +15,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
+use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
 use tidelog_storage::Lost;
 
 use crate::Membership;
@@ -27,7 +27,7 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
 
 /// More terms than a disk is likely to have forgotten. The number is drawn, since it may have forgotten a skip too.
-const SKIPPED_TERMS: Range<u64> = 1 << 12..1 << 16;
+pub(crate) const SKIPPED_TERMS: Range<u64> = 1 << 12..1 << 16;
 
 /// The demand of a doubted replica that has yet to hear every member.
 pub(crate) const NOTHING_WILL_DO: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
@@ -61,6 +61,14 @@ pub(crate) struct LogReport {
     pub is_stranded: bool,
     /// The newest membership in its log, committed or not, and where it is.
     pub members: (LogPosition, Membership),
+}
+
+/// The highest term that the members know of.
+#[derive(Clone, Copy)]
+pub(crate) enum Conclusion {
+    Complete(u64),
+    /// A member that was not heard may know of later ones.
+    Partial(u64),
 }
 
 pub(crate) struct Inquiry {
@@ -126,14 +134,15 @@ impl Inquiry {
         self.answers.insert(from, report);
     }
 
-    /// The highest term that may have been used, as soon as enough members have answered.
-    pub fn conclude(&mut self, now: Instant, random: &mut Random) -> Option<u64> {
+    /// Gives what has been found out, as soon as enough members have answered.
+    pub fn conclude(&mut self, now: Instant) -> Option<Conclusion> {
         let members = &self.members.1;
         let heard = |node| node == self.me || self.answers.contains_key(&node);
         if self.concluded || !members.has_majority(heard) {
             return None;
         }
-        let mut term = self.answers.values().map(|answer| answer.term).max().unwrap_or(0);
+        let term = self.answers.values().map(|answer| answer.term).max().unwrap_or(0);
+        let mut conclusion = Conclusion::Complete(term);
         // One that has no vote has no promises to forget.
         if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
             // A doubted replica must hear them all, however long that takes.
@@ -141,13 +150,10 @@ impl Inquiry {
                 return None;
             }
             marks::reached("inquiry settled for a majority");
-            // A skip would depose a leader that is at work.
-            if !self.answers.values().any(|answer| answer.has_leader) {
-                term += random.random_range(SKIPPED_TERMS);
-            }
+            conclusion = Conclusion::Partial(term);
         }
         self.concluded = true;
-        Some(term)
+        Some(conclusion)
     }
 
     /// The least log that this replica may campaign with or vote for.

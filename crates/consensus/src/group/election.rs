@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use rand::Rng;
-use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
 
 use super::Group;
 use crate::message::{Body, Raft};
@@ -73,7 +73,7 @@ impl Group {
             self.invitation = None;
             self.give_election_time(around);
             if !self.is_election_under_way(around) {
-                self.campaign(is_invited);
+                self.campaign(is_invited, around.random);
             }
         }
     }
@@ -134,10 +134,13 @@ impl Group {
         self.invitation = Some((term, now + RETRY.start));
     }
 
-    fn campaign(&mut self, is_invited: bool) {
+    fn campaign(&mut self, is_invited: bool, random: &mut Random) {
         let _ = match self.leader().filter(|_| is_invited) {
             // A pre-vote would fail, as the others still follow that leader.
-            Some(leader) => self.raw.step(Raft::TakeOver.into_library(leader, self.me, self.raw.raft.term)),
+            Some(leader) => {
+                self.skip_terms_in_doubt(random);
+                self.raw.step(Raft::TakeOver.into_library(leader, self.me, self.raw.raft.term))
+            }
             None => self.raw.campaign(),
         };
     }

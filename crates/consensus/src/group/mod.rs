@@ -63,6 +63,8 @@ pub struct Group {
     unsynced: VecDeque<Unsynced>,
     /// Present from a start until the replica has caught up.
     inquiry: Option<Inquiry>,
+    /// A member that the inquiry did not hear may have held these terms, so it elects nobody in them.
+    terms_in_doubt_below: u64,
     /// The least log that each member would back when it last inquired, and when that was.
     demands: BTreeMap<NodeId, (LogPosition, Instant)>,
     /// Present while it leads.
@@ -124,6 +126,7 @@ impl Group {
             restored,
             unsynced: VecDeque::new(),
             inquiry: None,
+            terms_in_doubt_below: 0,
             demands: BTreeMap::new(),
             tenure: None,
             leaderless_since: around.now.instant,
@@ -161,20 +164,38 @@ impl Group {
         }
     }
 
-    fn on_raft(&mut self, from: NodeId, term: u64, mut message: Raft, around: &mut Surroundings<'_>) {
+    fn on_raft(&mut self, from: NodeId, mut term: u64, mut message: Raft, around: &mut Surroundings<'_>) {
         if !self.may_listen(from, around.peers) || term == 0 {
             return;
         }
         self.note_listening(from);
         match &mut message {
             Raft::AskVote { pre_vote, last } if !self.may_vote(from, *pre_vote, *last, around) => return,
+            // A handover with every member in reach has no term to fear, and must not be spoilt.
+            Raft::AskVote { pre_vote, .. }
+                if term < self.terms_in_doubt_below && (*pre_vote || self.misses_a_member(around.peers)) =>
+            {
+                self.skip_terms_in_doubt(around.random);
+            }
+            Raft::Vote { pre_vote: true, granted: true }
+                if self.raw.raft.state == StateRole::PreCandidate
+                    && self.skip_terms_in_doubt(around.random) =>
+            {
+                self.campaign_at = around.now.instant;
+                return;
+            }
             Raft::Append { after, commit, entries } => self.stop_if_forked(*after, entries, *commit),
             Raft::HeartbeatAck { .. } if !self.heeds_heartbeat_from(from) => return,
             Raft::TakeOver if around.reluctant => return,
             Raft::TakeOver if !self.may_campaign(around.peers) => {
                 return self.take_over_soon(term, around.now.instant);
             }
-            Raft::TakeOver => self.give_election_time(around),
+            Raft::TakeOver => {
+                self.give_election_time(around);
+                if term == self.raw.raft.term && self.skip_terms_in_doubt(around.random) {
+                    term = self.raw.raft.term;
+                }
+            }
             // The leader remembers more of our log than we do. It will hear of our new boot, but the
             // library would panic now, and entries that we do have may not be the ones it means.
             Raft::Heartbeat { commit, .. } if *commit > self.raw.raft.raft_log.last_index() => {

@@ -1,9 +1,12 @@
 //! A group's side of the [`Inquiry`]: asking, answering, and holding back until it is over.
 
-use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
+use rand::Rng;
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Random, marks};
 
 use super::Group;
-use crate::inquiry::{DEMAND_LASTS, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO};
+use crate::inquiry::{
+    Conclusion, DEMAND_LASTS, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO, SKIPPED_TERMS,
+};
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
 use crate::{Membership, Peers, Surroundings, Trust};
@@ -61,10 +64,9 @@ impl Group {
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
             self.send(leader, Body::StillLeading, peers);
         }
-        let misses_a_member = || self.peers().any(|member| !peers.is_reachable(member));
         let would_back = |node| is_able(node, peers) && !self.falls_short_for(node);
         let is_stranded = !self.members.has_majority(|node| node == self.me || would_back(node))
-            || (self.is_demoted() && misses_a_member())
+            || (self.is_demoted() && self.misses_a_member(peers))
             || self.awaits_repairing(now)
             || self.has_stalled_disk(now)
             || now < self.stands_aside_until;
@@ -79,6 +81,10 @@ impl Group {
             members: self.newest_members(),
         };
         self.send(from, Body::LogReport(id, Box::new(report)), peers);
+    }
+
+    pub(super) fn misses_a_member(&self, peers: &dyn Peers) -> bool {
+        self.peers().any(|member| !peers.is_reachable(member))
     }
 
     fn falls_short_for(&self, member: NodeId) -> bool {
@@ -118,8 +124,12 @@ impl Group {
 
     pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
-        if let Some(term) = inquiry.conclude(around.now.instant, around.random) {
+        if let Some(conclusion) = inquiry.conclude(around.now.instant) {
+            let (Conclusion::Complete(term) | Conclusion::Partial(term)) = conclusion;
             self.count_as_voted_in(term);
+            if let Conclusion::Partial(_) = conclusion {
+                self.terms_in_doubt_below = self.raw.raft.term + SKIPPED_TERMS.start;
+            }
             if inquiry.is_hopeless(self.last()) {
                 marks::reached("every replica has lost committed entries");
                 tracing::error!(log = ?self.id, "damage has taken saved entries from every replica: not going on");
@@ -143,6 +153,17 @@ impl Group {
             self.send(member, question(&inquiry), around.peers);
         }
         self.inquiry = Some(inquiry);
+    }
+
+    /// Call this when an election is about to be held. Any sooner, it would depose a leader that is at work.
+    pub(super) fn skip_terms_in_doubt(&mut self, random: &mut Random) -> bool {
+        let term = self.raw.raft.term;
+        let is_in_doubt = term < self.terms_in_doubt_below;
+        if is_in_doubt {
+            marks::reached("terms skipped");
+            self.raw.raft.become_follower(term + random.random_range(SKIPPED_TERMS), raft::INVALID_ID);
+        }
+        is_in_doubt
     }
 
     fn count_as_voted_in(&mut self, term: u64) {

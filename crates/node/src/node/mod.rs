@@ -173,6 +173,7 @@ impl Node {
     /// Starts handing leadership to other nodes.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.cx.is_stopping = true;
+        self.cx.store.save_commits();
         self.reporter.report_soon(now.instant);
     }
 
@@ -203,6 +204,7 @@ impl Node {
         cx.peers.maintain(map, self.reporter.is_heard(cx.now.instant, map));
         cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
         cx.router.maintain(cx.now.instant);
+        cx.store.save_commits();
         cx.store.tick();
         for conn in self.clients.maintain(map, cx) {
             if cx.peers.transport().peer_on(conn).is_none() {

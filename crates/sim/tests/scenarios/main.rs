@@ -17,6 +17,7 @@ mod cuts;
 mod damage;
 mod far_zones;
 mod floods;
+mod forks;
 mod groups;
 mod health;
 mod kafka_groups;

@@ -74,6 +74,7 @@ impl Log {
                 assert_eq!(entry.index, index, "entries of {log:?} are not consecutive");
                 state.content.append(entry.clone());
             }
+            state.recorded_commit = committed;
             let append = Op::Append { log, previous_term, committed, entries };
             match last_large {
                 Some(index) => state.record_large(append, index, shared),
@@ -102,7 +103,8 @@ impl Log {
         self.state().content.outline.committed
     }
 
-    /// Lets entries up to `index` be read as records and move to the segment. It causes no write.
+    /// Lets entries up to `index` be read as records and move to the segment. It is written with the
+    /// next entry, or by [`Store::save_commits`](crate::Store::save_commits).
     pub fn commit_to(&self, index: u64) {
         if index > self.committed() {
             self.change(|state, _| state.content.commit_to(index));

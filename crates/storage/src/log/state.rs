@@ -108,6 +108,8 @@ pub struct State {
     /// A log has one job at a time.
     pub job: Option<Lane>,
     pub removed: bool,
+    /// The commit index that the write-ahead log has been given.
+    pub recorded_commit: u64,
     /// Its share of the totals in [`Shared`].
     accounted: Usage,
 }
@@ -119,6 +121,7 @@ impl State {
             id,
             serial: shared.last_serial.get(),
             synced_chunks: content.outline.chunks.len(),
+            recorded_commit: content.outline.committed,
             content,
             cutter: Cutter::default(),
             placed: VecDeque::new(),
@@ -154,6 +157,16 @@ impl State {
     pub fn record(&self, op: Op, shared: &Shared) {
         if !self.removed {
             shared.wal.borrow_mut().push(op);
+        }
+    }
+
+    /// A commit index is otherwise written only with the next entry, which may never come.
+    pub fn record_commit(&mut self, shared: &Shared) {
+        let committed = self.content.outline.committed;
+        if std::mem::replace(&mut self.recorded_commit, committed) < committed
+            && let Some(previous_term) = self.content.term(committed)
+        {
+            self.record(Op::Append { log: self.id, previous_term, committed, entries: Vec::new() }, shared);
         }
     }
 

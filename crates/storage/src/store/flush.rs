@@ -5,6 +5,7 @@ use tidelog_protocol::LogId;
 use super::Store;
 use crate::Lane;
 use crate::error::WriteError;
+use crate::log::State;
 use crate::wal::{Op, Subject, Written};
 
 /// The log is allowed to grow to this many times what it would cost to checkpoint everything in it.
@@ -34,6 +35,15 @@ impl Store {
         let (write, is_held) = (self.durable() + 1, self.writer.is_some());
         let syncs = if is_held { SYNCS_WHILE_HELD } else { self.syncs_of_write };
         (self.written() >= write).then_some(Step { write, is_held, syncs })
+    }
+
+    /// Writes down how far each group's log is committed. Only that tells a saved record from one that may be
+    /// overwritten, once the other replicas have lost it.
+    pub fn save_commits(&mut self) {
+        if !self.is_full() {
+            let logs = self.logs.iter().filter(|(id, _)| **id != LogId::Map);
+            logs.for_each(|(_, log)| log.change(State::record_commit));
+        }
     }
 
     pub(super) fn start_wal_write(&mut self) {

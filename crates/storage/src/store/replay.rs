@@ -106,6 +106,8 @@ impl Replay {
                 content.commit_to(committed);
             } else if let Some(last) = entries.last() {
                 content.outline.lost.note(LogPosition { term: last.term, index: last.index }, committed);
+            } else if content.has(LogPosition { term: previous_term, index: committed }) {
+                content.commit_to(committed);
             }
         });
     }

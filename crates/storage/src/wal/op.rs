@@ -19,7 +19,8 @@ pub enum Op {
     /// Creates or checkpoints a log.
     Log(LogId, Box<Image>),
     /// Adds entries, in place of any from the same index on. As in Raft, `previous_term` proves that they
-    /// follow on from what is there, which matters once a write has been lost.
+    /// follow on from what is there, which matters once a write has been lost. With no entries it only commits, and
+    /// `previous_term` is that of the committed entry.
     Append {
         log: LogId,
         previous_term: u64,

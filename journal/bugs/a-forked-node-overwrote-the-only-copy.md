@@ -1,0 +1,30 @@
+# A forked node overwrote the only copy, or went on beside its fork
+
+Both need a disk that has gone back unnoticed, so that B and C go on without records that A still has. A must then stop with `has forked`.
+
+## It overwrote them
+
+**Showed as** a healthy cluster with none of 100 saved records. They were the last entry of a quiet partition.
+
+**Cause.** A stops only for entries that it knows to be committed, and a commit index reached the disk only with the next entry. After a restart A took its last
+entry for one that was never saved.
+
+**Fix.** Once a second, and at a stop, a node writes each commit index that has moved. That is an append with no entries, which older builds skip, so no format changes.
+
+**Test.** `the_only_copy_of_a_quiet_partitions_last_record_is_not_overwritten`.
+
+**Cost.** One more sync after the last write of a burst. A node that is killed within about a second and a half of a commit may still not know of it.
+
+## It went on with other records than its leader's
+
+**Showed as** two replicas of a healthy partition with different records at the same offsets.
+
+**Cause.** A replica that has not heard every member [skips terms](a-forgotten-term-hid-a-fork.md), but did not if some member had a leader. The next election then held
+a forgotten term again, and to Raft both logs looked the same.
+
+**Fix.** The replica remembers that it owes a skip, and makes it at the next election: when it is granted a pre-vote, gives one, or is asked to take over. A skip at
+every campaign was not built. A replica with one bad link would depose a good leader by it.
+
+**Test.** `a_forgotten_term_is_not_held_again_once_the_leader_from_before_it_has_gone`.
+
+**Cost.** The first election after such a start takes one more round trip.
