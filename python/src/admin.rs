@@ -50,8 +50,8 @@ impl Admin {
     fn configure_stream(&self, name: String, settings: &Bound<'_, PyDict>) -> PyResult<Call> {
         let changes = Changes::of(settings)?;
         Ok(self.call(async move |admin| {
-            let present = admin.describe(&name, false).await.map_err(raise)?.stream.settings;
-            admin.configure_stream(&name, changes.applied_to(present)?).await.map_err(raise)
+            let edit = move |present| changes.applied_to(present).map_err(Raised);
+            admin.amend_stream(&name, edit).await.map_err(|Raised(error)| error)
         }))
     }
 
@@ -158,7 +158,16 @@ impl From<StreamSettings> for Settings {
     }
 }
 
-type Change = Box<dyn FnOnce(&mut Settings) + Send>;
+type Change = Box<dyn Fn(&mut Settings) + Send>;
+
+/// An error of the cluster's, or of the caller's settings.
+struct Raised(PyErr);
+
+impl From<tidelog_client::Error> for Raised {
+    fn from(error: tidelog_client::Error) -> Self {
+        Self(raise(error))
+    }
+}
 
 /// The settings that a caller has named.
 struct Changes {
@@ -194,10 +203,10 @@ impl Changes {
         Ok(Self { changes, needs_autoscale })
     }
 
-    fn applied_to(self, mut settings: StreamSettings) -> PyResult<StreamSettings> {
+    fn applied_to(&self, mut settings: StreamSettings) -> PyResult<StreamSettings> {
         let (mut new, time) =
             (Settings::from(settings.clone()), |it: Option<f64>| it.map(errors::duration).transpose());
-        self.changes.into_iter().for_each(|change| change(&mut new));
+        self.changes.iter().for_each(|change| change(&mut new));
         if self.needs_autoscale && new.autoscale.is_none() {
             return Err(PyValueError::new_err(
                 "a partition rate or a merge delay needs autoscale=(MIN, MAX)",
@@ -220,7 +229,7 @@ impl Changes {
 
 fn set<T>(name: &str, value: &Bound<'_, PyAny>, field: fn(&mut Settings) -> &mut T) -> PyResult<Change>
 where
-    T: for<'py> FromPyObjectOwned<'py> + Send + 'static,
+    T: for<'py> FromPyObjectOwned<'py> + Clone + Send + 'static,
 {
     let wrong = |_| {
         let rule =
@@ -228,5 +237,5 @@ where
         PyTypeError::new_err(format!("`{name}` cannot be {value:?}: {rule}"))
     };
     let value: T = value.extract().map_err(wrong)?;
-    Ok(Box::new(move |settings| *field(settings) = value))
+    Ok(Box::new(move |settings| *field(settings) = value.clone()))
 }

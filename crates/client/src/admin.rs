@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Description, End, HistoryPage, Identity,
-    Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk,
+    AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Description, End,
+    HistoryPage, Identity, Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
@@ -73,7 +73,7 @@ impl Admin {
         Ok(status)
     }
 
-    /// Every stream, by name.
+    /// Every stream, by name. While the metadata group is out of reach, it is a node's own list, which may be old.
     pub async fn streams(&self) -> Result<Vec<Stream>, Error> {
         let AdminResponse::Streams(all) = self.ask(AdminRequest::ListStreams).await? else {
             return Err(Error::Protocol);
@@ -97,7 +97,8 @@ impl Admin {
         Ok(stream)
     }
 
-    /// A stream and its open partitions, and with `lineage` its sealed ones too.
+    /// A stream and its open partitions, and with `lineage` its sealed ones too. While the metadata group is out of
+    /// reach, it is a node's own view, which names no leaders and may be old.
     pub async fn describe(&self, stream: &str, lineage: bool) -> Result<Description, Error> {
         self.describe_some(stream, lineage, (PartitionId(0), usize::MAX), |_| true).await
     }
@@ -173,7 +174,45 @@ impl Admin {
             .map(drop)
     }
 
-    /// Replaces a stream's settings.
+    /// Changes some of a stream's settings, and keeps the others. If somebody else changes any meanwhile, `edit` is run
+    /// again on theirs. Below [`Version::SAFEGUARDS`] the cluster cannot tell, and theirs may be undone.
+    pub async fn amend_stream<E: From<Error>>(
+        &self,
+        name: &str,
+        mut edit: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
+    ) -> Result<(), E> {
+        let can_compare = self.has_reached(Version::SAFEGUARDS).await?;
+        loop {
+            let Stream { id: stream, settings: from, .. } = self.stream_afresh(name).await?;
+            let to = edit(from.clone())?;
+            let change = match can_compare {
+                true => AdminChange::AmendStream(name.into(), Box::new(Amendment { stream, from, to })),
+                false => AdminChange::ConfigureStream(name.into(), to),
+            };
+            // It goes round again only when another change has succeeded.
+            if self.change(change).await? != AdminResponse::Outdated {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Whether the cluster is at `version` or later, by the word of the metadata group unless it began there.
+    pub async fn has_reached(&self, version: Version) -> Result<bool, Error> {
+        if self.identify().await?.bootstrap.is_some_and(|it| it.version >= version) {
+            return Ok(true);
+        }
+        let (began, waited) = (tokio::time::Instant::now(), self.client.options().call_timeout);
+        while began.elapsed() < waited {
+            // A node looks for the metadata group for a while before it answers alone, which paces this loop.
+            let status = self.status().await?;
+            if status.version >= version || status.leader.is_some() {
+                return Ok(status.version >= version);
+            }
+        }
+        Err(Error::TimedOut { waited, trouble: "the metadata group has no leader".into() })
+    }
+
+    /// Replaces all of a stream's settings. To change some, use [`amend_stream`](Self::amend_stream).
     pub async fn configure_stream(&self, stream: &str, settings: StreamSettings) -> Result<(), Error> {
         self.change(AdminChange::ConfigureStream(stream.into(), settings)).await.map(drop)
     }

@@ -66,6 +66,15 @@ pub enum Change {
     Restore(Box<Map>),
     /// The load calls for this many nodes.
     WantedNodes(usize),
+    /// As [`Expire`](Self::Expire), unless the stream's retention has changed since. From [`Version::SAFEGUARDS`] on.
+    ExpireUnder {
+        /// The stream.
+        stream: StreamId,
+        /// The newest one to go.
+        through: PartitionId,
+        /// What the controller went by.
+        retention: tidelog_protocol::Retention,
+    },
 }
 
 /// A step of archiving.
@@ -141,6 +150,8 @@ pub enum Edit {
     IssueProducerIds(u16),
     /// Raises the cluster version, if every node speaks the new one.
     Upgrade(Version),
+    /// Replaces a stream's settings, if they are still those that were read. From [`Version::SAFEGUARDS`] on.
+    AmendStream(Box<tidelog_protocol::wire::Amendment>),
 }
 
 /// A stream that is about to be made.

@@ -113,4 +113,6 @@ pub struct ReplicaView<'a> {
     pub group: &'a Group,
     /// For a partition: its phase, one past its last record, and its digest.
     pub partition: Option<(&'a Phase, Offset, Digest)>,
+    /// For a partition: the size of its records.
+    pub bytes: u64,
 }

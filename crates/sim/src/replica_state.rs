@@ -26,6 +26,8 @@ pub struct ReplicaState {
     pub phase: Option<Phase>,
     /// For a partition: one past its last record, and the digest of them all.
     pub content: (Offset, Digest),
+    /// For a partition: the size of its records.
+    pub bytes: u64,
 }
 
 /// Judged here too, so that a mistake in the group's own judgement changes what it does and not what is seen.
@@ -34,9 +36,10 @@ fn leading_term(group: &Group) -> Option<u64> {
 }
 
 impl ReplicaState {
-    pub(crate) fn of(ReplicaView { group, partition }: ReplicaView<'_>) -> Self {
+    pub(crate) fn of(ReplicaView { group, partition, bytes }: ReplicaView<'_>) -> Self {
         Self {
             log: group.id(),
+            bytes,
             applied: group.applied(),
             leading_term: leading_term(group),
             is_recovering: group.is_recovering(),
@@ -55,7 +58,7 @@ impl ReplicaState {
     }
 
     /// The same, but taking nothing on trust.
-    pub(crate) fn shows(&self, view @ ReplicaView { group, partition }: ReplicaView<'_>) -> bool {
+    pub(crate) fn shows(&self, view @ ReplicaView { group, partition, .. }: ReplicaView<'_>) -> bool {
         self.is_current(view)
             && (&self.voters, self.has_settled_voters)
                 == (&group.members().voters, group.has_settled_members())

@@ -153,7 +153,10 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
         (Change::Register(one), Change::Register(other)) => one.boot == other.boot,
         (Change::Asked(one, ..), Change::Asked(other, ..)) => one == other,
         (Change::Publish { intent: one, .. }, Change::Publish { intent: other, .. }) => one == other,
-        (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. }) => one == other,
+        (Change::Expire { stream: one, .. }, Change::Expire { stream: other, .. })
+        | (Change::ExpireUnder { stream: one, .. }, Change::ExpireUnder { stream: other, .. }) => {
+            one == other
+        }
         (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,
         (Change::ForcedSeal(one), Change::ForcedSeal(other)) => one.partition == other.partition,
         (Change::Archive(one), Change::Archive(other)) => discriminant(one) == discriminant(other),

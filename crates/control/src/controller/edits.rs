@@ -32,11 +32,15 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::ConfigureStream(name, settings) => {
             let stream = named(name)?;
-            check_settings(&settings)?;
-            if settings.replicas != stream.settings.replicas {
-                check_replicas(map, settings.replicas)?;
-            }
+            check_change(map, &stream.settings, &settings)?;
             Ok(Edit::ConfigureStream(stream.id, settings))
+        }
+        AdminChange::AmendStream(name, amendment) => {
+            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
+            require(named(name)?.id == amendment.stream, || "the stream has just been deleted".into())?;
+            check_settings(&amendment.from)?;
+            check_change(map, &amendment.from, &amendment.to)?;
+            Ok(Edit::AmendStream(amendment))
         }
         AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
         AdminChange::Reshard(name, reshard) => {
@@ -133,6 +137,11 @@ fn check_replicas(map: &Map, replicas: u8) -> Result<(), Refusal> {
              add nodes, or pass --replicas {nodes}"
         )
     })
+}
+
+fn check_change(map: &Map, from: &StreamSettings, to: &StreamSettings) -> Result<(), Refusal> {
+    check_settings(to)?;
+    if to.replicas == from.replicas { Ok(()) } else { check_replicas(map, to.replicas) }
 }
 
 fn check_settings(settings: &StreamSettings) -> Result<(), Refusal> {

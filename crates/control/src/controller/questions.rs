@@ -12,18 +12,20 @@ use crate::Map;
 use crate::map::Entry;
 
 /// Answers a question from a map alone, for when the metadata group is out of reach. The answer may be
-/// old, and names no leaders. Changes get `None`.
+/// old, and names no leaders. Changes get `None`, and so does whatever could not be told from a current answer.
 pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Response, Refusal>> {
     let answer = match request {
         AdminRequest::Status => {
             let problems = vec!["the metadata group is out of reach, so nodes' health is unknown".into()];
             Ok(AdminResponse::Status(ClusterStatus { problems, ..status::outline(map) }))
         }
-        AdminRequest::ListCredentials => Ok(credentials(map)),
         AdminRequest::Claim(_) => Err(not_secured()),
         AdminRequest::ListStreams => Ok(streams(map)),
-        AdminRequest::Describe { stream, lineage } => describe(map, None, stream, *lineage),
-        AdminRequest::Change(..) | AdminRequest::AssessForceSeal(..) | AdminRequest::SafeToStop(_) => {
+        AdminRequest::Describe { stream, lineage } => Ok(describe(map, None, stream, *lineage).ok()?),
+        AdminRequest::Change(..)
+        | AdminRequest::ListCredentials
+        | AdminRequest::AssessForceSeal(..)
+        | AdminRequest::SafeToStop(_) => {
             return None;
         }
     };

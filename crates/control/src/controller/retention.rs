@@ -18,7 +18,11 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
         .filter_map(|lineage| {
             let through = newest_expired(survey, lineage)?;
             tracing::info!(stream = lineage.stream.name, %through, "deleting history that is past retention");
-            Some(Change::Expire { stream: lineage.stream.id, through })
+            let (stream, retention) = (lineage.stream.id, lineage.stream.settings.retention);
+            Some(match survey.map.has_safeguards() {
+                true => Change::ExpireUnder { stream, through, retention },
+                false => Change::Expire { stream, through },
+            })
         })
         .collect()
 }
@@ -28,13 +32,13 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
     let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
     let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
     let mut newest = None;
-    // A page goes whole, and so only if the stream would still be at its limit without it.
-    let pages = lineage.pages.iter().map(|page| (page.last, page.last_sealed_at, page.bytes, page.bytes));
+    // A page or a partition goes whole, and so only if the stream would still be at its limit without it.
+    let pages = lineage.pages.iter().map(|page| (page.last, page.last_sealed_at, page.bytes));
     let entries = lineage.sealed().filter_map(|id| survey.map.entry(id));
-    let partitions = entries.map(|entry| (entry.partition.id, entry.sealed_at, entry.bytes(), 1));
-    for (id, sealed_at, size, least_excess) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
+    let partitions = entries.map(|entry| (entry.partition.id, entry.sealed_at, entry.bytes()));
+    for (id, sealed_at, size) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
         let age = survey.time.earliest - sealed_at;
-        let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(least_excess));
+        let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(size));
         let is_surplus = max_age.is_some_and(|max| age >= max) || is_too_big;
         bytes = bytes.saturating_sub(size);
         // One that a fast clock has dated goes with the next, which was sealed after it.

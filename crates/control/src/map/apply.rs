@@ -1,7 +1,9 @@
 //! Applying changes. It is total and deterministic: a change that no longer fits does nothing.
 
 use tidelog_protocol::wire::{AdminResponse, Bootstrap, Nonce, Refusal};
-use tidelog_protocol::{KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, Timestamp};
+use tidelog_protocol::{
+    KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, StreamSettings, Timestamp,
+};
 
 use super::{Entry, Lineage, Map};
 use crate::{Applied, Change, Edit, NewStream, Registration};
@@ -35,6 +37,11 @@ impl Map {
                 drop.iter().for_each(|&(id, node)| self.drop_holder(id, node, &mut applied));
             }
             Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
+            Change::ExpireUnder { stream, through, retention } => {
+                if self.stream(*stream).is_some_and(|it| it.settings.retention == *retention) {
+                    self.expire(*stream, *through, &mut applied);
+                }
+            }
             Change::SetVoters(group, voters) => self.set_voters(*group, voters),
             Change::ForcedSeal(seal) => self.seal_by_force(seal, &mut applied),
             Change::Slow(nodes) => self.slow.clone_from(nodes),
@@ -88,13 +95,14 @@ impl Map {
         let mut response = AdminResponse::Done;
         let result = match edit {
             Ok(Edit::CreateStream(new)) => self.create_stream(new, applied),
-            Ok(Edit::ConfigureStream(id, settings)) => {
-                let lineage = self.streams.get_mut(id).ok_or_else(just_deleted);
-                lineage.map(|Lineage { stream, .. }| {
-                    stream.had_key_expiry |= stream.settings.key_expiry.is_some();
-                    stream.settings = settings.clone();
-                })
+            Ok(Edit::ConfigureStream(id, settings)) => self.configure_stream(*id, settings),
+            Ok(Edit::AmendStream(it))
+                if self.stream(it.stream).is_some_and(|now| now.settings != it.from) =>
+            {
+                response = AdminResponse::Outdated;
+                Ok(())
             }
+            Ok(Edit::AmendStream(it)) => self.configure_stream(it.stream, &it.to),
             Ok(Edit::DeleteStream(id)) => self.delete_stream(*id, applied),
             Ok(Edit::Reshard(plan)) => self.begin(plan, Some(nonce), applied),
             Ok(Edit::SetDraining(id, draining)) => {
@@ -150,6 +158,13 @@ impl Map {
                 Partition { id, stream, range, parents, children, replicas, start: 0, ending: None };
             self.open(partition, self.index, at);
         }
+        Ok(())
+    }
+
+    fn configure_stream(&mut self, id: StreamId, settings: &StreamSettings) -> Result<(), Refusal> {
+        let Lineage { stream, .. } = self.streams.get_mut(&id).ok_or_else(just_deleted)?;
+        stream.had_key_expiry |= stream.settings.key_expiry.is_some();
+        stream.settings = settings.clone();
         Ok(())
     }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::wire::{AdminRequest, AdminResponse, PartitionStatus};
-use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Retention, StreamSettings};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Nonce, PartitionStatus};
+use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Retention, StreamSettings, Version};
 
 use crate::cluster::{Cluster, STREAM};
 
@@ -42,8 +42,42 @@ fn by_size() {
     cluster.run(150);
     for _ in 0..50 {
         cluster.run(7);
-        assert!((90_000..102_000).contains(&records_kept(&mut cluster)));
+        assert!((100_000..112_000).contains(&records_kept(&mut cluster)));
     }
+}
+
+#[test]
+fn a_limit_on_the_size_of_a_stream_that_is_just_over_it_deletes_nothing() {
+    let mut cluster = Cluster::with_stream(3, 1, StreamSettings::default(), 1);
+    cluster.traffic.records_per_s = 1000.0;
+    cluster.run(105);
+    cluster.traffic.records_per_s = 0.0;
+    cluster.run(5);
+    let before = records_kept(&mut cluster);
+    let retention = Retention { age: None, bytes: Some(200 * 100_000) };
+    let settings = StreamSettings { retention, ..Default::default() };
+    cluster.change(AdminChange::ConfigureStream(STREAM.into(), settings)).unwrap();
+    cluster.run(60);
+    assert!(before > 100_000 && lineage(&mut cluster).len() > 1);
+    assert_eq!(records_kept(&mut cluster), before);
+}
+
+#[test]
+fn a_deletion_that_follows_the_end_of_retention_in_the_log_does_nothing() {
+    let mut cluster = retaining(Retention { age: Some(Duration::from_secs(20)), bytes: None });
+    cluster.change(AdminChange::Upgrade(Version::SAFEGUARDS)).unwrap();
+    cluster.run(60);
+    let (before, keep_all) = (lineage(&mut cluster)[0].partition.id, StreamSettings::default());
+    // The change is proposed first. Until it is applied, the controller goes by the old retention.
+    let call = cluster.send(AdminRequest::Change(
+        Nonce(1),
+        AdminChange::ConfigureStream(STREAM.into(), keep_all),
+        None,
+    ));
+    cluster.step_without_commits(30);
+    cluster.receive(call).unwrap();
+    cluster.run(5);
+    assert_eq!(lineage(&mut cluster)[0].partition.id, before);
 }
 
 #[test]

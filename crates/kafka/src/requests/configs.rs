@@ -76,14 +76,15 @@ async fn alter_one(cx: &Context, resource: &AlterConfigsResource, is_trial: bool
             "only a topic's configs can be changed, and only set or deleted",
         ));
     }
-    let mut settings = settings(cx, name).await?;
-    settings.change(
-        configs.iter().map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
-    )?;
-    if !is_trial {
-        cx.session.admin.configure_stream(name, settings.stream).await?;
-    }
-    Ok(())
+    let Settings { stream, slots } = settings(cx, name).await?;
+    let edit = |stream| {
+        let mut settings = Settings { stream, slots };
+        settings.change(
+            configs.iter().map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
+        )?;
+        Ok(settings.stream)
+    };
+    if is_trial { edit(stream).map(drop) } else { cx.session.admin.amend_stream(name, edit).await }
 }
 
 async fn settings(cx: &Context, name: &str) -> Result<Settings> {

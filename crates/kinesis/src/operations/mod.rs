@@ -169,11 +169,9 @@ impl Context {
         Ok(self.session.admin.stream_afresh(self.stream()?).await?.settings)
     }
 
-    /// Reads the stream's settings and writes them back, so it may undo a change that is made in between.
-    async fn configure(&self, edit: impl FnOnce(&mut StreamSettings) -> Result<()>) -> Result<Done> {
-        let mut settings = self.settings().await?;
-        edit(&mut settings)?;
-        self.session.admin.configure_stream(self.stream()?, settings).await?;
+    async fn configure(&self, edit: impl Fn(&mut StreamSettings) -> Result<()>) -> Result<Done> {
+        let edit = |mut settings| edit(&mut settings).map(|()| settings);
+        self.session.admin.amend_stream(self.stream()?, edit).await?;
         Ok(Done {})
     }
 }

@@ -32,7 +32,7 @@ pub(crate) struct AddTagsToStream {
 
 impl AddTagsToStream {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
-        context.configure(|settings| add(settings, self.tags)).await
+        context.configure(|settings| add(settings, self.tags.clone())).await
     }
 }
 

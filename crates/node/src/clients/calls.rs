@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tidelog_control::{Attempt, Map, MapPage, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{Call, GroupResponse, Identity, Refusal, Request, Response};
+use tidelog_protocol::wire::{
+    AdminChange, AdminRequest, Call, GroupResponse, Identity, Refusal, Request, Response,
+};
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;
 
@@ -51,6 +53,15 @@ impl Clients {
             // A write to a partition that has since expired could only be answered "unknown".
             Request::Resolve(_) if is_catching_up(map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
+            }
+            // The controller's node may still run a build that could not read it.
+            Request::Admin(AdminRequest::Change(_, AdminChange::AmendStream(..), _))
+                if !map.has_safeguards() =>
+            {
+                cx.reply(
+                    call,
+                    Err(Refusal::Unavailable("this node is still at an older cluster version".into())),
+                )
             }
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))

@@ -189,7 +189,8 @@ impl Node {
         let partitions = self.partitions.active().map(|it| ReplicaView {
             group: &it.group,
             partition: Some((it.phase(), it.offsets().end, it.digest())),
+            bytes: it.bytes(),
         });
-        partitions.chain(self.system_groups().map(|group| ReplicaView { group, partition: None }))
+        partitions.chain(self.system_groups().map(|group| ReplicaView { group, partition: None, bytes: 0 }))
     }
 }

@@ -79,6 +79,20 @@ pub enum AdminChange {
     IssueProducerIds(u16),
     /// Raises the cluster version, for good. Every node must be up, and speak the new one.
     Upgrade(Version),
+    /// Changes the settings of the stream with this name, or is answered [`AdminResponse::Outdated`]. From
+    /// [`Version::SAFEGUARDS`] on.
+    AmendStream(String, Box<Amendment>),
+}
+
+/// New settings, and those that they were made from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// The stream that was read.
+    pub stream: crate::StreamId,
+    /// What it had then, and must still have.
+    pub from: StreamSettings,
+    /// What it is to have.
+    pub to: StreamSettings,
 }
 
 /// A way to seal partitions and open others.
@@ -115,6 +129,8 @@ pub enum AdminResponse {
     ProducerIds(std::ops::Range<u64>),
     /// Why a node should not be stopped now. There are none if that is safe.
     Obstacles(Vec<String>),
+    /// Nothing has changed, since the settings are no longer those that were read.
+    Outdated,
 }
 
 /// What forcing a seal would mean for one partition.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, TimeOfDay, Timestamp};
+use tidelog_protocol::{Instant, TimeOfDay};
 
 use super::Turn;
 use crate::state::{Command, Phase};
@@ -39,7 +39,7 @@ impl Expiry {
         let is_undisturbed = turn.outlook.intent.is_none() && turn.state.phase == Phase::Open;
         let time = usable_time(life, turn).filter(|_| is_undisturbed)?;
         self.sweep_at = Some(turn.now + LEAST_PAUSE.max(life / SWEEPS_A_LIFE));
-        let silent_since = Timestamp(time.earliest.0.saturating_sub(life.as_millis() as u64));
+        let silent_since = time.earliest - life;
         let sweep = Command::SweepKeys { now: time.latest, silent_since };
         if key_life.is_some() && turn.state.keys.needs_sweep(silent_since) {
             return Some(sweep);

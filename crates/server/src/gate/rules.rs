@@ -156,6 +156,7 @@ impl<'a> Bearer<'a> {
                 _,
                 AdminChange::CreateStream { name, .. }
                 | AdminChange::ConfigureStream(name, _)
+                | AdminChange::AmendStream(name, _)
                 | AdminChange::DeleteStream(name)
                 | AdminChange::Kinesis(name, _)
                 | AdminChange::Reshard(name, _),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_control::{JUMP, Map, Pages, Standing};
-use tidelog_protocol::{FastMap, Instant, KeyHash, NodeId, Partition, PartitionId, StreamId};
+use tidelog_protocol::{FastMap, Instant, KeyHash, NodeId, Partition, PartitionId, Retention, StreamId};
 
 use super::Checked;
 use crate::require;
@@ -44,6 +44,8 @@ pub(crate) struct Lineage {
     /// The digest of the map at each index.
     digests: FastMap<u64, u32>,
     fully_read: BTreeSet<StreamId>,
+    /// The most that any replica of each partition has held.
+    sizes: FastMap<PartitionId, u64>,
 }
 
 impl Lineage {
@@ -66,8 +68,33 @@ impl Lineage {
                 .take_while(|id| map.standing(*id) != Standing::Unborn);
             let ids: Vec<_> = self.partitions.keys().copied().chain(newer).collect();
             self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
+            let was_kept: Vec<_> = ids.iter().copied().filter(|id| !self.has_expired(*id)).collect();
             ids.into_iter().try_for_each(|id| self.update(now, id, map, pages))?;
+            was_kept
+                .into_iter()
+                .filter(|id| self.has_expired(*id))
+                .try_for_each(|id| self.check_size_kept(id))?;
         }
+        Ok(())
+    }
+
+    pub fn note_size(&mut self, id: PartitionId, bytes: u64) {
+        let size = self.sizes.entry(id).or_default();
+        *size = bytes.max(*size);
+    }
+
+    /// A limit on size alone leaves a stream with at least that much. A forced seal may shorten what is left.
+    fn check_size_kept(&self, expired: PartitionId) -> Checked {
+        let Some(stream) = self.stream_of(expired).and_then(|id| self.map.stream(id)) else { return Ok(()) };
+        let Retention { age: None, bytes: Some(limit) } = stream.settings.retention else { return Ok(()) };
+        let size = |it: &Partition| it.ending.map(|ending| ending.bytes).or(self.sizes.get(&it.id).copied());
+        let kept = self.iter().filter(|it| it.partition.stream == stream.id && it.fate == Fate::Opened);
+        let kept: u64 = kept.filter_map(|known| size(&known.partition)).sum();
+        require!(
+            Saved,
+            kept >= limit || self.is_force_allowed,
+            "p{expired} was deleted, which left {kept} bytes of a stream that keeps {limit}"
+        );
         Ok(())
     }
 

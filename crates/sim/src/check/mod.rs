@@ -67,7 +67,9 @@ impl Checker {
     /// One of a node's replicas has changed.
     pub fn on_replica(&mut self, node: NodeId, replica: &ReplicaState) -> Checked {
         self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
-        if let LogId::Partition(id) = replica.log { self.check_seals(id, replica) } else { Ok(()) }
+        let LogId::Partition(id) = replica.log else { return Ok(()) };
+        self.lineage.note_size(id, replica.bytes);
+        self.check_seals(id, replica)
     }
 
     fn unless_forked(&self, broken: Violation) -> Checked {

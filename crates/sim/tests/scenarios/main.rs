@@ -34,6 +34,7 @@ mod readers;
 mod salvage;
 mod script;
 mod sealing;
+mod settings;
 mod sides;
 mod slowness;
 mod starving;

@@ -18,6 +18,7 @@ mod object_store;
 mod records;
 mod scaling;
 mod security;
+mod settings;
 mod slots;
 mod streams;
 mod support;

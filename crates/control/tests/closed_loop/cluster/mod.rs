@@ -180,6 +180,16 @@ impl Cluster {
         self.controller.turn(self.now, &self.map, &mut self.orders);
     }
 
+    /// Lets time pass while what the controller proposes waits in the log.
+    pub fn step_without_commits(&mut self, seconds: u64) {
+        let (end, mut waiting) = (self.now.instant + Duration::from_secs(seconds), Vec::new());
+        while self.now.instant < end {
+            waiting.append(&mut self.orders);
+            self.step();
+        }
+        self.orders.splice(..0, waiting);
+    }
+
     pub fn deliver(&mut self, report: Report) {
         self.controller.on_report(self.now, &self.map, report, &mut self.orders);
     }

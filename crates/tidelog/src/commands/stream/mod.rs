@@ -112,14 +112,23 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             done("Created", stream)
         }
         Action::List => {
-            let streams = admin.streams().await?;
+            let (streams, status) = tokio::try_join!(admin.streams(), admin.status())?;
+            if status.leader.is_none() {
+                eprintln!("warning: the metadata group is out of reach, so this list may be old");
+            }
             if session.json {
                 return streams.iter().try_for_each(|stream| output::line(settings::for_scripts(stream)));
             }
             output::table(settings::HEADER, streams.iter().map(settings::row))
         }
         Action::Describe { stream, lineage } => {
-            describe::print(admin.describe(&stream, lineage).await?, session.json)
+            let description = admin.describe(&stream, lineage).await?;
+            if description.partitions.iter().all(|partition| partition.leader.is_none()) {
+                eprintln!(
+                    "warning: no leader is known. If the metadata group is out of reach, this may be old"
+                );
+            }
+            describe::print(description, session.json)
         }
         Action::LastKeySeq { stream, key } => {
             let last = admin.last_key_seq(&stream, &key).await?;
@@ -129,8 +138,7 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             )
         }
         Action::Configure { stream, settings } => {
-            let present = admin.describe(&stream, false).await?.stream.settings;
-            admin.configure_stream(&stream, settings.applied_to(present)?).await?;
+            admin.amend_stream(&stream, |present| anyhow::Ok(settings.applied_to(present)?)).await?;
             done("Configured", stream)
         }
         Action::Delete { stream } => {

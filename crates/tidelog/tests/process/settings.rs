@@ -1,0 +1,52 @@
+//! A change of a stream's settings never puts an old one back.
+
+use serde_json::json;
+
+use crate::support::TestCluster;
+
+#[test]
+fn changes_of_different_settings_at_once_are_all_kept() {
+    let cluster = TestCluster::running(3);
+    for stream in ["a", "b", "c", "d"] {
+        cluster.tidelog(&format!("stream create {stream} --retention 1d")).succeeds();
+        let changes = ["--retention off", "--roll-bytes 1000000", "--roll-age 1h", "--key-expiry 2h"];
+        let running = changes.map(|it| cluster.tidelog(&format!("stream configure {stream} {it}")).spawn());
+        running.into_iter().for_each(|command| _ = command.finish().succeeded());
+
+        let kept = cluster.tidelog(&format!("stream describe {stream} --json")).json();
+        assert_eq!(
+            json!([
+                kept["retention"]["seconds"],
+                kept["roll_bytes"],
+                kept["roll_age_seconds"],
+                kept["key_expiry_seconds"]
+            ]),
+            json!([null, 1_000_000, 3600.0, 7200.0])
+        );
+    }
+}
+
+#[test]
+fn a_node_that_is_behind_says_so_and_lends_no_settings_to_a_change() {
+    let mut cluster = TestCluster::running(3);
+    cluster.tidelog("stream create vans --retention 1d").succeeds();
+    cluster.expect_healthy();
+    cluster.stop(2).unwrap();
+    cluster.tidelog("stream configure vans --retention off").succeeds();
+    cluster.tidelog("stream create invoices --replicas 1").succeeds();
+    (0..2).for_each(|node| cluster.kill(node).unwrap());
+    cluster.start(2).unwrap();
+
+    let configure = cluster.tidelog("stream configure vans --roll-bytes 1000000 --timeout 120").spawn();
+    for question in ["stream describe vans", "stream list"] {
+        let answer = cluster.tidelog(question).run().succeeded();
+        assert!(answer.stderr.contains("may be old"), "{question}: {}", answer.stderr);
+    }
+    cluster.tidelog("stream describe invoices --timeout 6").fails(1, "no answer from the cluster");
+
+    (0..2).for_each(|node| cluster.start(node).unwrap());
+    configure.finish().succeeded();
+    cluster.expect_healthy();
+    let kept = cluster.tidelog("stream describe vans --json").json();
+    assert_eq!(json!([kept["retention"]["seconds"], kept["roll_bytes"]]), json!([null, 1_000_000]));
+}

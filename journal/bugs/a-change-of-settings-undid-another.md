@@ -1,0 +1,26 @@
+# A change of settings undid another
+
+**Found by** a review. `stream configure --retention off` said done, retention came back, and records were deleted.
+
+**Causes.**
+
+1. The command line, Python, Kafka and Kinesis each read all the settings, changed some, and wrote all back. Of two at once, one was lost.
+2. The first two read with `describe`, which a node answers from its own map when it finds no metadata group. A node that had been
+   down gave old settings, and said that a newer stream did not exist.
+3. Found while fixing those: the controller decides on a deletion by the map that it has applied. A change that ends retention could be
+   in the log ahead of that deletion, and be answered before the records went.
+
+**Fix.** All four use `Admin::amend_stream`. It reads from the metadata group, and sends what it read along with what it wants. The map
+takes the change only if the settings are still those, and the client otherwise edits the new ones. A deletion likewise carries the
+retention that it was decided by. A node's own map is no longer enough to say that there is no such stream, or to list credentials, and
+`stream list` and `describe` warn when their answer may be old.
+
+Sending only the changed fields was the other choice. But Kinesis's "increase" and the autoscaling flags depend on the present values.
+
+**Tests.** `changes_of_different_settings_at_once_are_all_kept` and `a_node_that_is_behind_says_so_and_lends_no_settings_to_a_change`
+on real processes, `of_two_changes_made_from_the_same_settings_only_one_is_taken` in the simulator, and
+`a_deletion_that_follows_the_end_of_retention_in_the_log_does_nothing`.
+
+**Cost.** 1 and 3 need cluster version 3. Clients of release 0.2 still write everything back, and can still undo a change. In a cluster that
+began below version 3, a change first asks for the status, which takes up to 0.8 s, and so does `stream list` in any cluster.
+Without the metadata group, `credential list` and a description of an unknown stream now wait for it.
