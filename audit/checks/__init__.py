@@ -2,12 +2,27 @@
 
 from collections import namedtuple
 
-from . import apis, groups, kafka, key_histories, libraries, lineage, nodes, readers, store, timing, writes
+from . import (
+    apis,
+    disasters,
+    groups,
+    kafka,
+    key_histories,
+    libraries,
+    lineage,
+    nodes,
+    readers,
+    side,
+    store,
+    timing,
+    writes,
+)
 from .registry import CHECKS
 
 __all__ = [
     "CHECKS",
     "apis",
+    "disasters",
     "groups",
     "judge",
     "kafka",
@@ -16,6 +31,7 @@ __all__ = [
     "lineage",
     "nodes",
     "readers",
+    "side",
     "store",
     "timing",
     "writes",

@@ -32,7 +32,8 @@ def _on_a_majority_at(event, mark):
 def what_was_left_for_the_end_is_there(h):
     """Without it, the checks below would pass on nothing."""
     for due in h.of("due"):
-        if not (h.of(due["what"]) and _writes(h, "saved")):
+        is_whole = h.of("declared") if due["what"] == "disaster" else _writes(h, "saved")
+        if not (h.of(due["what"]) and is_whole):
             yield f"the record lacks '{due['what']}', or has no saved writes in it"
 
 

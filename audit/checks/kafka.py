@@ -46,6 +46,14 @@ def an_idempotent_producer_stores_once(h):
             yield f"{sent} is at {[place(each) for each in copies]}"
 
 
+@check("KA11")
+def a_planned_stop_doubles_nothing(h):
+    if h.of("only planned stops"):
+        for value, copies in topic(h).copies.items():
+            if len(copies) > 1:
+                yield f"{topic(h).by_value.get(value)} is at {[place(each) for each in copies]}"
+
+
 @check("KA2")
 def an_idempotent_producer_keeps_its_order(h):
     """One that is killed leaves a prefix of what it sent to each key."""

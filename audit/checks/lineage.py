@@ -112,6 +112,19 @@ def reshards_did_what_they_said(h):
                 yield f"{call['args']} said {answer}, and the lineage has {parent}"
 
 
+@check("I12")
+def a_merge_that_said_no_did_not_happen(h):
+    """Unless another that was asked for may have, or the stream merges by itself."""
+    asked = [call for call in h.of("call") if call["args"][:3] == ["partition", "merge", "vans"]]
+    said_no = [call for call, answer in reshards(h) if answer["outcome"] in ("refused", "rolled_back")]
+    possible = [_parents(call) for call in asked if call not in said_no]
+    if not any("--autoscale" in call["args"] for call in h.of("call")):
+        for each in h.partitions.values():
+            parents = sorted(each["parents"])
+            if len(parents) == 2 and parents not in possible and parents in map(_parents, asked):
+                yield f"partition {each['id']} is a merge of {parents}"
+
+
 @check("I13")
 def a_finished_reshard_shows_from_any_node(h):
     """Only while no node is impaired is it certain that every node can reach the metadata group."""

@@ -42,6 +42,18 @@ def readers_agree_on_each_key(h):
                 yield f"{reader.name} disagrees with the log about {key}"
 
 
+@check("P2")
+def both_parents_come_before_their_child(h):
+    for reader in h.in_role("reader", "replay"):
+        if "--eager" not in reader.facts["args"]:
+            finished = set()
+            for each in reader.deliveries:
+                if each.partition in finished:
+                    yield f"{reader.name} got {each} after a record of that partition's child"
+                    break
+                finished.update(h.partitions.get(each.partition, {}).get("parents", ()))
+
+
 @check("C1")
 def followers_skip_nothing(h):
     """However stuck or slow, each gets the log's keys of its range from their first records, and no others."""
@@ -78,6 +90,13 @@ def checkpoints_come_every_second_and_at_exit(h):
                 break
         if reader.ended_cleanly and reader.output and isinstance(reader.output[-1], Delivery):
             yield f"{reader.name} ended without one"
+
+
+@check("I8")
+def a_checkpoint_comes_first(h):
+    for reader in h.in_role("reader"):
+        if reader.facts.get("api") == "cli" and reader.output and isinstance(reader.output[0], Delivery):
+            yield f"{reader.name} began without one"
 
 
 @check("I7")

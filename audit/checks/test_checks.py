@@ -5,7 +5,7 @@ import unittest
 
 from harness.hashing import key_hash
 
-from . import CHECKS, apis, judge, kafka
+from . import CHECKS, apis, disasters, judge, kafka, side
 from .history import History
 
 KEY, NUMBERED = "aaa-00000001", "seq-00000099"
@@ -140,6 +140,11 @@ def swap(items, a, b):
     items[a], items[b] = items[b], items[a]
 
 
+def merge_unasked(e):
+    e["roll"].update(args="partition merge vans 0 1".split(), code=1, out={"outcome": "rolled_back"})
+    e["lineage"]["partitions"][1].update(parents=[0, 1])
+
+
 def late_record(e):
     e["more"] = {**e["first run reads"], "t": 4, "lines": [log()[2]]}
 
@@ -198,6 +203,9 @@ FLAWS = {
     "old_checkpoints_outlive_a_restore": lambda e: e["restored"]["resumed"]["t"].pop(),
     "a_salvage_loses_nothing_saved": lambda e: e["salvaged"]["log"].pop(1),
     "a_replaced_cluster_deletes_nothing": lambda e: e["sweep"].update(by="A"),
+    "both_parents_come_before_their_child": lambda e: swap(e["log"]["lines"], 1, 3),
+    "a_checkpoint_comes_first": lambda e: e["first run"].update(api="cli"),
+    "a_merge_that_said_no_did_not_happen": merge_unasked,
     "a_drained_node_holds_nothing": lambda e: e["drain"].update(args=["node", "drain", "C"]),
     "a_key_holds_just_its_saved_readings": lambda e: e["known key"].update(stored=[1, 1, 2]),
     "only_a_new_key_is_refused_for_room": lambda e: e["known key"].update(outcomes=["saved", "saved", "refused"]),
@@ -210,7 +218,7 @@ class Checks(unittest.TestCase):
 
     def test_each_check_finds_its_flaw(self):
         for name, (_, function) in CHECKS.items():
-            if function.__module__ in (apis.__name__, kafka.__name__):
+            if function.__module__ in [each.__name__ for each in (apis, disasters, kafka, side)]:
                 continue  # Their flaws are in files of their own.
             with self.subTest(name):
                 events = honest()

@@ -86,6 +86,9 @@ FLAWS = {
     "an_acknowledged_offset_holds_its_record": [drop("topic's log", 2), change("acks", 1, slot_offset=0)],
     "an_ack_has_an_offset": [change("acks", 1, slot_offset=None)],
     "an_idempotent_producer_stores_once": [store_as(0, 1, 2, 1)],
+    "a_planned_stop_doubles_nothing": [
+        lambda e: (store_as(0, 1, 2, 1)(e), e.update(planned={"t": 0, "kind": "only planned stops"}))
+    ],
     "an_idempotent_producer_keeps_its_order": [store_as(1, 0, 2), store_as(1, 2)],
     "every_record_is_saved_in_the_end": [drop("acks", 1), change("acks", 1, outcome="unknown")],
     "offsets_are_dense": [

@@ -10,6 +10,7 @@ import json
 import random
 import signal
 import time
+from collections import Counter
 
 from . import kinesis
 from .group import PATIENCE_S, await_exit
@@ -33,6 +34,8 @@ def value_of(mark, size):
 class EveryApi:
     """A context: the load runs inside it, and every reader reaches the end as it is left."""
 
+    KIND, KAFKA_FLAGS = "mixed", ()
+
     def __init__(self, s, with_changes=False):
         """`with_changes` adds writers of what is not a record: streams, groups' places, and Kafka's commits."""
         self._s, self._cli, self._record, self._with_changes = s, s.cli, s.record, with_changes
@@ -41,7 +44,7 @@ class EveryApi:
         assert s.cli.call("stream", "create", STREAM, "--slots", SLOTS, "--partitions", 2).code == 0
 
     def __enter__(self):
-        self._record.add("due", what="mixed")
+        self._record.add("due", what=self.KIND)
         self._readers = [self._spawn(api, "consume", self._keeper(api)) for api in (*LIBRARIES, "kafka")]
         self._shard_readers = [
             kinesis.ShardReader(self._s, STREAM, self._keeper(name, is_parsed=True), name == "SubscribeToShard")
@@ -71,18 +74,22 @@ class EveryApi:
         for thread in self._writers:
             thread.join()
         await_exit(self._record, self._spawn("cli", "consume", self._keeper("log"), "--until-end"), 2 * PATIENCE_S)
-        within(2 * PATIENCE_S, lambda: min(map(len, self._reads.values())) >= len(self._reads["log"]))
+        within(2 * PATIENCE_S, self._have_all_read_the_log)
         for reader in self._shard_readers:
             reader.stop()
         for reader in self._readers:
             reader.signal(signal.SIGTERM)
             await_exit(self._record, reader, PATIENCE_S)
         log = self._reads.pop("log")
-        self._record.add_at_the_end("mixed", writes=list(self.writes.values()), log=log, reads=self._reads)
+        self._record.add_at_the_end(self.KIND, writes=list(self.writes.values()), log=log, reads=self._reads)
+
+    def _have_all_read_the_log(self):
+        due = Counter(each["mark"] for each in self._reads["log"])
+        return not any(due - Counter(each["mark"] for each in list(reads)) for reads in self._reads.values())
 
     def _spawn(self, api, recipe, on_line, *flags):
         if api == "kafka":
-            flags += (f"slots={SLOTS}", *self._kafka_settings())
+            flags += (f"slots={SLOTS}", *self._kafka_settings(), *self.KAFKA_FLAGS)
         return self._cli.spawn("bystander", recipe, STREAM, *flags, api=api, on_line=on_line, is_unrecorded=True)
 
     def _kafka_settings(self):
@@ -97,14 +104,15 @@ class EveryApi:
         """A value that is not the one that was sent is kept with no mark."""
         reads = self._reads[reader] = []
 
-        def keep(key, value, caught_up_at=0):
+        def keep(key, value, caught_up_at=0, offset=None):
             write = self.writes.get(int(value[-7:])) if value[-7:].isdigit() else None
             mark = write["mark"] if write and value == value_of(write["mark"], write["size"]) else None
-            reads.append({"key": key, "mark": mark, "at": self._record.now(), "caught_up_at": caught_up_at})
+            times = {"at": self._record.now(), "caught_up_at": caught_up_at}
+            reads.append({"key": key, "mark": mark, "offset": offset, **times})
 
         def keep_line(line):
             if "key" in (each := json.loads(line)):
-                keep(each["key"], each["value"])
+                keep(each["key"], each["value"], offset=each.get("offset"))
 
         return keep if is_parsed else keep_line
 
@@ -116,15 +124,15 @@ class EveryApi:
         self.writes[mark] = write
         return write
 
-    def _answer(self, write, outcome, why=None):
-        write.update(answered_at=self._record.now(), outcome=outcome, why=why)
+    def _answer(self, write, outcome, why=None, offset=None):
+        write.update(answered_at=self._record.now(), outcome=outcome, why=why, offset=offset)
 
     def _produce(self, writer, api, recipe="produce", *flags):
         sent = []
 
         def on_line(line):
             if "outcome" in (answer := json.loads(line)):
-                self._answer(sent[answer["line"]], answer["outcome"], answer.get("reason"))
+                self._answer(sent[answer["line"]], answer["outcome"], answer.get("reason"), answer.get("offset"))
 
         producer = self._spawn(api, recipe, on_line, *flags)
         extras = {"headers": [], "timestamp": 1} if api == "kafka" else {}

@@ -24,8 +24,11 @@ class Bulk:
         self.counts, self.waits = {}, []
         assert s.cli.call("stream", "create", STREAM, *flags).code == 0
 
+    def megabytes(self):
+        return sum(self.counts.values()) * VALUE_BYTES / 1e6
+
     def await_megabytes(self, megabytes):
-        assert within(120, lambda: sum(self.counts.values()) * VALUE_BYTES > megabytes * 1e6), "the load is too light"
+        assert within(120, lambda: self.megabytes() > megabytes), "the load is too light"
 
     def start(self, producers):
         self._stop.clear()

@@ -50,6 +50,7 @@ class Cli:
             "blocking": [sys.executable, DRIVERS / "python/with_threads.py"],
             "asyncio": [sys.executable, DRIVERS / "python/with_asyncio.py"],
             "admin": [sys.executable, DRIVERS / "python/administer.py"],
+            "configure": [sys.executable, DRIVERS / "python/configure.py"],
             "kafka": [sys.executable, DRIVERS / "kafka/client.py"],
         }
 
@@ -59,8 +60,8 @@ class Cli:
     def environment(self, via=None):
         return {**os.environ, **self.variables, "TIDELOG_CLUSTER": via or ",".join(self.addresses)}
 
-    def call(self, *args, via=None, stdin="", patience_s=60, json_flag=("--json",)):
-        """Runs a command to its end. The code is None if it had to be killed."""
+    def call(self, *args, via=None, stdin="", patience_s=60, json_flag=("--json",), is_large=False):
+        """Runs a command to its end. The code is None if it had to be killed. A large one's lines are not recorded."""
         began = self.record.now()
         try:
             done = subprocess.run(
@@ -74,7 +75,8 @@ class Cli:
         except subprocess.TimeoutExpired as late:
             code, out, err = None, late.stdout or b"", late.stderr or b""
         reply = Reply(code, out.decode(), err.decode(errors="replace"))
-        self.record.add("call", began=began, args=list(map(str, args)), via=via, stdin=stdin, **vars(reply))
+        lines = {"stdin": stdin, **vars(reply)} | ({"stdin": "", "out": ""} if is_large else {})
+        self.record.add("call", began=began, args=list(map(str, args)), via=via, **lines)
         return reply
 
     def spawn(self, role, *args, on_line=None, via=None, **facts):

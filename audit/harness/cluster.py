@@ -94,7 +94,8 @@ class Cluster:
         )
 
     def launch(self, node, *flags):
-        argv = self._cli.argv(
+        self.run(
+            node,
             "node",
             "--dir",
             node.dir,
@@ -109,16 +110,21 @@ class Cluster:
             *node.flags,
             *flags,
         )
+
+    def run(self, node, *args):
+        argv = self._cli.argv(*args)
         argv[0] = node.program or argv[0]
         with open(node.log, "a") as log:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
+        return node.process
 
     def stranger(self, name):
         """A node on a new machine, which is neither started nor counted among `nodes`."""
         return Node(name, self._folder, self._network.add_host())
 
-    def add(self):
+    def add(self, *flags):
         self.nodes.append(self.stranger(f"node-{len(self.nodes)}"))
+        self.nodes[-1].flags = flags
         self.launch(self.nodes[-1])
         return self.nodes[-1]
 

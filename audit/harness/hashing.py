@@ -17,3 +17,16 @@ def key_hash(key):
     ) & MASK
     mixed = (mixed ^ mixed >> 37) * 0x165667919E3779F9 & MASK
     return mixed ^ mixed >> 32
+
+
+def murmur2(data):
+    """With Kafka's seed. It gives a key its slot in a topic."""
+    m, mask = 0x5BD1E995, 2**32 - 1
+    mixed, whole = 0x9747B28C ^ len(data), len(data) // 4 * 4
+    for at in range(0, whole, 4):
+        word = int.from_bytes(data[at : at + 4], "little") * m & mask
+        mixed = mixed * m & mask ^ (word ^ word >> 24) * m & mask
+    if data[whole:]:
+        mixed = (mixed ^ int.from_bytes(data[whole:], "little")) * m & mask
+    mixed = (mixed ^ mixed >> 13) * m & mask
+    return mixed ^ mixed >> 15

@@ -6,6 +6,7 @@ A cut is a rule in the router, so packets vanish and nothing is reset.
 import os
 import subprocess
 
+from . import memory
 from .record import within
 
 CLIENTS = "10.201.0.2"
@@ -25,6 +26,7 @@ def _ip(enter, *commands):
 
 class Network:
     def __init__(self):
+        memory.isolate()
         self._router = Namespace()
         self._rules = []
         self.hosts = []
@@ -34,7 +36,8 @@ class Network:
     def add_host(self):
         """Returns the host's address, and the prefix that runs a command on it."""
         namespace = Namespace()
-        return self._plug_in(namespace.pid, namespace.enter), namespace.enter
+        host = self._plug_in(namespace.pid, namespace.enter)
+        return host, [*namespace.enter, *memory.fit(host)]
 
     def _plug_in(self, pid, enter):
         n = len(self.hosts)

@@ -67,6 +67,10 @@ class Topic:
             self._stop(client)
         self._record.add("topic", lineage=self._s.cli.call("stream", "describe", TOPIC, "--lineage").json["partitions"])
 
+    def add_default_producers(self, count):
+        """librdkafka as it comes, which is not idempotent."""
+        self._writers += [self._begin(self._produce, f"d{n}.", {}) for n in range(count)]
+
     def use_restored(self, nodes):
         """Writes to the topic again. One reader then starts from its beginning, and one from its old end."""
         self._hosts, old_ends = [node.host for node in nodes], dict(self._ends)

@@ -49,11 +49,12 @@ def busy_old_and_empty_disks(s):
     """Under load, one node returns with an old copy of its folder, and another with none. The third then dies."""
     old, wiped, spared = s.random.sample(s.cluster.nodes, 3)
     bulk = Bulk(s, "--partitions", 4, "--roll-bytes", "8MB")
-    bulk.start(2)
+    bulk.start(4)
     bulk.await_megabytes(40)
+    within(60, lambda: any(path.stat().st_size for path in old.dir.glob("shared-*")))
     _shared_files(s, old)
     image = disks.copy(old.dir)
-    bulk.await_megabytes(70)
+    bulk.await_megabytes(bulk.megabytes() + 30)
     for node, harm in ((old, lambda folder: disks.restore_as_copy(folder, image)), (wiped, disks.wipe)):
         s.cluster.kill(node)
         harm(node.dir)

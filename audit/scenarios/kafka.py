@@ -93,6 +93,23 @@ def kafka_storm(s):
         restarts_of_all(s)
 
 
+@scenario(nodes=3, **WITH_KAFKA)
+def kafka_planned_stops(s):
+    """Syncs take 30 ms, so that each stop finds requests under way."""
+    for node in s.cluster.nodes:
+        (node.dir / "sync-delay-ms").write_text("30")
+    with Topic(s, settings={"reconnect.backoff.max.ms": 1000}) as topic:
+        topic.add_default_producers(4)
+        s.record.add("only planned stops")
+        for node in s.cluster.nodes * 3:
+            time.sleep(2)
+            reply = s.cli.call("node", "safe-to-stop", node.address, "--wait", "60s", patience_s=90)
+            assert s.expect("U1", reply.code == 0, "a node becomes safe to stop", reply)
+            s.cluster.terminate(node)
+            s.cluster.start(node)
+            s.cluster.await_healthy()
+
+
 @scenario(**WITH_KAFKA | WITH_A_STORE)
 def kafka_with_a_store(s):
     """Readers seek into history that only the store has, while it and the nodes fail."""

@@ -15,7 +15,7 @@ from harness.stage import scenario
 from .scaling import run_unrecorded
 
 STREAM, KEYS_EACH, RECORDS_PER_KEY, VALUE_BYTES = "bulk", 20, 400, 2000
-EARLY, LATE = range(8), range(8, 16)
+LATE, MOST_EARLY = range(8), 24
 
 
 @scenario(nodes=3, is_long=True)
@@ -26,11 +26,15 @@ def damaged_shared_files(s):
     """
     damaged, wiped, spared = s.random.sample(s.cluster.nodes, 3)
     assert s.cli.call("stream", "create", STREAM, "--partitions", 4).code == 0
-    for thread in [s.record.background(_pour, s, n, threading.Event()) for n in EARLY]:
-        thread.join()
-    _roll_all(s)
-    s.cluster.await_healthy()
-    s.compare_files(STREAM)
+    early = []
+    while not early or len(early) < MOST_EARLY and min(map(len, map(_needed_shared_files, s.cluster.nodes))) < 2:
+        # A node whose disk had a backlog has shared too little, and is given more.
+        early += (more := range(LATE.stop + len(early), LATE.stop + len(early) + len(LATE)))
+        for thread in [s.record.background(_pour, s, n, threading.Event()) for n in more]:
+            thread.join()
+        _roll_all(s)
+        s.cluster.await_healthy()
+        s.compare_files(STREAM)
 
     half_way = threading.Event()
     pouring = [s.record.background(_pour, s, n, half_way) for n in LATE]
@@ -50,9 +54,9 @@ def damaged_shared_files(s):
     s.cluster.start(wiped)
     s.cluster.await_healthy()
     s.cluster.kill(spared)
-    _expect_everything(s, [_key(n, k) for n in (*EARLY, *LATE) for k in range(KEYS_EACH)])
+    _expect_everything(s, [_key(n, k) for n in (*early, *LATE) for k in range(KEYS_EACH)])
     s.cluster.start(spared)
-    for key in _key(EARLY[0], 0), _key(LATE[0], 0):
+    for key in _key(early[0], 0), _key(LATE[0], 0):
         _expect_everything(s, [key], "--key", key)  # A narrow reader has stubs replaced by their chunks.
     _roll_all(s)
     s.cluster.await_healthy()

@@ -9,6 +9,7 @@ import threading
 import time
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
 
 RECIPE, TOPIC, *PAIRS = (each for each in sys.argv[1:] if each != "--json")
 SETTINGS = dict(pair.split("=", 1) for pair in PAIRS)
@@ -124,6 +125,20 @@ def commit_each_line():
             say(line=number, outcome="unknown", reason=str(error))
 
 
+def configure():
+    """Each line's value is the topic's next `retention.bytes`."""
+    admin = AdminClient(SETTINGS)
+    for number, line in enumerate(map(json.loads, sys.stdin)):
+        entry = ConfigEntry("retention.bytes", str(line["value"]), incremental_operation=AlterConfigOpType.SET)
+        changes = [ConfigResource("topic", TOPIC, incremental_configs=[entry])]
+        try:
+            (answer,) = admin.incremental_alter_configs(changes, request_timeout=10).values()
+            answer.result()
+            say(line=number, outcome="saved")
+        except KafkaException as error:
+            say(line=number, outcome="unknown", reason=str(error))
+
+
 def watch():
     """Keeps asking where the group is, and where a slot ends."""
     reader, slots = consumer(), [TopicPartition(TOPIC, slot) for slot in range(SLOTS)]
@@ -142,5 +157,6 @@ def watch():
 
 signal.signal(signal.SIGTERM, lambda *_: stop.set())
 say(note="ready")
-{"produce": produce, "consume": consume, "member": member, "commit": commit_each_line, "watch": watch}[RECIPE]()
+RECIPES = {"produce": produce, "consume": consume, "member": member, "commit": commit_each_line, "watch": watch}
+(RECIPES | {"configure": configure})[RECIPE]()
 os._exit(0)
