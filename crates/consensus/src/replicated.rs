@@ -21,6 +21,12 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned {
 
     /// Applies the command at `index`. It must depend on nothing else, and must not fail.
     fn apply(&mut self, index: u64, command: &Self::Command) -> Self::Effect;
+
+    /// As how many more bytes of log `command` counts, for the work of applying it now. A short command may walk much of
+    /// the state, and a start replays all that follows the last snapshot.
+    fn work_of(&self, _command: &Self::Command) -> u64 {
+        0
+    }
 }
 
 /// How the state has just changed.
@@ -74,7 +80,7 @@ impl<M: StateMachine> Replicated<M> {
                 self.group.propose(&codec::encode(&command), Bytes::new());
             }
         }
-        let state = &mut self.state;
+        let (state, mut work) = (&mut self.state, 0);
         self.group.advance(around, |committed| match committed {
             Committed::Snapshot(bytes) => {
                 *state = codec::decode(bytes).expect(UNREADABLE);
@@ -82,10 +88,12 @@ impl<M: StateMachine> Replicated<M> {
             }
             Committed::Entry { position, command, .. } => {
                 let command = codec::decode(command).expect(UNREADABLE);
+                work += state.work_of(&command);
                 let effect = state.apply(position.index, &command);
                 observe(state, Transition::Applied(position.index, &command, effect));
             }
         });
+        self.group.count_work(work);
         self.group.supply_snapshot(|| codec::encode(&self.state));
         if self.group.is_due_a_snapshot(self.snapshot_after_bytes) {
             self.group.save_snapshot(&self.state);

@@ -178,5 +178,13 @@ async fn kafka_lags<'a>(
 
 /// The encoder writes a value as it is given, and a group may be called anything.
 fn label(name: &'static str, value: &str) -> (&'static str, String) {
-    (name, value.replace('\\', r"\\").replace('"', "\\\""))
+    (name, value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))
+}
+
+#[cfg(test)]
+mod label_tests {
+    #[test]
+    fn a_name_cannot_end_its_label_or_its_line() {
+        assert_eq!(super::label("group", "a\"\\\nb").1, r#"a\"\\\nb"#);
+    }
 }

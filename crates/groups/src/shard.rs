@@ -170,6 +170,16 @@ impl CoordinatorShard {
         if wants_in { GroupResponse::Missing } else { GroupResponse::Dismissed { cleanly } }
     }
 
+    /// About how many members and runs it may walk to apply `command`, beside those that the command names.
+    pub fn work_of(&self, command: &Command) -> usize {
+        let work = |step: &Step| match step {
+            Step::Request(GroupRequest::Kafka(name, _, action)) => self.kafka.work_of(name, action),
+            Step::Request(GroupRequest::Change(..)) => self.overhead_of(step),
+            _ => 0,
+        };
+        command.0.iter().map(work).sum()
+    }
+
     /// What `step` may cost for the size of its group, counted in runs of hashes.
     pub(crate) fn overhead_of(&self, step: &Step) -> usize {
         let group = step.subject().0.and_then(|key| self.groups.get(key));

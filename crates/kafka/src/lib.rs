@@ -39,10 +39,11 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidelog_client::{Client, ClientOptions, Deputy};
-use tidelog_protocol::Brokers;
 use tidelog_protocol::wire::GREETING_TIME;
+use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
@@ -76,26 +77,33 @@ impl Service {
         }
     }
 
-    /// Serves one connection until the client hangs up, or sends what no Kafka client would.
+    /// Serves one connection until the client hangs up, or sends what no Kafka client would, or `until_refused` ends for
+    /// its credential.
     pub async fn serve(
         self: Arc<Self>,
         input: impl AsyncRead + Unpin,
         mut output: impl AsyncWrite + Unpin,
         peer: IpAddr,
         find_brokers: FindBrokers,
+        until_refused: impl FnOnce(CredentialId) -> BoxFuture<'static, ()>,
     ) {
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-            let session = match &self.key {
+            let (caller, session) = match &self.key {
                 Some(key) => {
                     let authenticating = sasl::authenticate(&mut input, &mut output, key, &self.deputy);
-                    timeout(GREETING_TIME, Box::pin(authenticating)).await??
+                    let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
+                    (Some(caller), session)
                 }
-                None => self.deputy.session(None),
+                None => (None, self.deputy.session(None)),
             };
             let (groups, readers) = Default::default();
-            connection::serve(Connection { peer, find_brokers, groups, readers }, session, input, output)
-                .await
+            let connection = Connection { peer, find_brokers, groups, readers };
+            let refused = async { until_refused(caller?).map(Some).await };
+            tokio::select! {
+                ending = connection::serve(connection, session, input, output) => ending,
+                Some(()) = refused => anyhow::bail!("its credential is no longer valid"),
+            }
         };
         if let Err(error) = serving.await {
             tracing::debug!(%error, %peer, "a Kafka connection has failed");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
@@ -20,6 +20,9 @@ const READ_AHEAD_BYTES: usize = 128 << 20;
 /// A new reader gets this share of what is left above half, so a few read far ahead and a thousand still fit.
 const SHARE: usize = 16;
 const LEAST_BYTES: usize = 64 << 10;
+const SPARE_DESCRIPTORS: usize = 32;
+
+static SHORT_OF_DESCRIPTORS: Once = Once::new();
 
 /// Makes one caller's readers.
 pub(crate) struct ReaderSupply {
@@ -51,6 +54,13 @@ impl ReaderSupply {
     }
 
     fn reader(&self, topic: &Topic, bytes: usize) -> Result<OpenReader> {
+        // It dials each node that it reads from. Those that there are must be able to.
+        if tidelog_client::spare_descriptors() < SPARE_DESCRIPTORS {
+            SHORT_OF_DESCRIPTORS.call_once(|| {
+                tracing::warn!("Kafka's consumers are being turned away: raise `ulimit -n` or LimitNOFILE");
+            });
+            return Err(ResponseError::KafkaStorageError.into());
+        }
         let space = self.room.try_reserve(bytes).ok_or(ResponseError::KafkaStorageError)?;
         Ok(OpenReader {
             reader: self.client.slot_reader(&topic.stream, self.memory.part(bytes))?,

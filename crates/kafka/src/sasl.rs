@@ -30,7 +30,7 @@ pub(crate) async fn authenticate(
     output: &mut (impl AsyncWrite + Unpin),
     key: &ClusterKey,
     deputy: &Deputy<Session>,
-) -> Result<Arc<Session>> {
+) -> Result<(CredentialId, Arc<Session>)> {
     let (mut label, mut frame) = read(input).await?;
     while label.key == ApiVersionsRequest::KEY {
         send(output, requests::versions(label)?).await?;
@@ -54,7 +54,7 @@ pub(crate) async fn authenticate(
         // Only the node knows whether it has been revoked.
         if !matches!(session.admin.identify().await, Err(Error::Refused(Refusal::Denied(_)))) {
             send(output, label.encode(&SaslAuthenticateResponse::default())?).await?;
-            return Ok(session);
+            return Ok((caller, session));
         }
     }
     let why = "the user name and password are not the id and secret of a valid credential";

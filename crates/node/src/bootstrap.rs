@@ -27,7 +27,7 @@ pub(crate) fn on_request(bootstrap: Bootstrap, map: &Map, cx: &mut Context) -> R
         && voters[0].0 != 0
         && voters.is_sorted_by(|a, b| a < b);
     match &cx.peers.transport().bootstrap {
-        Some(ours) if ours.cluster == bootstrap.cluster => {}
+        Some(ours) if ours.is_of_same_cluster(&bootstrap) => {}
         Some(ours) => {
             return Err(Refusal::Invalid(format!("this node already belongs to cluster {}", ours.cluster)));
         }

@@ -26,6 +26,10 @@ impl StateMachine for ShardState {
     fn apply(&mut self, index: u64, command: &Command) -> Effect {
         self.0.apply(index, command)
     }
+
+    fn work_of(&self, command: &Command) -> u64 {
+        self.0.work_of(command) as u64
+    }
 }
 
 /// This node's part in each shard. Most nodes have none, and only pass requests on.

@@ -25,6 +25,7 @@ mod clients;
 mod config;
 mod context;
 mod forwarding;
+mod founding;
 #[cfg(test)]
 mod golden;
 mod groups;

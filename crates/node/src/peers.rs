@@ -175,6 +175,11 @@ impl Peers {
         self.transport.dial_seed(address, net).into_iter().for_each(|node| self.watch(node));
     }
 
+    /// Dials whoever is at `address`, beside any other dials.
+    pub fn dial_stranger(&mut self, address: &Address, net: &mut dyn Network) -> ConnId {
+        self.transport.open(address, None, net)
+    }
+
     pub fn on_greeted(&mut self, conn: ConnId) {
         self.transport.on_greeted(conn);
     }

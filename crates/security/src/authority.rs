@@ -114,7 +114,11 @@ impl Authority {
 
     /// The credentials that the cluster is born with.
     pub fn first_credentials(&self) -> Result<Credentials, Error> {
-        let id = CredentialId::FIRST;
+        self.credentials_of(CredentialId::FIRST)
+    }
+
+    /// Those of any id. They give the rights that the cluster has issued to that id, if any.
+    pub fn credentials_of(&self, id: CredentialId) -> Result<Credentials, Error> {
         Credentials::new(Proof { id, secret: self.cluster_key.secret_of(id) }, &self.bundle())
     }
 }

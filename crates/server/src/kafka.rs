@@ -10,18 +10,18 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tidelog_node::Node;
-use tidelog_protocol::Brokers;
 use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::wire::GREETING_TIME;
+use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::NodeIdentity;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{NodeHandle, net};
+use crate::{NodeHandle, net, spare_descriptors};
 
 /// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
 pub(crate) const THREAD_NAME: &str = "kafka";
@@ -47,17 +47,40 @@ pub struct KafkaConnection {
 
 /// What the Kafka service may ask of its node.
 #[derive(Clone, Debug)]
-pub struct KafkaNode(NodeHandle);
+pub struct KafkaNode {
+    node: NodeHandle,
+    /// The map's count.
+    revocations: watch::Receiver<u64>,
+}
 
 impl KafkaNode {
     /// The cluster's Kafka listeners, unless the node has yet to join or is stuck.
     pub async fn brokers(self) -> Option<Brokers> {
-        self.0.look(Node::brokers).await.flatten()
+        self.node.look(Node::brokers).await.flatten()
+    }
+
+    /// Ends when the credential is revoked, or if the node does not come to know it in the time for a greeting.
+    pub async fn until_refused(mut self, id: CredentialId) {
+        let known_by = Instant::now() + GREETING_TIME;
+        loop {
+            self.revocations.mark_unchanged();
+            match self.node.look_at_loop(move |it| it.gate.honours(id)).await {
+                Some(Some(false)) => return,
+                Some(None) if Instant::now() >= known_by => return,
+                Some(None) | None => tokio::time::sleep(BACKOFF).await,
+                // The loop has ended, and the process is about to.
+                Some(Some(true)) if self.revocations.changed().await.is_err() => std::future::pending().await,
+                Some(Some(true)) => {}
+            }
+        }
     }
 }
 
 /// The port, while it is being served.
-pub(crate) struct Port(watch::Sender<Standing>);
+pub(crate) struct Port {
+    standing: watch::Sender<Standing>,
+    revocations: watch::Sender<u64>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
@@ -74,8 +97,15 @@ impl Port {
             (_, true) => Standing::Isolated,
             _ => Standing::Sound,
         };
-        if *self.0.borrow() != standing {
-            self.0.send_replace(standing);
+        if *self.standing.borrow() != standing {
+            self.standing.send_replace(standing);
+        }
+    }
+
+    /// Tells it the map's count of revocations.
+    pub fn follow_revocations(&self, count: u64) {
+        if *self.revocations.borrow() != count {
+            self.revocations.send_replace(count);
         }
     }
 }
@@ -104,14 +134,13 @@ pub(crate) fn start(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    let (greeter, (port, standing)) = (
-        Greeter { identity: identity.cloned(), service, node: KafkaNode(node) },
-        watch::channel(Standing::Sound),
-    );
-    runtime.spawn(serve(socket.local_addr()?, socket, standing, connections, greeter));
+    let port = Port { standing: watch::Sender::new(Standing::Sound), revocations: watch::Sender::new(0) };
+    let node = KafkaNode { node, revocations: port.revocations.subscribe() };
+    let greeter = Greeter { identity: identity.cloned(), service, node };
+    runtime.spawn(serve(socket.local_addr()?, socket, port.standing.subscribe(), connections, greeter));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(runtime);
-    Ok(Port(port))
+    Ok(port)
 }
 
 async fn serve(
@@ -160,6 +189,9 @@ async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
 
 async fn accept(socket: TcpListener, tasks: &mut JoinSet<()>, connections: usize, greeter: &Greeter) {
     loop {
+        while spare_descriptors() == 0 {
+            tokio::time::sleep(RETRY).await;
+        }
         let accepted = tokio::select! {
             Some(_) = tasks.join_next() => continue,
             accepted = socket.accept(), if tasks.len() < connections => accepted,

@@ -16,6 +16,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real world")]
 
 mod clock;
+mod descriptors;
 mod gate;
 mod handle;
 mod http;
@@ -38,6 +39,7 @@ use tidelog_security::NodeIdentity;
 
 use handle::NodeHandle;
 
+pub use descriptors::spare_descriptors;
 pub use http::Routes;
 pub use identity_file::IdentityFile;
 pub use kafka::{KafkaConnection, KafkaNode, KafkaService};

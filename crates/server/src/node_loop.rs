@@ -71,6 +71,7 @@ impl NodeLoop {
             wait = self.gate.node.on_turn_ended(took);
             if let Some(port) = &self.kafka_port {
                 port.follow(self.is_stopping(), self.node().is_isolated());
+                port.follow_revocations(self.node().map().revocations());
             }
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());

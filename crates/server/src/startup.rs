@@ -14,6 +14,7 @@ use tidelog_protocol::{Address, Instant, KeyedHasher, Random};
 use tidelog_storage::{OpenError, RealDisk};
 
 use crate::clock::Clock;
+use crate::descriptors::{self, FOR_FILES, FOR_NODES};
 use crate::gate::Gate;
 use crate::lanes::Lanes;
 use crate::mailbox::Mailbox;
@@ -24,11 +25,6 @@ use crate::{
     IdentityFile, KafkaService, NodeHandle, Options, Routes, Security, http, kafka, process, salvage,
 };
 
-/// What connections must leave for the store's files.
-const FILE_DESCRIPTORS: usize = 600;
-/// What clients must leave for other nodes.
-const NODE_CONNECTIONS: usize = 512;
-
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's and Kafka's aborts it.
 pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Result<()> {
@@ -37,6 +33,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
     process::make_room_for_descriptors(descriptors);
+    descriptors::set_limit(descriptors);
     let http_places = http::Places::within(descriptors, config.memory_bytes);
     let connections =
         kafka.as_ref().map_or(0, |_| kafka::connections_within(descriptors, config.memory_bytes));
@@ -103,13 +100,13 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
 }
 
 fn limits(descriptors: usize, for_other_ports: usize, memory_bytes: usize) -> Limits {
-    if descriptors < 5 * FILE_DESCRIPTORS {
+    if descriptors < 5 * FOR_FILES {
         tracing::warn!(descriptors, "few files may be open at once: raise `ulimit -n` or LimitNOFILE");
     }
-    let connections = descriptors.saturating_sub(FILE_DESCRIPTORS + for_other_ports).max(descriptors / 4);
+    let connections = descriptors.saturating_sub(FOR_FILES + for_other_ports).max(descriptors / 4);
     Limits {
         connections,
-        connections_for_clients: connections - NODE_CONNECTIONS.min(connections / 4),
+        connections_for_clients: connections - FOR_NODES.min(connections / 4),
         client_bytes: memory_bytes / 4,
         greeting_time: GREETING_TIME,
     }

@@ -8,6 +8,7 @@ mod config_file;
 #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
 mod host_names;
 mod interrupt;
+mod log_queue;
 mod logging;
 mod output;
 mod place;
@@ -95,10 +96,14 @@ fn main() -> ExitCode {
     let outcome = config_file::apply(Command::command()).and_then(|parser| {
         Command::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit()).run()
     });
+    outcome
+        .as_ref()
+        .err()
+        .filter(|error| !output::is_closed(error))
+        .into_iter()
+        .for_each(logging::last_words);
+    log_queue::LogQueue::drain();
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    if !output::is_closed(&error) {
-        logging::last_words(&error);
-    }
     if error.is::<Usage>() { ExitCode::from(2) } else { ExitCode::FAILURE }
 }
 

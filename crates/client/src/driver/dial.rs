@@ -51,7 +51,11 @@ async fn shake_hands(address: &Address, credentials: &Credentials) -> io::Result
 }
 
 async fn connect(address: &Address) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(address.as_str()).await?;
+    let found: Vec<_> = tokio::net::lookup_host(address.as_str()).await?.collect();
+    if crate::spare_descriptors() == 0 {
+        return Err(io::Error::other("the process is short of descriptors"));
+    }
+    let socket = TcpStream::connect(&found[..]).await?;
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     avoid_bbr(&(&socket).into());

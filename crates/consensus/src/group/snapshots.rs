@@ -28,6 +28,11 @@ impl Group {
         self.bytes_since_snapshot >= min_bytes.max(self.snapshot_bytes * ENTRIES_PER_SNAPSHOT_BYTE)
     }
 
+    /// Brings the next snapshot nearer, as if so many more bytes had been applied.
+    pub(crate) fn count_work(&mut self, bytes: u64) {
+        self.bytes_since_snapshot += bytes;
+    }
+
     /// Saves the owner's `state`, which must be as of [`applied`](Self::applied).
     pub fn save_snapshot(&mut self, state: &impl Serialize) {
         assert!(self.restored.is_none(), "the owner has yet to be given the last snapshot");

@@ -66,8 +66,8 @@ impl Controller {
         request: AdminRequest,
         orders: &mut Vec<Order>,
     ) {
-        if self.requests.held.len() >= MAX_HELD || self.requests.waiting.len() >= MAX_WAITING {
-            return orders.push(reply(call, Err(Refusal::Unavailable("the controller is busy".into()))));
+        if self.requests.waiting.len() >= MAX_WAITING {
+            return orders.push(busy(call));
         }
         if !self.is_holding(call) {
             self.serve(now, map, Held { asked_at: now.instant, call, request }, orders);
@@ -119,7 +119,8 @@ impl Controller {
                 None if !is_ready_for(&survey, change, held.asked_at) => None,
                 None => {
                     let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-                    let edit = edits::edit(&survey, placer, change.clone());
+                    // A refusal stays in every node's map, with thousands of others.
+                    let edit = edits::edit(&survey, placer, change.clone()).map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
                     return self.requests.wait(*nonce, held.call);
                 }
@@ -127,6 +128,8 @@ impl Controller {
         };
         match answer {
             Some(answer) => orders.push(reply(held.call, answer)),
+            // Only what would have to be held is turned away, so a crowd of questions delays no revocation.
+            None if self.requests.held.len() >= MAX_HELD => orders.push(busy(held.call)),
             None => self.requests.held.push(held),
         }
     }
@@ -154,6 +157,10 @@ fn is_ready_for(
         }
         _ => true,
     }
+}
+
+fn busy(call: Call) -> Order {
+    reply(call, Err(Refusal::Unavailable("the controller is busy".into())))
 }
 
 fn reply(call: Call, answer: Result<AdminResponse, Refusal>) -> Order {

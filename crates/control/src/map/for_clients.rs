@@ -5,6 +5,7 @@ use tidelog_protocol::{Checkpoint, Digest, Located, Member, Partition, Partition
 
 use super::lineage::is_unread;
 use super::listing::Listing;
+use super::progress::Progress;
 use super::{Map, NodeInfo, Paged, Pages, Standing, Unloaded};
 
 /// The most routes that a redirect gives for ranges other than its own.
@@ -88,11 +89,11 @@ impl Map {
         pages: &mut dyn Pages,
     ) -> Result<Option<LineagePage>, Unloaded> {
         let Some(lineage) = self.streams.get(&from.stream) else { return Ok(None) };
+        let from = &Progress::of(from);
         let unread = lineage.unread(from, after).filter_map(|id| self.entry(id));
         let mut listing = Listing::new(after, limit, unread.map(Paged::from));
-        let lowest = from.next.lowest(from.range);
         let is_wanted = |it: &Partition| it.ending.is_some_and(|end| is_unread(it.range, end.offset, from));
-        listing.merge(lineage.pages.iter().filter(|page| page.has_unread(from, lowest)), is_wanted, pages)?;
+        listing.merge(lineage.pages.iter().filter(|page| page.has_unread(from)), is_wanted, pages)?;
         Ok(Some(LineagePage {
             partitions: listing.found.iter().map(|it| self.locate(&it.partition)).collect(),
             more: listing.more,

@@ -5,10 +5,11 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Routes;
-use tidelog_protocol::{Checkpoint, Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
+use tidelog_protocol::{Ending, HashRange, KeyHash, Offset, Partition, PartitionId};
 use tidelog_protocol::{RangeMap, Stream, marks};
 
 use super::pages::PageSummary;
+use super::progress::Progress;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -92,10 +93,10 @@ impl Lineage {
     }
 
     /// The partitions above `after` that a reader at `from` has yet to finish.
-    pub(super) fn unread(&self, from: &Checkpoint, after: PartitionId) -> impl Iterator<Item = PartitionId> {
+    pub(super) fn unread(&self, from: &Progress, after: PartitionId) -> impl Iterator<Item = PartitionId> {
         let start = self.spans.partition_point(|span| span.id <= after);
         // A reader near the end has tens of thousands behind it, and this rules them out cheaply.
-        let lowest = from.next.lowest(from.range);
+        let lowest = from.lowest();
         let recent = self.spans.range(start..).filter(move |span| span.end == ENDLESS || span.end > lowest);
         recent.filter(|span| is_unread(span.range, span.end, from)).map(|span| span.id)
     }
@@ -167,6 +168,6 @@ impl Lineage {
 }
 
 /// Whether a reader at `from` has yet to finish a partition that takes `range` and ends at `end`.
-pub(super) fn is_unread(range: HashRange, end: Offset, from: &Checkpoint) -> bool {
-    range.intersection(from.range).is_some_and(|shared| end == ENDLESS || end > from.next.lowest(shared))
+pub(super) fn is_unread(range: HashRange, end: Offset, from: &Progress) -> bool {
+    from.lowest_in(range).is_some_and(|lowest| end == ENDLESS || end > lowest)
 }

@@ -19,6 +19,7 @@ mod lineage;
 mod listing;
 mod pages;
 mod producer_ids;
+mod progress;
 mod reshard;
 mod restore;
 mod roster;

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Checkpoint, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks};
+use tidelog_protocol::{Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks};
 
+use super::progress::Progress;
 use super::{Attempt, Entry, Map, Object};
 
 /// Some released partitions of one stream, as the store has them.
@@ -133,10 +134,10 @@ impl PageSummary {
         self.ids.select(self.ids.rank(after.0)).map(PartitionId)
     }
 
-    /// Whether it has records that a reader at `from`, whose lowest offset is `lowest`, has yet to read.
-    pub(super) fn has_unread(&self, from: &Checkpoint, lowest: Offset) -> bool {
-        self.highest_end > lowest
-            && self.ends.within(from.range).any(|(run, end)| *end > from.next.lowest(run))
+    /// Whether it has records that a reader at `from` has yet to read.
+    pub(super) fn has_unread(&self, from: &Progress) -> bool {
+        self.highest_end > from.lowest()
+            && self.ends.within(from.range).any(|(run, end)| from.lowest_in(run).is_some_and(|it| *end > it))
     }
 }
 

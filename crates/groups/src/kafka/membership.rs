@@ -24,8 +24,9 @@ use tidelog_protocol::wire::kafka_group::{
 use tidelog_protocol::{codec, marks};
 
 use super::ITEM_BYTES;
+use super::takers::Takers;
 
-/// Clients have at most four. Each one of a newcomer's is looked for among every member's.
+/// Clients have at most four.
 const MAX_PROTOCOLS: usize = 16;
 
 /// A generation and a phase. A group is never in the same one twice.
@@ -41,6 +42,8 @@ pub(super) struct Membership {
     members: BTreeMap<String, Member>,
     /// Of all its members.
     bytes: usize,
+    #[serde(skip)]
+    takers: Takers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,7 @@ impl Member {
 impl Membership {
     pub fn join(&mut self, join: &Join, room: usize) -> Result<(), Error> {
         let Join { name, ticket, profile, .. } = join;
+        self.count_takers();
         let old_id = match self.member(name) {
             Ok(_) => Some(name.id.clone()),
             Err(_) if join.is_new && !self.members.contains_key(&name.id) => self.holder_of(name).cloned(),
@@ -96,6 +100,7 @@ impl Membership {
         let (profile, ticket) = (profile.clone(), *ticket);
         let member = Member { instance, profile, ticket, is_waiting: false, assignment, own_bytes };
         self.bytes += member.bytes();
+        self.takers.add(&member.profile);
         self.members.insert(name.id.clone(), member);
         self.protocol_type.clone_from(&join.protocol_type);
         if old_id.as_ref() == Some(&self.leader) {
@@ -161,6 +166,7 @@ impl Membership {
             _ if stage != self.stage() => {}
             Phase::PreparingRebalance => {
                 self.members.retain(|_, member| member.is_waiting || member.instance.is_some());
+                self.takers = Takers::default();
                 self.bytes = self.members.values().map(Member::bytes).sum();
                 if self.is_empty() || self.members.values().any(|member| member.is_waiting) {
                     self.begin_generation();
@@ -172,7 +178,14 @@ impl Membership {
     }
 
     fn remove(&mut self, id: &str) -> Option<Member> {
-        self.members.remove(id).inspect(|member| self.bytes -= member.bytes())
+        let member = self.members.remove(id)?;
+        self.bytes -= member.bytes();
+        self.takers.remove(&member.profile);
+        Some(member)
+    }
+
+    fn count_takers(&mut self) {
+        self.takers.count(self.members.values().map(|member| &member.profile));
     }
 
     fn rebalance(&mut self) {
@@ -189,6 +202,7 @@ impl Membership {
         }
         self.members.values_mut().for_each(|member| member.is_waiting = false);
         self.generation = self.generation.checked_add(1).unwrap_or(1);
+        self.count_takers();
         self.protocol = self.choose_protocol();
         self.phase = if self.is_empty() { Phase::Empty } else { Phase::CompletingRebalance };
     }
@@ -196,7 +210,7 @@ impl Membership {
     /// Each member votes for its favourite among those that all have.
     fn choose_protocol(&self) -> String {
         let protocols = self.members.values().take(1).flat_map(|member| &member.profile.protocols);
-        let is_common = |name: &&String| self.members.values().all(|it| it.subscription(name).is_some());
+        let is_common = |name: &&String| self.takers.of(name) == self.len();
         let mut votes: BTreeMap<_, _> =
             protocols.map(|(name, _)| name).filter(is_common).map(|name| (name, 0)).collect();
         for member in self.members.values() {
@@ -209,13 +223,17 @@ impl Membership {
 
     /// Whether the group would still have a protocol in common, with `join` in place of the member `replaced`.
     fn suits(&self, join: &Join, replaced: Option<&String>) -> bool {
-        let others = || self.members.iter().filter(|(id, _)| Some(*id) != replaced).map(|(_, it)| it);
+        let replaced = replaced.map(|id| &self.members[id]);
+        let do_others_have = |name: &String| {
+            let lacks_it = replaced.is_some_and(|member| member.subscription(name).is_none());
+            self.takers.of(name) + usize::from(lacks_it) == self.len()
+        };
         let names = || join.profile.protocols.iter().map(|(name, _)| name);
         let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len());
         names().len() <= MAX_PROTOCOLS
             && names().chain([&join.protocol_type]).all(is_name)
             && (self.is_empty() || self.protocol_type == join.protocol_type)
-            && names().any(|name| others().all(|other| other.subscription(name).is_some()))
+            && names().any(do_others_have)
     }
 }
 
@@ -299,6 +317,11 @@ impl Membership {
             Some((id, _)) if *id == self.leader => self.bytes,
             member => member.map_or(0, |(_, member)| member.assignment.len()),
         }
+    }
+
+    /// Whether it is not a member, and its instance may be any member's.
+    pub fn must_search_for(&self, name: &MemberName) -> bool {
+        name.instance.is_some() && self.members.get(&name.id).is_none_or(|it| it.instance != name.instance)
     }
 
     pub fn summary(&self) -> Summary {

@@ -6,6 +6,7 @@
 
 mod membership;
 mod offsets;
+mod takers;
 mod timers;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,8 @@ const MAX_TENANT_BYTES: usize = MAX_BYTES / 4;
 const SESSION_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_mins(30);
 /// The memory of a group or a topic, and of a member, apart from their texts.
 const ITEM_BYTES: usize = 512;
+/// As much work as a member's vote among the most protocols that it can have.
+const BYTES_PER_VOTE: usize = 32;
 
 /// Stands for the credentials that may read the same few streams. Those that may read all have no limit of their own.
 pub(crate) type Tenant = Option<u32>;
@@ -212,8 +215,20 @@ impl KafkaGroups {
         self.groups.get(name).map_or(0, |Group { members, offsets, .. }| match action {
             Action::Fetch(slots) => offsets.bytes_of(slots.as_ref()),
             Action::Describe => members.bytes(),
-            Action::Join(_) | Action::Leave(..) => members.overhead_of(action.member()) + members.len(),
-            Action::AwaitJoin(_) | Action::Sync(..) => members.overhead_of(action.member()),
+            Action::Join(_) | Action::Leave(..) | Action::AwaitJoin(_) | Action::Sync(..) => {
+                members.overhead_of(action.member())
+            }
+            _ => 0,
+        }) + self.work_of(name, action)
+    }
+
+    /// The part of that which goes on looking at every member.
+    pub fn work_of(&self, name: &str, action: &Action) -> usize {
+        self.groups.get(name).map_or(0, |Group { members, .. }| match action {
+            // A static member's return has them all vote on the protocol again.
+            Action::Join(join) if join.name.instance.is_some() => members.len() * BYTES_PER_VOTE,
+            Action::Join(_) | Action::Leave(..) => members.len(),
+            _ if action.member().is_some_and(|it| members.must_search_for(it)) => members.len(),
             _ => 0,
         })
     }

@@ -21,6 +21,9 @@ use crate::suspicion::registered_at;
 
 impl Clients {
     pub fn on_call(&mut self, call: Call, request: Request, map: &Map, cx: &mut Context) {
+        if let Err(refusal) = super::bounds::check(&request) {
+            return cx.reply(call, Err(refusal));
+        }
         match request {
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());

@@ -1,5 +1,6 @@
 //! This node's own clients: who they are, their questions, and what they are told unasked.
 
+mod bounds;
 mod bulletin;
 mod calls;
 mod listings;

@@ -97,9 +97,10 @@ impl Node {
             let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
             self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));
         }
+        self.seed_check.on_hello(self.cx.now.instant, conn, hello);
         bootstrap::on_hello(conn, hello, &self.config.seeds, self.map.map(), &mut self.cx);
         let clusters = hello.bootstrap.as_ref().zip(self.cx.peers.transport().bootstrap.as_ref());
-        if clusters.is_some_and(|(theirs, ours)| theirs.cluster == ours.cluster) {
+        if clusters.is_some_and(|(theirs, ours)| theirs.is_of_same_cluster(ours)) {
             self.cx.learn_version(hello.version);
         }
         self.cx.peers.on_hello(conn, hello, net);
@@ -118,6 +119,9 @@ impl Node {
                 self.on_message(from, message);
             }
             self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);
+            if envelope.map_index <= self.map.map().index() {
+                self.map_compared_at = self.cx.now.instant;
+            }
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The node, and the order of things in one turn.
 
+mod access;
 mod dispatch;
 mod inspect;
 
@@ -19,6 +20,7 @@ use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
 use crate::context::Context;
 use crate::forwarding::Forwarding;
+use crate::founding::SeedCheck;
 use crate::groups::CoordinatorShards;
 use crate::health::Load;
 use crate::identity::IdentityCheck;
@@ -53,6 +55,9 @@ pub struct Node {
     clients: Clients,
     reporter: Reporter,
     laggards: Laggards,
+    seed_check: SeedCheck,
+    /// When a peer was last heard to have no newer map, or else when this node started.
+    map_compared_at: Instant,
     was_reluctant: bool,
     tick_at: Instant,
     maintenance_at: Instant,
@@ -91,6 +96,8 @@ impl Node {
             clients: Clients::new(me.clone(), config.zone.clone()),
             reporter: Reporter::new(now.instant, seeds),
             laggards: Laggards::default(),
+            seed_check: SeedCheck::default(),
+            map_compared_at: now.instant,
             cx: Context {
                 me: me.id,
                 now,

@@ -51,7 +51,7 @@ impl Transport {
         }
     }
 
-    fn open(&mut self, address: &Address, expected: Option<NodeId>, net: &mut dyn Network) -> ConnId {
+    pub fn open(&mut self, address: &Address, expected: Option<NodeId>, net: &mut dyn Network) -> ConnId {
         let conn = net.dial(address);
         self.conns.insert(conn, Conn::Dialled(expected));
         net.send(conn, &Greeting::from(Role::Node));
@@ -98,7 +98,7 @@ impl Transport {
 
     fn is_of_our_cluster(&self, conn: ConnId, hello: &Hello) -> bool {
         match (&self.bootstrap, &hello.bootstrap) {
-            (Some(ours), Some(theirs)) if ours.cluster != theirs.cluster => {
+            (Some(ours), Some(theirs)) if !ours.is_of_same_cluster(theirs) => {
                 tracing::warn!(
                     address = %hello.member.address, theirs = %theirs.cluster, ours = %ours.cluster,
                     "refused a node of another cluster: check --seeds, or give one of the two an empty folder"

@@ -53,6 +53,14 @@ fn a_node_of_another_cluster_is_refused() {
 }
 
 #[test]
+fn a_node_that_has_only_borrowed_the_clusters_id_is_refused() {
+    let (mut transport, mut net) = transport();
+    transport.bootstrap.iter_mut().for_each(|ours| ours.voters = vec![member(NodeId(1))]);
+    let conn = accept(&mut transport, 1, 7, &mut net);
+    assert!(!net.is_open(conn) && transport.next_event().is_none());
+}
+
+#[test]
 fn messages_wait_until_they_are_sent_and_then_share_a_frame() {
     let (mut transport, mut net) = transport();
     let conn = accept(&mut transport, 1, 7, &mut net);

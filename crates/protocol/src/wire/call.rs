@@ -181,6 +181,13 @@ pub struct Bootstrap {
     pub version: Version,
 }
 
+impl Bootstrap {
+    /// The id alone does not say, since whoever bootstraps a cluster chooses it. Its first voters cannot be borrowed.
+    pub fn is_of_same_cluster(&self, other: &Self) -> bool {
+        self.cluster == other.cluster && self.voters == other.voters
+    }
+}
+
 /// Why a question was not answered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
@@ -208,6 +215,23 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// The same, with no more text than a person would read. It may repeat a name, which the caller chose.
+    #[must_use]
+    pub fn shortened(mut self) -> Self {
+        const MAX_BYTES: usize = 1 << 10;
+        if let Self::Unavailable(text)
+        | Self::UnknownStream(text)
+        | Self::StreamExists(text)
+        | Self::NotFound(text)
+        | Self::Invalid(text)
+        | Self::Denied(text) = &mut self
+            && text.len() > MAX_BYTES
+        {
+            *text = format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)]);
+        }
+        self
+    }
+
     /// What the holder of a revoked credential is told.
     pub fn revoked() -> Self {
         Self::Denied("these credentials have been revoked".into())

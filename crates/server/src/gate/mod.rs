@@ -6,17 +6,23 @@
 mod allowance;
 mod rules;
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use tidelog_node::Node;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
-    AdminRequest, AdminResponse, ClientFrame, NodeFrame, Refusal, Request, Response,
+    AdminRequest, AdminResponse, ClientFrame, GREETING_TIME, NodeFrame, Refusal, Request, Response, StorePlan,
 };
 use tidelog_protocol::{CredentialId, FastMap, Hidden, Instant, Now, codec};
 use tidelog_security::{ClusterKey, Secret};
 
 use crate::net::Service;
 use allowance::Allowance;
-use rules::Bearer;
+use rules::{Bearer, CUT_OFF};
+
+/// For how long a node that hears from no other goes on honouring credentials.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(30);
 
 pub(crate) struct Gate {
     pub node: Node,
@@ -30,12 +36,34 @@ pub(crate) struct Gate {
     prune_at: usize,
     /// The map's count of revocations when the connections were last looked over.
     revocations: u64,
+    was_cut_off: bool,
+    /// Connections whose credential the map did not know, and by when it must.
+    unknown: VecDeque<(Instant, ConnId)>,
 }
 
 impl Gate {
     pub fn new(node: Node, cluster_key: Option<ClusterKey>) -> Self {
-        let (restricted, allowances) = Default::default();
-        Self { node, cluster_key, restricted, allowances, has_joined: false, prune_at: 0, revocations: 0 }
+        Self {
+            node,
+            cluster_key,
+            restricted: FastMap::default(),
+            allowances: FastMap::default(),
+            has_joined: false,
+            prune_at: 0,
+            revocations: 0,
+            was_cut_off: false,
+            unknown: VecDeque::new(),
+        }
+    }
+
+    /// Whether the credential is valid, if the map can say.
+    pub fn honours(&self, id: CredentialId) -> Option<bool> {
+        let credential = self.node.map().credential(id)?;
+        if credential.revoked { Some(false) } else { self.has_joined.then_some(true) }
+    }
+
+    fn is_cut_off(&self, now: Now) -> bool {
+        self.has_joined && self.node.map_unchecked_for(now.instant) >= CUT_OFF_AFTER
     }
 
     fn on_restricted_frame(
@@ -52,12 +80,20 @@ impl Gate {
         let Ok(frame) = codec::decode(body) else {
             return self.expel(now, conn, &NodeFrame::Goodbye("that frame makes no sense".into()), net);
         };
-        let mut refusals = Vec::new();
+        let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
         let (map, allowance) = (self.node.map(), self.allowances.entry(id).or_default());
         let is_map_old = !self.has_joined || self.node.is_map_catching_up();
-        let allowed =
-            Bearer { map, is_map_old, id, allowance, now: now.instant }.screen(frame, &mut refusals);
+        let allowed = Bearer { map, is_map_old, is_cut_off, id, allowance, now: now.instant }
+            .screen(frame, &mut refusals);
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
+        if let Some(ClientFrame::Call(call, request)) = &allowed
+            && let Request::Bootstrap(bootstrap) | Request::PrepareStore(StorePlan { bootstrap, .. }) =
+                request
+            && self.node.map().bootstrap().is_none()
+            && let Err(why) = self.node.may_found(now.instant, bootstrap, net)
+        {
+            return net.send(conn, &NodeFrame::Reply(*call, Err(why)));
+        }
         match (allowed, &self.cluster_key) {
             (Some(ClientFrame::Call(call, Request::Admin(AdminRequest::Claim(ticket)))), Some(key)) => {
                 let secret = AdminResponse::Secret(Hidden(key.secret_of(Secret(ticket.0).claims()).0));
@@ -76,6 +112,29 @@ impl Gate {
         let bearers = self.restricted.iter().filter(|&(_, &id)| self.node.map().is_revoked(id));
         for conn in bearers.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.expel(now, conn, &revoked(), net);
+        }
+    }
+
+    /// Their subscriptions would otherwise go on.
+    fn expel_all_if_cut_off(&mut self, now: Now, net: &mut dyn Network) {
+        let is_cut_off = self.is_cut_off(now);
+        let is_news = !std::mem::replace(&mut self.was_cut_off, is_cut_off) && is_cut_off;
+        if !is_news || self.cluster_key.is_none() {
+            return;
+        }
+        tracing::warn!("{CUT_OFF}: it refuses clients until it does");
+        for conn in self.restricted.keys().copied().collect::<Vec<_>>() {
+            self.expel(now, conn, &NodeFrame::Goodbye(CUT_OFF.into()), net);
+        }
+    }
+
+    /// An administrator can work out the secrets of credentials that are never issued, and so can never be revoked.
+    fn expel_unknown(&mut self, now: Now, net: &mut dyn Network) {
+        while let Some((_, conn)) = self.unknown.pop_front_if(|(by, _)| *by <= now.instant) {
+            if self.restricted.get(&conn).is_some_and(|id| self.node.map().credential(*id).is_none()) {
+                let why = "this node has not heard of that credential";
+                self.expel(now, conn, &NodeFrame::Goodbye(why.into()), net);
+            }
         }
     }
 
@@ -108,6 +167,8 @@ impl Endpoint for Gate {
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
+        self.expel_all_if_cut_off(now, net);
+        self.expel_unknown(now, net);
         let due = self.node.turn(now, net);
         self.has_joined = self.has_joined || self.node.is_ready();
         if self.restricted.len() > self.prune_at {
@@ -132,7 +193,12 @@ impl Service for Gate {
         self.node.on_accepted(now, conn);
     }
 
-    fn restrict(&mut self, conn: ConnId, id: CredentialId) {
+    fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network) {
         self.restricted.insert(conn, id);
+        match self.node.map().credential(id) {
+            None => self.unknown.push_back((now.instant + GREETING_TIME, conn)),
+            Some(credential) if credential.revoked => self.expel(now, conn, &revoked(), net),
+            Some(_) => {}
+        }
     }
 }

@@ -13,11 +13,16 @@ use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, Partiti
 
 use super::allowance::{Allowance, answer_bytes, redirect_bytes};
 
+pub(super) const CUT_OFF: &str =
+    "this node reaches no other, so it cannot know which credentials are revoked";
+
 /// The holder of a credential, as one map sees it.
 pub(super) struct Bearer<'a> {
     pub map: &'a Map,
     /// The map is from before this node started, so the credential may have been revoked long ago.
     pub is_map_old: bool,
+    /// No peer has been heard for so long that the credential may have been revoked meanwhile.
+    pub is_cut_off: bool,
     pub id: CredentialId,
     pub allowance: &'a mut Allowance,
     pub now: Instant,
@@ -115,7 +120,9 @@ impl<'a> Bearer<'a> {
     fn may_ask(&self, request: &Request) -> Result<(), Refusal> {
         match request {
             Request::Members | Request::Identify => Ok(()),
-            Request::Admin(AdminRequest::Status | AdminRequest::SafeToStop(_)) => self.credential().map(drop),
+            // An operator needs this most when the node is cut off.
+            Request::Admin(AdminRequest::Status) => self.last_known_credential().map(drop),
+            Request::Admin(AdminRequest::SafeToStop(_)) => self.credential().map(drop),
             Request::LastKeySeq { stream, .. }
             | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
@@ -168,7 +175,7 @@ impl<'a> Bearer<'a> {
                 let may_write = grants.iter().any(|grant| grant.right != Right::Consume);
                 if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
             }
-            // Until there is a cluster, there is no newer map to wait for.
+            // There is no map to go by. The gate asks the node whether there could be one.
             Request::Bootstrap(_) | Request::PrepareStore(_)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
             {
@@ -216,6 +223,10 @@ impl<'a> Bearer<'a> {
     }
 
     fn credential(&self) -> Result<&'a Credential, Refusal> {
+        if self.is_cut_off { Err(Refusal::Unavailable(CUT_OFF.into())) } else { self.last_known_credential() }
+    }
+
+    fn last_known_credential(&self) -> Result<&'a Credential, Refusal> {
         if self.is_map_old {
             return Err(behind());
         }

@@ -1,10 +1,11 @@
 //! Who may use the HTTP port.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderName, StatusCode, header};
+use axum::http::{HeaderName, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
@@ -12,6 +13,7 @@ use base64::engine::general_purpose::STANDARD;
 use tidelog_security::{ClusterKey, Proof, Secret};
 
 use crate::NodeHandle;
+use crate::node_loop::NodeLoop;
 
 /// A browser names the site whose page makes a request. Other programs name none.
 pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Response {
@@ -24,16 +26,26 @@ pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Response
     next.run(request).await
 }
 
-/// A site can point its own name at 127.0.0.1, and so become the same origin as a node on loopback.
-pub(super) async fn refuse_other_hosts(request: Request, next: Next) -> Response {
-    let is_local = |host: &str| {
+/// A site can point its own name at any address, and so become the same origin as a node without TLS.
+pub(super) async fn refuse_other_hosts(
+    State(names): State<Arc<[String]>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_ours = |host: &str| {
         let Ok(authority) = host.parse::<Authority>() else { return false };
         let name = authority.host().trim_matches(['[', ']']);
-        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
+        let mut ours = names.iter().map(String::as_str).chain(["localhost"]);
+        ours.any(|it| it.eq_ignore_ascii_case(name)) || name.parse::<IpAddr>().is_ok()
     };
-    if request.headers().contains_key(header::HOST) && !text(&request, header::HOST).is_some_and(is_local) {
-        return (StatusCode::FORBIDDEN, "ask for this node as localhost or by its IP address\n")
-            .into_response();
+    // A browser gives the origin of every POST. So Kinesis's clients may call the node what they like.
+    let may_be_a_page = request.method() != Method::POST || request.headers().contains_key(header::ORIGIN);
+    if may_be_a_page
+        && request.headers().contains_key(header::HOST)
+        && !text(&request, header::HOST).is_some_and(is_ours)
+    {
+        let advice = "ask for this node by its IP address, or by a name in its --advertise or --http-names\n";
+        return (StatusCode::FORBIDDEN, advice).into_response();
     }
     next.run(request).await
 }
@@ -49,8 +61,11 @@ pub(super) async fn require_credential(
     let Some(id) = basic_proof(&request).and_then(|proof| proof.verify(&key)) else {
         return refusal.into_response();
     };
-    match node.look(move |node| node.map().credential(id).cloned()).await {
-        Some(Some(credential)) if !credential.revoked => {
+    let honoured = move |it: &NodeLoop| {
+        it.node().map().credential(id).filter(|_| it.gate.honours(id) == Some(true)).cloned()
+    };
+    match node.look_at_loop(honoured).await {
+        Some(Some(credential)) => {
             request.extensions_mut().insert(credential);
             next.run(request).await
         }

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::connection::Connection;
+use crate::descriptors::{Purpose, spare_for};
 
 /// A place for each so much of `--memory`. A connection's buffers come to half of it at worst.
 const BYTES_PER_PLACE: usize = 128 << 10;
@@ -55,7 +56,10 @@ impl Listener {
                 tokio::time::sleep(RETRY).await;
                 continue;
             };
-            let place = places.clone().try_acquire_owned().ok();
+            if spare_for(Purpose::Caller) == 0 {
+                continue;
+            }
+            let place = places.clone().try_acquire_owned().ok().filter(|_| spare_for(Purpose::Client) > 0);
             let is_overflow = place.is_none();
             let routes = if is_overflow { &self.overflow_routes } else { &self.routes }.clone();
             let tls = self.identity.as_ref().map(|identity| identity.http_acceptor().into());

@@ -36,6 +36,8 @@ pub struct Routes {
     pub self_guarding: Router,
     /// What the metadata group's leader adds to its `/metrics`.
     pub cluster_metrics: Option<ClusterMetrics>,
+    /// Without TLS, the host names by which browsers may ask for the node, beside `localhost`.
+    pub names: Vec<String>,
 }
 
 /// Gives Prometheus text for a caller, whose credential has been checked.
@@ -69,8 +71,8 @@ pub(crate) fn start(
     let checks = checks.with_state(node);
     routes =
         checks.clone().merge(extra.self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
-    if identity.is_none() && socket.local_addr()?.ip().is_loopback() {
-        routes = routes.layer(from_fn(guard::refuse_other_hosts));
+    if identity.is_none() {
+        routes = routes.layer(from_fn_with_state(extra.names.into(), guard::refuse_other_hosts));
     }
     let full = (StatusCode::SERVICE_UNAVAILABLE, "this node has too many HTTP connections\n");
     let overflow_routes = checks.fallback(async move || full);

@@ -9,6 +9,7 @@ use tidelog_security::Proof;
 use super::connection::{Party, Trust};
 use super::table::Table;
 use super::{Limits, Service};
+use crate::descriptors::{Purpose, spare_for};
 
 pub(super) struct Delivery<'a, S> {
     pub now: Now,
@@ -59,7 +60,8 @@ impl<S: Service> Delivery<'_, S> {
     }
 
     fn greet(&mut self, trust: Trust, body: &[u8]) -> Result<Party, NodeFrame> {
-        let crowded = self.table.open.len() > self.limits.connections_for_clients;
+        let crowded =
+            self.table.open.len() > self.limits.connections_for_clients || spare_for(Purpose::Client) == 0;
         let party = match Greeting::accept(body).map_err(|bad| NodeFrame::Goodbye(bad.to_string()))? {
             Role::Node if trust == Trust::Full => Party::Node,
             Role::Node => return Err(NodeFrame::Denied("only a node's certificate lets a node in".into())),
@@ -70,7 +72,7 @@ impl<S: Service> Delivery<'_, S> {
         };
         self.service.on_frame(self.now, self.conn, body, self.table);
         if let Trust::Credential(id) = trust {
-            self.service.restrict(self.conn, id);
+            self.service.restrict(self.now, self.conn, id, self.table);
         }
         Ok(party)
     }

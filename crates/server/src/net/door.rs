@@ -13,6 +13,7 @@ use tidelog_protocol::wire::NodeFrame;
 
 use super::connection::Party;
 use super::table::Table;
+use crate::descriptors::{Purpose, spare_for};
 
 pub(super) const DOOR: Token = Token(0);
 
@@ -76,7 +77,7 @@ impl Door {
             if self.accept_at > now {
                 return;
             }
-            if table.open.len() >= self.limits.connections {
+            if table.open.len() >= self.limits.connections || spare_for(Purpose::Caller) == 0 {
                 self.accept_at = now + RETRY;
                 return self.hurry_strangers(now, table);
             }

@@ -67,7 +67,7 @@ pub(crate) trait Service: Endpoint {
     fn on_accepted(&mut self, now: Now, conn: ConnId);
 
     /// From its greeting on, the client on `conn` may do only what this credential allows.
-    fn restrict(&mut self, conn: ConnId, id: CredentialId);
+    fn restrict(&mut self, now: Now, conn: ConnId, id: CredentialId, net: &mut dyn Network);
 }
 
 pub(crate) struct Sockets {

@@ -57,7 +57,7 @@ impl Endpoint for Echo {
 impl Service for Echo {
     fn on_accepted(&mut self, _: Now, _: ConnId) {}
 
-    fn restrict(&mut self, _: ConnId, _: CredentialId) {}
+    fn restrict(&mut self, _: Now, _: ConnId, _: CredentialId, _: &mut dyn Network) {}
 }
 
 /// Serves until the tests end. Gives its address, and the connections that it is told have closed.

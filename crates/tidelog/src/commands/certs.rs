@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use tidelog_protocol::CredentialId;
 use tidelog_security::{Authority, Rotation};
 
 use crate::{output, units};
@@ -26,7 +27,7 @@ pub struct Args {
     dir: PathBuf,
     /// The nodes' host names or IP addresses, without ports
     #[arg(long, value_name = "A,B,C", value_delimiter = ',', value_parser = host)]
-    #[arg(required_unless_present_any = ["renew", "rotate"])]
+    #[arg(required_unless_present_any = ["renew", "rotate", "reissue"])]
     hosts: Vec<String>,
     /// How long the nodes' certificates are valid, such as 90d [default: for ever]
     #[arg(long, value_name = "TIME", value_parser = units::age)]
@@ -37,6 +38,9 @@ pub struct Args {
     /// Take one of the three steps to a new authority, and renew every host. Hand out all the files before the next step
     #[arg(long, value_name = "STEP", conflicts_with = "hosts")]
     rotate: Option<Step>,
+    /// Write credential-ID.toml for these credentials, which the cluster has. It is for after a change of the cluster's key
+    #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
+    reissue: Vec<CredentialId>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -49,12 +53,15 @@ enum Step {
     Retire,
 }
 
-pub fn run(Args { dir, mut hosts, valid_for, renew, rotate }: Args) -> Result<()> {
+pub fn run(Args { dir, mut hosts, valid_for, renew, rotate, reissue }: Args) -> Result<()> {
     let (path, is_rotating) = (dir.join("authority.toml"), rotate.is_some());
     let renews = renew || is_rotating;
     // In a mistyped folder, a renewal must not found another cluster.
-    let mut authority =
-        if renews || path.exists() { Authority::load(&path)? } else { Authority::generate()? };
+    let mut authority = if renews || hosts.is_empty() || path.exists() {
+        Authority::load(&path)?
+    } else {
+        Authority::generate()?
+    };
     if hosts.is_empty() {
         hosts = hosts_in(&dir).with_context(|| format!("cannot list {}", dir.display()))?;
     }
@@ -68,6 +75,10 @@ pub fn run(Args { dir, mut hosts, valid_for, renew, rotate }: Args) -> Result<()
     write(&path, is_rotating, |path| Ok(authority.save(path)?))?;
     write(&dir.join("ca.pem"), is_rotating, |path| Ok(std::fs::write(path, authority.bundle())?))?;
     write(&dir.join("admin.toml"), is_rotating, |path| Ok(authority.first_credentials()?.save(path)?))?;
+    for id in reissue {
+        let path = dir.join(format!("credential-{id}.toml"));
+        write(&path, true, |path| Ok(authority.credentials_of(id)?.save(path)?))?;
+    }
     let expires_at = valid_for.and_then(|time| SystemTime::now().checked_add(time));
     hosts.iter().try_for_each(|host| {
         let path = dir.join(format!("node-{host}.toml"));

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bench;
+mod callers;
 mod certificates;
 mod disks;
 mod failing_calls;

@@ -32,6 +32,9 @@ pub struct Args {
     /// Where to serve the dashboard, the Kinesis API, metrics and health checks [default: nowhere]
     #[arg(long, env = "TIDELOG_HTTP", value_name = "HOST:PORT", value_parser = units::address)]
     http: Option<Address>,
+    /// Without --identity, more host names by which browsers and Prometheus may ask for --http
+    #[arg(long, env = "TIDELOG_HTTP_NAMES", value_name = "A,B,C", value_delimiter = ',')]
+    http_names: Vec<String>,
     /// Where to listen for Kafka clients [default: nowhere]
     #[arg(long, env = "TIDELOG_KAFKA", value_name = "HOST:PORT", value_parser = units::address)]
     kafka: Option<Address>,
@@ -94,7 +97,7 @@ pub fn run(mut args: Args) -> Result<()> {
     if let Some(action) = args.action.take() {
         return session::block_on(membership::run(action));
     }
-    logging::start(&args.log, args.log_format);
+    logging::start_without_waiting(&args.log, args.log_format)?;
     let config = args.node_config()?;
     crate::allocator::fit_to(config.memory_bytes);
     if args.exit_with_stdin {
@@ -103,6 +106,8 @@ pub fn run(mut args: Args) -> Result<()> {
             std::process::exit(0)
         });
     }
+    let own_names = args.http.iter().chain([&config.advertise]).map(|address| address.host().to_owned());
+    let names = own_names.chain(args.http_names.clone()).collect();
     let options = Options {
         node: config,
         security: args.security()?,
@@ -112,26 +117,29 @@ pub fn run(mut args: Args) -> Result<()> {
         kafka: args.kafka,
         network_faults: args.network_faults,
     };
+    tidelog_client::ration_descriptors(tidelog_server::spare_descriptors);
     // The services on the other ports are clients of the cluster like any other, which find it through this node.
     let (client, identity) = (Client::new(options.listen.as_str())?, options.security.identity());
-    let (routes, kafka) = (routes(&client, identity), kafka(&client, identity));
+    let (routes, kafka) = (routes(&client, identity, names), kafka(&client, identity));
     tidelog_server::run(options, routes, kafka)
 }
 
 fn kafka(client: &Client, identity: Option<&NodeIdentity>) -> KafkaService {
     let service = Arc::new(tidelog_kafka::Service::new(client, identity));
     Arc::new(move |KafkaConnection { input, output, peer, node }| {
+        let gate = node.clone();
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
-        Box::pin(service.clone().serve(input, output, peer, brokers))
+        Box::pin(service.clone().serve(input, output, peer, brokers, |id| Box::pin(gate.until_refused(id))))
     })
 }
 
-fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Routes {
+fn routes(client: &Client, identity: Option<&NodeIdentity>, names: Vec<String>) -> Routes {
     let metrics = tidelog_dashboard::StreamMetrics::new(client, identity);
     Routes {
         cluster_metrics: Some(Arc::new(move |caller| Box::pin(metrics.clone().text(caller)))),
         guarded: tidelog_dashboard::routes(client, identity),
         self_guarding: tidelog_kinesis::routes(client, identity),
+        names,
     }
 }
 

@@ -1,0 +1,20 @@
+//! How large a call may be. It is checked where the call enters, before any of it is queued, sent on or proposed.
+
+use tidelog_protocol::codec;
+use tidelog_protocol::wire::{Refusal, Request};
+
+/// A stream's settings with all their tags, or a credential for hundreds of streams.
+const MAX_BYTES: usize = 64 << 10;
+/// A checkpoint has a run for each edge between partitions, and a stream has at most 16,384 open.
+const MAX_CHECKPOINT_BYTES: usize = 1 << 20;
+
+pub(super) fn check(request: &Request) -> Result<(), Refusal> {
+    let limit = match request {
+        // Their coordinator has limits of its own, and answers in each kind of group's own terms.
+        Request::Group(_) | Request::Lifeline(..) => return Ok(()),
+        Request::Lineage { .. } => MAX_CHECKPOINT_BYTES,
+        _ => MAX_BYTES,
+    };
+    let too_large = || Refusal::Invalid(format!("such a request is at most {} KiB", limit >> 10));
+    (codec::encoded_bytes(request) <= limit).then_some(()).ok_or_else(too_large)
+}

@@ -1,0 +1,39 @@
+//! What the shell's access checks need to know about how far the map can be trusted.
+
+use std::time::Duration;
+
+use tidelog_protocol::Instant;
+use tidelog_protocol::net::Network;
+use tidelog_protocol::wire::{Bootstrap, Refusal};
+
+use super::Node;
+
+impl Node {
+    /// Whether someone who is known only to have had `admin.toml` may use this node, which has no map, to found the
+    /// cluster `plan`.
+    pub fn may_found(
+        &mut self,
+        now: Instant,
+        plan: &Bootstrap,
+        net: &mut dyn Network,
+    ) -> Result<(), Refusal> {
+        if let Some(ours) = &self.cx.peers.transport().bootstrap {
+            // An `init` that was cut short is being finished.
+            let is_founder = ours == plan && ours.voters.iter().any(|voter| voter.id == self.cx.me);
+            let joining = || Refusal::Unavailable(format!("this node is joining cluster {}", ours.cluster));
+            return is_founder.then_some(()).ok_or_else(joining);
+        }
+        let seeds = self.config.seeds.iter().filter(|seed| **seed != self.config.advertise);
+        match self.seed_check.unanswered(now, seeds, &mut self.cx.peers, net).first() {
+            None => Ok(()),
+            Some(seed) => Err(Refusal::Unavailable(format!(
+                "this node's seed {seed} has not said whether it has a cluster: start it, or take it out of --seeds"
+            ))),
+        }
+    }
+
+    /// For how long the map may have been missing a change that any peer could have told it of.
+    pub fn map_unchecked_for(&self, now: Instant) -> Duration {
+        if self.map().voters() == [self.cx.me] { Duration::ZERO } else { now - self.map_compared_at }
+    }
+}

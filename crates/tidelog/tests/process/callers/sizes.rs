@@ -1,0 +1,32 @@
+//! Requests that are larger, or have larger answers, than any honest one.
+
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Refusal, Request};
+use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId, RangeMap, StreamId, codec};
+
+use super::ask;
+use crate::support::secured::{issue, secured};
+
+#[test]
+fn a_long_name_leaves_little_in_the_map() {
+    let cluster = secured(1);
+    let reader = issue(&cluster, "reader", "--consume *");
+    for bytes in [60_000, 4_000_000] {
+        let change = AdminChange::Kinesis("x".repeat(bytes), KinesisChange::RegisterConsumer("c".into()));
+        let request = Request::Admin(AdminRequest::Change(Nonce(bytes as u64), change, None));
+        // This is the answer that the map keeps.
+        let refusal = ask(&cluster.nodes()[0].listen, &reader, request).unwrap_err();
+        assert!(codec::encoded_bytes(&refusal) < 2000 && !matches!(refusal, Refusal::Unavailable(_)));
+    }
+}
+
+#[test]
+fn a_checkpoint_with_more_runs_than_any_reader_has_is_refused() {
+    let cluster = secured(1);
+    let mut next = RangeMap::default();
+    let run = |n: u64| (HashRange::new(KeyHash(2 * n), KeyHash(2 * n)).unwrap(), ());
+    next.update_all((0..200_000).map(run), |offset, ()| *offset = 1);
+    let from = codec::decode(&codec::encode(&(StreamId(1), HashRange::ALL, next))).unwrap();
+    let request = Request::Lineage { from, after: PartitionId(0) };
+    let answer = ask(&cluster.nodes()[0].listen, &issue(&cluster, "reader", "--consume s"), request);
+    assert!(matches!(answer, Err(Refusal::Invalid(_))));
+}

@@ -1,0 +1,16 @@
+# A revoked administrator took the cluster, or its store
+
+A review revoked `admin.toml`, and used it on a node that was being added. It bootstrapped that node under the real cluster's id, and made changes until its map was
+the newer. The real nodes then took that map, and deleted every record. With one `PrepareStore` it could also claim the object store for a cluster that did not exist.
+
+A node without a map let `admin.toml` do both, since that is how a cluster begins. And nodes told their cluster by its id, which the founder chooses.
+
+- A node without a map now takes either request only when every seed has just said that it has no cluster (`node/src/founding.rs`). It asks them when the request comes. Silence is not an answer.
+  One that has begun to join refuses, unless it is a first voter and the request names its own bootstrap.
+- Nodes compare the first voters as well as the id.
+- `/metrics` and the dashboard honour no credential before the node has joined.
+
+Tests: `a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store`, `a_node_that_has_only_borrowed_the_clusters_id_is_refused`.
+
+It costs this: to `init` a secured cluster, all of its nodes' seeds must be running, and the error names the one that is not. A node whose only seeds are other new nodes can still be
+founded by the holder, until one of them has joined. Give new nodes an old one among their seeds.

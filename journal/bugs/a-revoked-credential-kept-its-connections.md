@@ -1,0 +1,12 @@
+# A revoked credential kept its connections
+
+It could connect after its revocation, greet, and say nothing, for ever: the gate looked only when a frame came or the count of revocations changed. And Kafka's connections were never closed
+at all. Neither got a record, but both could take every place, and keep all other clients out.
+
+- The gate looks at the credential at the greeting.
+- One that the map does not know is closed after 10 s. An administrator can work out the secrets of ids that are never issued, and those cannot be revoked.
+- Each Kafka connection watches the count of revocations, and asks the node again when it changes.
+
+Tests: `a_silent_connection_is_closed_if_its_credential_is_revoked_or_was_never_issued`, `a_revocation_closes_kafka_connections`.
+
+It costs one look at the node for each Kafka connection, when it opens and at each revocation.
