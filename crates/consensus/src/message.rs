@@ -16,9 +16,21 @@ use crate::log::Image;
 pub struct Message(pub(crate) Body);
 
 impl Message {
-    /// Whether it carries records. A node that is short of room drops these, and still hears of seals.
+    /// Whether it carries records. A node that is short of room drops these, unless a seal waits behind them.
     pub fn carries_records(&self) -> bool {
         self.blocks().any(|block| !block.is_empty())
+    }
+
+    /// Whether it carries an entry that its sender has yet to commit.
+    pub fn carries_uncommitted(&self) -> bool {
+        matches!(&self.0, Body::Raft(_, Raft::Append { after, commit, entries })
+            if after.index + entries.len() as u64 > *commit)
+    }
+
+    /// Whether it begins with an entry of an earlier term. A new leader decides nothing until those are committed.
+    pub fn carries_earlier_term(&self) -> bool {
+        matches!(&self.0, Body::Raft(term, Raft::Append { entries, .. })
+            if entries.first().is_some_and(|entry| entry.term < *term))
     }
 
     /// The blocks of its entries, in order.

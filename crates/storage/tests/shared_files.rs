@@ -292,3 +292,16 @@ fn a_check_may_trust_shared_files_only_while_they_have_their_stamps() {
     }
     assert!(check(&mut node, Depth::Stamps).is_damaged);
 }
+
+/// This disk has no holes, so what compaction would take of a real one is counted instead.
+#[test]
+fn compaction_leaves_a_full_disk_its_reserve() {
+    let (mut node, room) = (Node::new(Options { reserve_bytes: 4 << 20, ..OPTIONS }), 512 << 10);
+    node.store.remove(LogId::Partition(PartitionId(PARTITIONS)));
+    settle(&mut node.store);
+    let before = node.store.counters().file_bytes;
+    node.disk.set_capacity(Some(node.disk.used_bytes() + room));
+    node.store.tick();
+    settle(&mut node.store);
+    assert!(node.store.is_full() && node.store.counters().file_bytes - before <= room / 2);
+}

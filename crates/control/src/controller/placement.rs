@@ -111,7 +111,7 @@ impl Placer {
         let planned = unopposed.take(survey.room());
         planned
             .filter_map(|wish| Some((self.plan(survey, wish.stream, wish.reshard).ok()?, wish.reason)))
-            .filter(|(plan, _)| plan.replicas.iter().all(|child| survey.has_majority(child)))
+            .filter(|(plan, _)| plan.replicas.iter().all(|child| is_no_worse(survey, plan.reshard, child)))
             .collect()
     }
 
@@ -195,6 +195,12 @@ impl Placer {
             change(&mut self.hosts[*place]);
         }
     }
+}
+
+/// A child must be able to take records, unless its parent cannot either. What that holds can then expire.
+fn is_no_worse(survey: &Survey, reshard: Reshard, child: &[NodeId]) -> bool {
+    survey.has_majority(child)
+        || survey.can_seal(child) && parents(reshard).all(|id| survey.is_out_of_room(id))
 }
 
 fn work(survey: &Survey, partition: PartitionId) -> f64 {

@@ -52,7 +52,7 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
         let wanted = settings.replicas.into();
         let supply = if survey.has_machines_for(wanted) { &machines } else { &nodes };
         let open = lineage.open().filter_map(|id| survey.map.entry(id));
-        for entry in open.filter(|entry| survey.is_free(&entry.partition)) {
+        for entry in open.filter(|entry| survey.may_roll(&entry.partition)) {
             let wish = |reason| Wish { stream, reshard: Reshard::Roll(entry.partition.id), reason };
             match misplaced(survey, &entry.partition, wanted, supply) {
                 Some(_) if !is_affordable(survey, &entry.partition, &mut allowance_per_s) => {}
@@ -124,6 +124,10 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
         let step = limit / u64::from(RETENTION_STEPS) / siblings as u64;
         age >= survey.policy.rest && load.total_bytes >= step.max(SMALLEST_CUT_BYTES)
     };
+    let is_stuck_beside_a_store = survey.map.store_url().is_some()
+        && load.total_bytes > 0
+        && age >= survey.policy.rest
+        && survey.is_out_of_room(entry.partition.id);
     if load.total_bytes >= settings.roll_bytes {
         Some(format!("it holds {} bytes", load.total_bytes))
     } else if load.producers >= survey.policy.max_producers {
@@ -132,6 +136,8 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
         Some(format!("its producer table holds {} sessions, and a node is short of memory", load.producers))
     } else if settings.roll_age.is_some_and(|limit| load.total_bytes > 0 && age >= limit) {
         Some(format!("it is {} s old", age.as_secs()))
+    } else if is_stuck_beside_a_store {
+        Some("its disks are full, and the object store takes only what is sealed".into())
     } else if settings.retention.age.is_some_and(is_too_old) {
         Some(format!("it is {} s old, and retention deletes only what is sealed", age.as_secs()))
     } else if settings.retention.bytes.is_some_and(is_too_big) {

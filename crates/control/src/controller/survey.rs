@@ -121,13 +121,30 @@ impl<'a> Survey<'a> {
 
     /// Whether the controller may reshard this partition now, with a fair hope that it will work.
     pub fn is_free(&self, partition: &Partition) -> bool {
+        self.may_roll(partition) && self.has_majority(&partition.replicas)
+    }
+
+    /// The same for a roll that is due. That needs no room for records, and may be the only way to get some.
+    pub fn may_roll(&self, partition: &Partition) -> bool {
         !self.is_engaged(partition.id)
             && !self.agenda.is_resting(self.now, partition.id)
             && self.fresh_load(partition.id).is_some()
-            && self.has_majority(&partition.replicas)
+            && self.can_seal(&partition.replicas)
     }
 
-    /// Whether most of `replicas` can commit an entry.
+    /// Whether most of `replicas` can commit a step of a reshard, which a full disk has a reserve for.
+    pub fn can_seal(&self, replicas: &[NodeId]) -> bool {
+        let latest = |node: &NodeId| self.liveness.latest(self.now, self.map, *node);
+        2 * replicas.iter().filter_map(latest).filter(|heard| !heard.report.stopping).count() > replicas.len()
+    }
+
+    /// Whether a partition takes no records for want of room alone.
+    pub fn is_out_of_room(&self, partition: PartitionId) -> bool {
+        let replicas = self.map.entry(partition).map_or(&[][..], |entry| &entry.partition.replicas);
+        self.can_seal(replicas) && !self.has_majority(replicas)
+    }
+
+    /// Whether most of `replicas` can commit records.
     pub fn has_majority(&self, replicas: &[NodeId]) -> bool {
         let can_write = |node: &&NodeId| self.liveness.can_write(self.now, self.map, **node);
         2 * replicas.iter().filter(can_write).count() > replicas.len()

@@ -1,12 +1,14 @@
 //! Whether the node has room for more records, by its memory [`Budget`].
 
 mod budget;
+mod reserve;
 
 use tidelog_replica::Backlog;
 use tidelog_storage::Store;
 
 pub(crate) use self::budget::Budget;
 use self::budget::SMALL_BATCH_BYTES;
+pub(crate) use self::reserve::has_disk_room_for;
 
 /// What the store holds, and whether that is on its way out.
 #[derive(Clone, Copy, Default)]
@@ -95,7 +97,7 @@ impl Admission {
     /// A follower waits only for its own disk. Entries that are not committed leave memory when later ones arrive, and
     /// there are no more of them than their leaders had room for.
     pub fn may_follow(&self, store: StoreUse) -> bool {
-        !store.is_full && (self.stored_bytes(store) < self.budget.to_follow() || !store.is_writing)
+        self.stored_bytes(store) < self.budget.to_follow() || !store.is_writing
     }
 
     /// The store's memory, as it counts against new records.

@@ -238,7 +238,11 @@ impl Node {
 /// The Raft groups taken together, be they partitions, coordinator shards or the metadata group.
 impl Node {
     fn on_raft_message(&mut self, from: NodeId, log: LogId, message: tidelog_consensus::Message) {
-        if message.carries_records() && !self.admission.may_follow((&self.cx.store).into()) {
+        let has_room = || {
+            self.admission.may_follow((&self.cx.store).into())
+                && crate::admission::has_disk_room_for(&message, log, self.map.map(), &self.cx.store)
+        };
+        if message.carries_records() && !has_room() {
             marks::reached("follower had no room for records");
         } else if message.is_doubted_inquiry()
             && !self.cx.suspicion.may_vouch(&mut self.cx.peers, &mut self.cx.store)

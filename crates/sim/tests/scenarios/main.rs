@@ -18,6 +18,7 @@ mod damage;
 mod far_zones;
 mod floods;
 mod forks;
+mod full_disks;
 mod groups;
 mod health;
 mod kafka_groups;

@@ -16,8 +16,8 @@ use crate::segment::{self, Chunk, MAX_CHUNKS_A_REWRITE, Rewritten};
 
 /// How far a rewrite runs ahead of the reader that asked for it.
 const CHUNKS_FOR_READERS: usize = 16;
-/// Nothing is freed until all of a file's partitions have taken a step, so the steps must fit in the reserve.
-const CHUNKS_FOR_ROOM: usize = 4;
+/// How many chunks a step for room writes out, by preference.
+const CHUNKS_FOR_ROOM: [usize; 2] = [4, 1];
 
 #[derive(Default)]
 pub(super) struct Compaction {
@@ -41,12 +41,13 @@ impl Store {
         }
         if self.is_wasteful()
             && let Some((partition, from)) = self.oldest_references()
+            && let Some(chunks) = self.affordable_step(partition)
         {
             marks::reached("storage: shared files compacted");
-            self.start_rewrite(partition, from, Reason::Room);
+            self.start_rewrite(partition, from, chunks, Reason::Room);
         } else if let Some((partition, from)) = self.compaction.wanted.pop_first().filter(|_| !self.is_full())
         {
-            self.start_rewrite(partition, from, Reason::Readers);
+            self.start_rewrite(partition, from, CHUNKS_FOR_READERS, Reason::Readers);
         }
     }
 
@@ -66,8 +67,18 @@ impl Store {
         (references.first < self.sharing.first_unretired && !is_busy).then_some((*partition, references.from))
     }
 
+    /// Nothing is freed until all that hold on to the partition's oldest file have taken a step. So a step is taken only
+    /// if all of them would leave half of what is free, which votes, seals and the map need more.
+    fn affordable_step(&self, partition: PartitionId) -> Option<usize> {
+        let (file, options) = (self.references(partition)?.first, &self.shared.options);
+        let holders = self.basics.references.values().filter(|it| it.first == file).count();
+        let least_bytes = self.sharing.live_bytes_in(file) + options.wal_bytes / 64;
+        let cost = |chunks: usize| least_bytes + (holders * chunks * options.chunk_bytes) as u64;
+        CHUNKS_FOR_ROOM.into_iter().find(|chunks| cost(*chunks) <= self.last_bytes() / 2)
+    }
+
     /// It runs in the same lane as seals and removals, so the file keeps its name meanwhile.
-    fn start_rewrite(&mut self, partition: PartitionId, from: u64, reason: Reason) {
+    fn start_rewrite(&mut self, partition: PartitionId, from: u64, most: usize, reason: Reason) {
         let log = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
         let is_sealing = log.is_some_and(|log| log.state().sealing.is_some());
         let Some(file) = self.file_of(partition).filter(|_| !is_sealing) else { return };
@@ -79,7 +90,6 @@ impl Store {
         };
         let open_chunks = log.map(|log| next(&log.state().content.outline.chunks));
         let footer = self.shelf.footer_of(&file);
-        let most = if reason == Reason::Room { CHUNKS_FOR_ROOM } else { CHUNKS_FOR_READERS };
         let work = move || -> Result<_, WriteError> {
             let sealed = if open_chunks.is_none() { if_intact(footer())? } else { None };
             let Some(chunks) = open_chunks.or(sealed.map(|footer| next(&footer.chunks))) else {

@@ -16,6 +16,9 @@ pub struct Room {
     pub wal_refused: bool,
     pub total_bytes: u64,
     free_bytes: u64,
+    reserve_bytes: u64,
+    /// What was free, reserve and all, and how much had been written to files by then.
+    measured: (u64, u64),
     measuring: bool,
     /// Measure again when this much has been written, so that the reserve cannot be used up unseen.
     measure_at_bytes: u64,
@@ -60,6 +63,24 @@ impl Store {
         self.room.free_bytes
     }
 
+    /// About what can still be written, reserve and all.
+    pub(super) fn last_bytes(&self) -> u64 {
+        let (free_bytes, file_bytes) = self.room.measured;
+        free_bytes.saturating_sub(self.counters.file_bytes - file_bytes)
+    }
+
+    /// Whether most of what is kept for votes, seals and the map is still there.
+    pub fn has_half_its_reserve(&self) -> bool {
+        self.last_bytes() > self.room.reserve_bytes / 2
+    }
+
+    /// Whether a disk that is full can take so many more bytes of entries, and its write-ahead log still go round.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        // Entries are written twice, and those that find no room in a segment are checkpointed again and again.
+        let room_bytes = (self.last_bytes() / 4).max(self.wal_capacity_bytes / 8);
+        !self.room.wal_refused && (self.backlog_bytes() + bytes) as u64 <= room_bytes
+    }
+
     /// Call this about once a second. It looks at the free space, and retries writes that found none.
     pub fn tick(&mut self) {
         if self.room.measuring {
@@ -102,6 +123,8 @@ impl Store {
         (self.room.low, self.room.total_bytes) = (low, space.total_bytes);
         self.room.is_filling = space.free_bytes < (2 * reserve).max(space.total_bytes / 10);
         self.room.free_bytes = space.free_bytes.saturating_sub(reserve);
+        (self.room.reserve_bytes, self.room.measured) =
+            (reserve, (space.free_bytes, self.counters.file_bytes));
         self.room.measure_at_bytes =
             self.written_bytes() + (reserve / 8).max(self.shared.options.wal_bytes / 512);
     }

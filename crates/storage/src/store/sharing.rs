@@ -68,6 +68,12 @@ impl Sharing {
         }
     }
 
+    /// How much of a retired file is in use, if it is like the others.
+    pub fn live_bytes_in(&self, file: u64) -> u64 {
+        let percent = (self.live_bytes * 100).div_ceil(self.retired_bytes.max(1)).min(100);
+        self.retired.get(&file).map_or(0, |bytes| bytes * percent / 100)
+    }
+
     pub fn retired(&self) -> impl Iterator<Item = FileName> {
         self.retired.keys().map(|number| FileName::Shared(*number))
     }
