@@ -5,14 +5,16 @@ from functools import partial
 
 from checks.disasters import CARRY_ON_S
 from harness import disks
-from harness.apis import STREAM
+from harness.apis import SLOTS, STREAM
 from harness.disaster import Disaster
 from harness.record import within
 from harness.resharder import open_partitions
+from harness.side import Side
 from harness.stage import scenario
 from harness.store import URL
 
 from .kafka import WITH_KAFKA
+from .kafka_questions import ask_kafka
 from .restores import note_lineage
 from .store import CATCH_UP_S
 
@@ -23,10 +25,17 @@ def _briefly(s):
     time.sleep(3)
 
 
+def _expect_quiet_slots_to_end(s):
+    """`quiet` has had no record since the disaster."""
+    ends = ask_kafka(s, "to_the_end", "quiet", SLOTS)["ends"]
+    s.expect("R8", ends == SLOTS, "a Kafka consumer reaches the end of every slot", ends)
+
+
 def _restore(s, salvages):
     """The new cluster has the old one's addresses. Open partitions hold records that the store lacks."""
     note_lineage(s)
     nodes = s.cluster.nodes
+    Side(s, "quiet", "--slots", SLOTS).save(100)
     with Disaster(s) as apis:
         apis.stop_resharding()
         is_archived = within(CATCH_UP_S, lambda: all(each["archived"] for each in apis.lineage() if each["children"]))
@@ -45,6 +54,7 @@ def _restore(s, salvages):
         is_told = again.code != 0 or again.json.get("restored", {}).get("lost") == reply.json["restored"]["lost"]
         s.expect("R5", is_told, "a restore that is asked for again lists the same losses", again)
         time.sleep(CARRY_ON_S)
+    _expect_quiet_slots_to_end(s)
 
 
 def _force(s, spares_the_leader):

@@ -3,7 +3,7 @@
 import time
 from functools import partial
 
-from harness import disks, sealed
+from harness import disks, memory, sealed
 from harness.record import within
 from harness.resharder import open_partitions
 from harness.stage import scenario
@@ -66,19 +66,21 @@ def _old_disk_meets_laggard(s, restore, **how):
     s.cluster.note("it has", well=[b])
 
 
-def _leave_only_an_old_disk_and_a_laggard(s, restore, witness_s=0, flags=()):
+def _leave_only_an_old_disk_and_a_laggard(s, restore, witness_s=0, flags=(), with_memory=False):
     """A and B save what C never gets. Then A is away, and B's disk has gone back. B and C must save nothing."""
     a, b, c = s.random.sample(s.cluster.nodes, 3)
     if witness_s:
-        image = disks.copy(b.dir)
+        remembered, image = memory.copy(b), disks.copy(b.dir)
         time.sleep(witness_s)
     s.cluster.kill(c)
     if not witness_s:
         time.sleep(2)
-        image = disks.copy(b.dir)
+        remembered, image = memory.copy(b), disks.copy(b.dir)
     time.sleep(3)
     s.cluster.kill(a, b)
     restore(b.dir, image)
+    if with_memory:
+        memory.restore(remembered)
     s.cluster.start(c)
     s.cluster.launch(b, *flags)
     time.sleep(LONG_S)
@@ -93,14 +95,14 @@ def old_copy_and_laggard(s):
 
 @scenario(nodes=3)
 def rollback_and_laggard(s):
-    """The folder shows nothing. First C has heard from the newer disk, and then the operator tells."""
-    _old_disk_meets_laggard(s, disks.restore_in_place, witness_s=3)
-    _old_disk_meets_laggard(s, disks.restore_in_place, flags=["--restored"])
+    """The machine's memory goes back too. First C has heard from the newer disk, and then the operator tells."""
+    _old_disk_meets_laggard(s, disks.restore_in_place, witness_s=3, with_memory=True)
+    _old_disk_meets_laggard(s, disks.restore_in_place, flags=["--restored"], with_memory=True)
 
 
 @scenario(nodes=3, node_flags=("--strict-recovery",))
 def rollback_without_trace(s):
-    _old_disk_meets_laggard(s, disks.restore_in_place)
+    _old_disk_meets_laggard(s, disks.restore_in_place, with_memory=True)
 
 
 @scenario(nodes=3, must_break="saved_is_never_lost")
@@ -110,7 +112,7 @@ def documented_loss(s):
     The log is read before A returns. A exposes B's disk and then stops, so B may be left waiting for it.
     """
     s.resharder.stop()
-    a, _ = _leave_only_an_old_disk_and_a_laggard(s, disks.restore_in_place)
+    a, _ = _leave_only_an_old_disk_and_a_laggard(s, disks.restore_in_place, with_memory=True)
     s.traffic.end_writing()
     s.cluster.launch(a)
     has_stopped = within(10, lambda: a.process.poll() is not None) and "has forked" in a.log.read_text()
