@@ -94,6 +94,8 @@ pub(crate) struct KeyTable {
     clock: u32,
     /// While a leader is copying the table to children, the place of each row that has changed since.
     changes: Option<Vec<u32>>,
+    /// How many records it has taken in since it was loaded or last rebuilt.
+    saved_count: u64,
 }
 
 impl KeyTable {
@@ -109,7 +111,12 @@ impl KeyTable {
             debug_assert!(self.get(key).is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
             let first = self.get(key).map_or(key_seq, |known| known.first);
             self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second, is_undated });
+            self.saved_count += 1;
         }
+    }
+
+    pub fn saved_count(&self) -> u64 {
+        self.saved_count
     }
 
     /// Takes in rows from a parent. Of two rows for a key the later wins, so order does not matter.

@@ -71,4 +71,6 @@ pub struct Outlook<'a> {
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.
     pub refuses_new_keys: bool,
+    /// The cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
+    pub has_safeguards: bool,
 }

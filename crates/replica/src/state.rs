@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Committed;
 use tidelog_protocol::{Block, Decision, Digest, Ending, Intent, IntentId, LogPosition, Offset, Timestamp};
-use tidelog_protocol::{Partition, codec, marks};
+use tidelog_protocol::{Partition, PartitionId, codec, marks};
 use tidelog_storage::Store;
 
 use crate::Spec;
@@ -43,6 +43,9 @@ pub(crate) enum Command {
     SweepSlots { now: Timestamp, silent_since: Timestamp },
     /// As `Append`, in a topic.
     AppendToSlots { advances: Advances, has_key_seqs: bool, slots: SlotAdvances },
+    /// As `Seal`, with each child's last piece of a large table, so that a new leader need not send all of that again. Nothing
+    /// was in flight when it was proposed. Only once the cluster has its safeguards.
+    SealWithPieces(Intent, Option<(Ending, Piece)>, Vec<(PartitionId, Piece)>),
 }
 
 /// Where a partition is in its life.
@@ -78,6 +81,9 @@ pub(crate) struct State {
     inherited: BTreeMap<Source, Reach>,
     /// Kept by a merge's coordinator, for the child.
     pub participants_last_piece: Option<Piece>,
+    /// Its own, for each child, if the seal had them. They only save time: a leader without them sends the whole table.
+    #[serde(skip)]
+    pub last_pieces: BTreeMap<PartitionId, Piece>,
 }
 
 impl State {
@@ -135,6 +141,12 @@ impl State {
                 let (participants_ending, piece) = participant.unzip();
                 let endings = std::iter::once(self.ending(position)).chain(participants_ending).collect();
                 (self.phase, self.participants_last_piece) = (Phase::Sealed(intent, endings), piece);
+            }
+            Command::SealWithPieces(intent, participant, pieces) => {
+                if self.may_stop_for(intent.id) {
+                    self.last_pieces = pieces.into_iter().collect();
+                }
+                self.apply(position, Command::Seal(intent, participant), block);
             }
             Command::Concur(id, endings) => {
                 if let Phase::Frozen(intent, _) = &self.phase
@@ -222,7 +234,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{PartitionId, StreamId};
+    use tidelog_protocol::StreamId;
 
     use super::Command::*;
     use super::*;

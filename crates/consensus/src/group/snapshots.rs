@@ -28,8 +28,13 @@ impl Group {
         self.bytes_since_snapshot >= min_bytes.max(self.snapshot_bytes * ENTRIES_PER_SNAPSHOT_BYTE)
     }
 
+    /// The index that a restart would replay from.
+    pub fn snapshot_index(&self) -> u64 {
+        self.log.snapshot().map_or(0, |snapshot| snapshot.position.index)
+    }
+
     /// Brings the next snapshot nearer, as if so many more bytes had been applied.
-    pub(crate) fn count_work(&mut self, bytes: u64) {
+    pub fn count_work(&mut self, bytes: u64) {
         self.bytes_since_snapshot += bytes;
     }
 

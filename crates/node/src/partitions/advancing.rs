@@ -131,6 +131,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
         had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
+        has_safeguards: map.has_safeguards(),
         time,
         is_published: replica.is_final() && !is_open(),
     }

@@ -17,6 +17,10 @@ use crate::reshard::{Resharding, Turn};
 use crate::state::{Command, Phase, State, UNREADABLE};
 use crate::{Effect, Load, Outlook, PartitionRequest, Signal, Spec, Tuning};
 
+/// Replaying a record with a `key_seq` takes a look into a large table, however small the record. Counted as at least
+/// this much, about two records of each key bring a snapshot.
+const KEYED_RECORD_WEIGHT_BYTES: u64 = 128;
+
 /// What a leader keeps for one term.
 struct Lead {
     term: u64,
@@ -107,24 +111,30 @@ impl Replica {
         if self.lead.is_some() {
             self.commit(around, effects);
         }
-        if self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes) {
+        // No snapshot has the last pieces, and a sealed log has little more to replay.
+        if self.state.last_pieces.is_empty() && self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes)
+        {
             self.group.save_snapshot(&self.state);
         }
     }
 
     /// Moves the log on, applies what it commits, and answers whoever was waiting for that.
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
-        let (state, mut phase_may_have_changed) = (&mut self.state, false);
+        let (state, mut phase_may_have_changed, mut key_work) = (&mut self.state, false, 0);
         self.group.advance(around, |committed| match committed {
             Committed::Snapshot(bytes) => *state = codec::decode(bytes).expect(UNREADABLE),
             Committed::Entry { position, command, block } => {
                 let command = codec::decode(command).expect(UNREADABLE);
                 phase_may_have_changed |=
                     !matches!(command, Command::Append { .. } | Command::AppendToSlots { .. });
+                let keys_before = state.keys.saved_count();
                 state.apply(position, command, block);
+                let keyed_records = state.keys.saved_count().saturating_sub(keys_before);
+                key_work += (keyed_records * KEYED_RECORD_WEIGHT_BYTES).saturating_sub(block.len() as u64);
                 effects.extend((!block.is_empty()).then(|| Effect::Committed(block.clone())));
             }
         });
+        self.group.count_work(key_work);
         if phase_may_have_changed {
             self.group.announce_commit();
             self.commit(around, effects);

@@ -55,6 +55,8 @@ pub(crate) struct Resharding {
     expiry: Expiry,
     /// The index of the last command proposed. One is in flight at a time.
     proposed: u64,
+    /// A seal waits for the entries in flight, whose keys its pieces must have.
+    is_draining: bool,
 }
 
 impl Resharding {
@@ -107,11 +109,26 @@ impl Resharding {
             self.coordinator.advance(state_transfer, turn),
             self.expiry.advance(turn),
         ];
+        self.is_draining = false;
         if let Some(command) = wanted.into_iter().flatten().next()
             && turn.group.can_propose()
             && !self.holds_writes(turn.group)
+            && let Some(command) = self.with_last_pieces(command, turn)
         {
             self.proposed = turn.group.propose(&codec::encode::<Command>(&command), Bytes::new());
+        }
+    }
+
+    /// Adds them to the seal of a large table. There is no command while that has to wait.
+    fn with_last_pieces(&mut self, command: Command, turn: &Turn<'_>) -> Option<Command> {
+        let large = self.state_transfer.as_ref().filter(|_| StateTransfer::is_long(turn));
+        match (command, large.filter(|_| turn.outlook.has_safeguards)) {
+            (Command::Seal(intent, participant), Some(state_transfer)) => {
+                self.is_draining = turn.group.entries_in_flight() > 0;
+                let pieces = || state_transfer.last_pieces(turn);
+                (!self.is_draining).then(|| Command::SealWithPieces(intent, participant, pieces()))
+            }
+            (command, _) => Some(command),
         }
     }
 
@@ -141,9 +158,9 @@ impl Resharding {
             .is_some_and(|it| state.decision(it.intent().id) != Some(Decision::Aborted))
     }
 
-    /// Whether a command is in flight. It may be a seal, so nothing may be appended behind it.
+    /// Whether a command is in flight, or about to be. It may be a seal, so nothing may be appended behind it.
     pub fn holds_writes(&self, group: &Group) -> bool {
-        self.proposed > group.applied().index
+        self.is_draining || self.proposed > group.applied().index
     }
 
     pub fn wake_at(&self) -> Instant {

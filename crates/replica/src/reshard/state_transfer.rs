@@ -5,7 +5,8 @@
 //! left when writes stop is a few rows, and they travel with `Open`.
 //!
 //! A new leader starts a stream of its own. Rows hold only committed state and the later of two wins, so
-//! streams can overlap, and any one that is complete is enough.
+//! streams can overlap, and any one that is complete is enough. The seal of a large table carries the last pieces,
+//! since a new stream would then hold writes up.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -23,6 +24,8 @@ use crate::slots::SlotTable;
 const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(1600);
 /// A last piece may hold this share of what a full one does. Any more is sent ahead.
 const LAST_PIECE_SHARE: usize = 8;
+/// A table of more pieces than this would take too long to send again after its seal.
+const MANY_PIECES: usize = 8;
 /// What a changed row is reckoned to weigh.
 const ROW_BYTES: usize = 32;
 
@@ -64,6 +67,10 @@ struct Recipient {
     /// When the piece that is on its way was first sent, and when it will be again.
     in_flight: Option<(Instant, Instant)>,
     last_piece_took: Duration,
+    /// The latest piece had all that there was when it was sent.
+    was_sent_all: bool,
+    /// It has committed such a piece. What it lacks was written while that travelled, and will never be less.
+    has_caught_up: bool,
 }
 
 impl Recipient {
@@ -89,6 +96,8 @@ impl StateTransfer {
             leader: None,
             in_flight: None,
             last_piece_took: Duration::ZERO,
+            was_sent_all: false,
+            has_caught_up: false,
         };
         let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         Self {
@@ -117,6 +126,7 @@ impl StateTransfer {
             recipient.last_piece_took =
                 recipient.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
             (recipient.reached, recipient.leader) = (reached, Some(leader));
+            recipient.has_caught_up |= recipient.was_sent_all;
         }
     }
 
@@ -129,11 +139,12 @@ impl StateTransfer {
     pub fn advance(&mut self, turn: &mut Turn<'_>) {
         for place in 0..self.recipients.len() {
             let recipient = &self.recipients[place];
-            if self.has_nearly_all(recipient, turn) {
+            if self.has_nearly_all(recipient, turn) || turn.state.last_pieces.contains_key(&recipient.id) {
                 self.recipients[place].in_flight = None;
             } else if recipient.resend_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
                 let piece = self.piece(recipient, turn.tuning.piece_bytes, turn);
+                let was_sent_all = self.left_bytes(recipient, turn) <= turn.tuning.piece_bytes;
                 let (recipient, signal) =
                     (&mut self.recipients[place], Signal::TransferState(self.intent.clone(), piece));
                 match recipient.leader.take() {
@@ -143,6 +154,7 @@ impl StateTransfer {
                     None => turn.signal(&self.intent, recipient.id, signal),
                 }
                 recipient.on_sent(turn.now);
+                recipient.was_sent_all = was_sent_all;
             }
         }
     }
@@ -167,11 +179,24 @@ impl StateTransfer {
             && turn.state.heritable_bytes() > turn.tuning.max_key_table_bytes;
         is_followed
             && !is_too_large
-            && self.recipients.iter().all(|recipient| self.has_nearly_all(recipient, turn))
+            && self.recipients.iter().all(|it| self.has_nearly_all(it, turn) || self.keeps_up(it, turn))
+    }
+
+    /// Whether the tables take many pieces.
+    pub fn is_long(turn: &Turn<'_>) -> bool {
+        turn.state.heritable_bytes() > MANY_PIECES * turn.tuning.piece_bytes
+    }
+
+    /// The last piece of each child that can have one. Only while no record is in flight, or will be.
+    pub fn last_pieces(&self, turn: &Turn<'_>) -> Vec<(PartitionId, Piece)> {
+        self.recipients.iter().filter_map(|it| Some((it.id, self.last_piece(it.id, turn)?))).collect()
     }
 
     /// All that `child` still lacks, if that is little. Only for a parent that has stopped taking writes.
     pub fn last_piece(&self, child: PartitionId, turn: &Turn<'_>) -> Option<Piece> {
+        if let Some(piece) = turn.state.last_pieces.get(&child) {
+            return Some(piece.clone());
+        }
         let recipient = self.recipients.iter().find(|recipient| recipient.id == child)?;
         // Once the base is across, the rest is no more than was written since the last piece.
         let base = Reach { keys: self.keys.base as u64, slots: self.slots.base as u64 };
@@ -185,6 +210,16 @@ impl StateTransfer {
 
     fn has_nearly_all(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {
         self.left_bytes(recipient, turn) <= turn.tuning.piece_bytes / LAST_PIECE_SHARE
+    }
+
+    /// On a busy partition, more rows change while a piece travels than a small last piece holds. It then gets a large one.
+    fn keeps_up(&self, recipient: &Recipient, turn: &Turn<'_>) -> bool {
+        let (keys, most_bytes) = (&turn.state.keys, turn.tuning.piece_bytes * 3 / 2);
+        let (base, changes) = self.keys.left(recipient.reached.keys, keys.changes());
+        recipient.has_caught_up
+            && base.is_empty()
+            && self.left_bytes(recipient, turn) <= most_bytes
+            && changes.iter().map(|place| keys.row_at(*place).bytes()).sum::<usize>() <= most_bytes
     }
 
     fn left_bytes(&self, recipient: &Recipient, turn: &Turn<'_>) -> usize {

@@ -61,7 +61,7 @@ impl Reshard {
         self.0.children[0].id
     }
 
-    fn has_reached(&self, step: Step, world: &World) -> bool {
+    pub fn has_reached(&self, step: Step, world: &World) -> bool {
         let (Intent { id, coordinator, participant, children, .. }, child) = (&self.0, self.child());
         let is_in = |partition: PartitionId, test: fn(&Phase) -> bool| {
             world.replicas_of(partition.into()).any(|(_, replica)| replica.phase.as_ref().is_some_and(test))

@@ -1,0 +1,73 @@
+//! Key tables that are large, or change fast, beside the pieces that they are handed on in.
+
+use crate::script::*;
+
+fn numbered(van: u32, key_seq: u64) -> Reading {
+    Reading { key_seq: Some(key_seq), ..Van(van).into() }
+}
+
+fn save_keys(s: &mut Stage, count: u32, key_seq: u64) {
+    let writes: Vec<_> = (0..count).map(|van| s.send(numbered(van, key_seq))).collect();
+    writes.into_iter().for_each(|write| _ = s.saved(write));
+}
+
+#[test]
+fn keys_change_faster_than_the_last_piece_may_be_small() {
+    Scenario::of(3, 1).with_nodes(|node| node.tuning.piece_bytes = 4096).play(|s| {
+        save_keys(s, 500, 0);
+        s.slow_all_disks(ms(50));
+        let split = s.split(P1);
+        // About 50 rows change while a piece travels. A full one has 128, and a small one 16.
+        for n in 0..2500 {
+            s.send(numbered(n % 500, u64::from(1 + n / 500)));
+            s.wait(ms(4));
+        }
+        s.expect(Promise::Recovery, split.has_reached(Step::Published, s), "it has not split");
+        s.succeeds(&split);
+    });
+}
+
+#[test]
+fn a_leader_dies_at_the_seal_of_a_partition_with_a_large_key_table() {
+    Scenario::of(5, 1).with_nodes(|node| node.tuning.piece_bytes = 512).play(|s| {
+        save_keys(s, 4000, 0);
+        let [leader, ..] = s.members::<3>(P1);
+        let outsider = s.outsider(P1);
+        s.write_through(outsider);
+        s.slow_all_disks(ms(30));
+        let openings = s.hold(signals!(Open));
+        let split = s.split(P1);
+        // Some rows change up to the very seal, and only its entry has them for the children.
+        let mut changed = 0;
+        while !split.has_reached(Step::Sealed, s) {
+            s.send(numbered(changed, 1));
+            changed += 1;
+            s.wait(ms(20));
+        }
+        s.wait(ms(200));
+        s.kill(leader);
+        s.lift(openings);
+        let killed_at = s.now();
+        s.save(Van(9999));
+        s.expect(Promise::Majority, s.now() - killed_at < secs(5), "writes take over 5 s to resume");
+        s.start(leader);
+        s.slow_all_disks(ms(1));
+        s.succeeds(&split);
+        save_keys(s, changed, 1);
+    });
+}
+
+#[test]
+fn a_restart_replays_only_a_few_small_records_for_each_key() {
+    Scenario::of(3, 1).with_nodes(|node| node.tuning.snapshot_after_bytes = 512).play(|s| {
+        let (leader, mut applied) = (s.leader(P1), Vec::new());
+        for round in 0..16 {
+            save_keys(s, 1000, round as u64);
+            let mut replicas = s.node(leader).expect("it runs").inspect();
+            let group = replicas.find(|it| it.group.id() == P1.into()).expect("it has led").group;
+            applied.push(group.applied().index);
+            let is_recent = round < 3 || group.snapshot_index() >= applied[round - 3];
+            s.expect(Promise::Majority, is_recent, "over three records of each key would be replayed");
+        }
+    });
+}
