@@ -78,7 +78,7 @@ def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_pat
         eventually(lambda: not warnings(nodes) and not any(each["replicas"] for each in sealed(nodes)))
         assert read(nodes) == large + small
         assert "belongs to cluster" in refusal(tmp_path / "other", s3.variables, "--object-store", url)
-        nodes.produce("s", [("van-1", "never archived")])
+        lost = nodes.kinesis().put_record(StreamName="s", PartitionKey="van-1", Data="never archived")
 
     with cluster(tmp_path / "new", s3, "--restore", url) as nodes:
         nodes.produce("s", [("van-1", "after the restore")])
@@ -89,6 +89,11 @@ def test_history_outlives_an_outage_of_the_store_and_then_every_node(s3, tmp_pat
         start = dict(StreamName="s", ShardId=second["ShardId"], ShardIteratorType="TRIM_HORIZON")
         got = kinesis.get_records(ShardIterator=kinesis.get_shard_iterator(**start)["ShardIterator"])
         assert [(each["PartitionKey"], each["Data"].decode()) for each in got["Records"]] == small
+
+        # A checkpoint in the lost tail leads on to the child.
+        start = dict(StreamName="s", ShardId=lost["ShardId"], StartingSequenceNumber=lost["SequenceNumber"])
+        iterator = kinesis.get_shard_iterator(**start, ShardIteratorType="AFTER_SEQUENCE_NUMBER")
+        assert kinesis.get_records(ShardIterator=iterator["ShardIterator"])["ChildShards"]
 
         nodes.tidelog("stream", "configure", "s", "--retention", "1s")
         eventually(lambda: not s3.names("a/prefix/data/"))

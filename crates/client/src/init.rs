@@ -2,6 +2,7 @@
 //!
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
+use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
     AdminChange, Bootstrap, Identity, Refusal, Request, Response, Restored, StorePlan,
 };
@@ -20,12 +21,13 @@ impl Admin {
     }
 
     /// The same, for a cluster that archives to the object store at `url`. If the store will not do, nothing is
-    /// changed. A cluster that has none yet begins to use it.
+    /// changed. A cluster that has none yet begins to use it, and one whose store has been emptied begins again.
     pub async fn init_with_store(&self, url: &str) -> Result<Bootstrap, Error> {
         let nodes = Nodes::of(self).await?;
         let bootstrap = nodes.plan()?;
-        let has_store = nodes.are_all_in_a_cluster() && self.status().await?.store.is_some();
-        if !has_store {
+        let has_another =
+            nodes.are_all_in_a_cluster() && self.status().await?.store.is_some_and(|it| it.url != url);
+        if !has_another {
             nodes.claim(url, &bootstrap).await?;
         }
         let bootstrap = nodes.bootstrap(bootstrap).await?;
@@ -34,20 +36,27 @@ impl Admin {
     }
 
     /// Makes a new cluster of empty nodes, with the streams, history, credentials and groups that the object store
-    /// at `url` has. The cluster that wrote them can then change nothing there. It says what was lost, unless an
-    /// earlier call had got that far.
+    /// at `url` has. The cluster that wrote them can then change nothing there. It says what was lost, unless it
+    /// is repeated after an older build has written to the store.
     pub async fn restore(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
         let nodes = Nodes::of(self).await?;
-        let (mut bootstrap, mut restored) = (nodes.plan()?, None);
-        if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
+        let mut bootstrap = nodes.plan()?;
+        let restored = if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
             bootstrap.restore_from = Some(url.into());
-            restored = nodes.claim(url, &bootstrap).await?;
-        } else if bootstrap.restore_from.as_deref() != Some(url) {
+            let is_empty = || {
+                Refusal::Invalid(format!(
+                    "{url} has nothing to restore: these nodes claimed it when it was empty"
+                ))
+            };
+            Some(nodes.claim(url, &bootstrap).await?.ok_or_else(is_empty)?)
+        } else if bootstrap.restore_from.as_deref() == Some(url) {
+            nodes.prepare(url, &bootstrap, nodes.0.first().map(|node| (node, false))).await?
+        } else {
             let cluster = bootstrap.cluster;
             let why =
                 format!("these nodes belong to cluster {cluster}: a restore needs nodes with empty folders");
             return Err(Refusal::Invalid(why).into());
-        }
+        };
         Ok((nodes.bootstrap(bootstrap).await?, restored))
     }
 }
@@ -70,11 +79,38 @@ impl Nodes {
         self.0.iter().all(|(_, identity)| identity.bootstrap.is_some())
     }
 
-    /// Has every node try the store, and only then the first claim it.
+    /// Has every node try the store, and only then the first claim it. Every other must then see that claim.
     async fn claim(&self, url: &str, bootstrap: &Bootstrap) -> Result<Option<Restored>, Error> {
-        let mut restored = None;
         let checks = self.0.iter().map(|node| (node, false));
-        for ((node, identity), claim) in checks.chain(self.0.first().map(|node| (node, true))) {
+        let restored =
+            self.prepare(url, bootstrap, checks.chain(self.0.first().map(|node| (node, true)))).await?;
+        // No other cluster may have the store now, so a node that would let one has not seen the claim.
+        let stranger =
+            Bootstrap { cluster: ClusterId(!bootstrap.cluster.0), restore_from: None, ..bootstrap.clone() };
+        for node @ (_, identity) in self.0.iter().skip(1) {
+            match self.prepare(url, &stranger, [(node, false)]).await {
+                Err(Error::BadStore { .. }) => {}
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    let why =
+                        "it does not see what another node wrote there: every node must see the same store";
+                    let node = identity.member.address.clone();
+                    return Err(Error::BadStore { node, url: url.into(), why: why.into() });
+                }
+            }
+        }
+        Ok(restored)
+    }
+
+    /// Asks each of these nodes in turn, to claim the store or only to try it, and gives the last answer.
+    async fn prepare(
+        &self,
+        url: &str,
+        bootstrap: &Bootstrap,
+        nodes: impl IntoIterator<Item = (&(Admin, Identity), bool)>,
+    ) -> Result<Option<Restored>, Error> {
+        let mut restored = None;
+        for ((node, identity), claim) in nodes.into_iter().collect::<Vec<_>>() {
             let plan = StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim };
             restored = match node.call(Request::PrepareStore(plan)).await {
                 Ok(Response::PrepareStore(restored)) => restored,

@@ -100,8 +100,17 @@ pub enum Archival {
         /// Whether it worked.
         is_written: bool,
     },
-    /// The newest catalogue is this other cluster's.
+    /// The newest catalogue is this other cluster's. If the id is its own, that is a copy of it, or it is the copy.
     Replaced(ClusterId),
+    /// Comes before each catalogue, so that no copy of the cluster takes that for [its own](Map::follows).
+    Stamp {
+        /// A random number.
+        stamp: u64,
+        /// The index of a stamp that has reached the store, or zero.
+        stored: u64,
+    },
+    /// The store lacks these objects. Those whose partitions still have a holder are uploaded again.
+    Missing(Vec<(PartitionId, Attempt)>),
 }
 
 /// One run of one node, as it described itself.

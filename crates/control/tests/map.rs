@@ -115,7 +115,7 @@ fn archival(map: &Map, stream: StreamId, kind: u8, choice: Index) -> Archival {
             end: map.uploads().map(|(id, it)| (id, it.attempt, object(it.attempt))).collect(),
             begin: ids(map).map(|id| (id, NodeId(1))).collect(),
         },
-        1 => Archival::Catalogued(map.restorable()),
+        1 => Archival::Catalogued(map.restorable(|_| true)),
         2 => Archival::Release(ids(map).collect()),
         3 => Archival::BeginPage(stream, 1 + choice.index(3)),
         _ => Archival::EndPage {

@@ -44,6 +44,7 @@ mod peers;
 mod reporting;
 mod routing;
 mod salvage;
+mod salvage_marker;
 mod signals;
 mod suspicion;
 #[cfg(test)]

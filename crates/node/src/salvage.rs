@@ -13,6 +13,7 @@ use tidelog_storage::{Disk, Export, FileName, OpenError, Store};
 use tidelog_tiering::{Bucket, Catalogue, salvage};
 
 use crate::map_copy::MapCopy;
+use crate::salvage_marker::Marker;
 use crate::{Config, suspicion};
 
 /// A folder that is being salvaged.
@@ -23,6 +24,8 @@ pub struct Salvage {
     cluster: ClusterId,
     attempt: Attempt,
     chunk_bytes: usize,
+    marker: Marker,
+    may_claim: bool,
 }
 
 /// Why a folder cannot be salvaged.
@@ -50,13 +53,31 @@ impl Salvage {
         }
         let mut store = Store::open(disk.clone(), config.storage, random)?;
         let map = MapCopy::load(&mut store, u64::MAX).map().clone();
-        let Some(cluster) = map.store_url().and(map.bootstrap()).map(|it| it.cluster) else {
-            return Err(SalvageError::Unfit(
-                "its node knew of no object store, so there is nowhere to put it",
-            ));
+        let Some(cluster) = map.bootstrap().map(|it| it.cluster) else {
+            return Err(SalvageError::Unfit("its node knew of no cluster"));
         };
+        let marker = Marker::read(&*disk)?;
         let (attempt, chunk_bytes) = (salvage::attempt(&map, random.random()), config.tiering.chunk_bytes);
-        Ok(Self { disk, store, map, cluster, attempt, chunk_bytes })
+        Ok(Self { disk, store, map, cluster, attempt, chunk_bytes, marker, may_claim: false })
+    }
+
+    /// Settles which store it is for. Only a store that the operator has `named` may be an empty one.
+    pub fn aimed_at(mut self, named: Option<&str>) -> Result<Self, SalvageError> {
+        let known = self.map.store_url().or(Some(&*self.marker.url).filter(|url| !url.is_empty()));
+        self.marker.url = match (known, named) {
+            (Some(known), Some(named)) if known != named => {
+                return Err(SalvageError::Unfit(
+                    "it belongs with another object store: leave --object-store out",
+                ));
+            }
+            (Some(url), _) | (_, Some(url)) => url.into(),
+            (None, None) => {
+                return Err(SalvageError::Unfit(
+                    "its node knew of no object store: name one with --object-store",
+                ));
+            }
+        };
+        Ok(Self { may_claim: named.is_some(), ..self })
     }
 
     /// Whether a folder has been salvaged, and that has not been withdrawn.
@@ -64,18 +85,14 @@ impl Salvage {
         Ok(disk.list()?.contains(&FileName::Salvaged))
     }
 
-    /// The store that the node's cluster had.
+    /// The store that it is [aimed at](Self::aimed_at).
     pub fn url(&self) -> &str {
-        self.map.store_url().unwrap_or_default()
+        &self.marker.url
     }
 
     /// Uploads whatever the store lacks, and then the list of it. This blocks between its requests.
     pub async fn upload(mut self, bucket: &dyn Bucket) -> Result<Folder, SalvageError> {
-        if Catalogue::newest(bucket).await?.is_none_or(|(_, newest)| newest.cluster != self.cluster) {
-            return Err(SalvageError::Unfit(
-                "the store is no longer its cluster's: salvage comes before a restore",
-            ));
-        }
+        self.check_store(bucket).await?;
         let is_intact = !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
         let mut folder = Folder { is_intact, ..self.empty_folder() };
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
@@ -86,15 +103,40 @@ impl Salvage {
             log.is_intact &= log.object.is_some() || log.remains.start.is_none();
             folder.logs.insert(id, log);
         }
-        self.mark(true)?;
+        self.marker.boots.push(self.store.boot());
+        self.marker.write(&*self.disk)?;
         self.publish(bucket, folder).await
     }
 
     /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,
     /// since deleting the earlier one would not undo a write of it that has yet to land.
     pub async fn withdraw(self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
-        self.publish(bucket, self.empty_folder()).await?;
-        Ok(self.mark(false)?)
+        // A folder that is no longer mounted would take the list too.
+        if !salvage::has_catalogues(bucket).await? {
+            return Err(SalvageError::Unfit(
+                "the store has no catalogue, so it is not the one that has the salvage",
+            ));
+        }
+        let mut folder = self.empty_folder();
+        folder.boots.splice(..0, self.marker.boots.iter().copied());
+        self.publish(bucket, folder).await?;
+        Ok(Marker::remove(&*self.disk)?)
+    }
+
+    async fn check_store(&self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        if self.may_claim {
+            salvage::claim(bucket, self.cluster).await?;
+        }
+        Err(SalvageError::Unfit(match Catalogue::newest(bucket).await? {
+            None => "the store has no catalogue: if it has been emptied, name it with --object-store",
+            Some((_, newest)) if newest.cluster != self.cluster => {
+                "the store is no longer its cluster's: salvage comes before a restore"
+            }
+            Some((_, newest)) if salvage::is_of_a_copy(&self.map, &newest.map()?) => {
+                "it is from a copy of the cluster that has the store, and the two have gone different ways"
+            }
+            Some(_) => return Ok(()),
+        }))
     }
 
     fn empty_folder(&self) -> Folder {
@@ -106,14 +148,6 @@ impl Salvage {
         let list = salvage::List { map: self.map.clone(), folder };
         salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
         Ok(list.folder)
-    }
-
-    fn mark(&self, is_salvaged: bool) -> Result<(), OpenError> {
-        match is_salvaged {
-            true => self.disk.resize(FileName::Salvaged, 0)?,
-            false => self.disk.remove(FileName::Salvaged)?,
-        }
-        Ok(self.disk.sync_folder()?)
     }
 
     /// What the folder has of a partition that the store lacks.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_control::{Attempt, Map, Object, Standing};
+use tidelog_control::{Attempt, Map, Standing};
 use tidelog_protocol::Instant;
 
 use crate::job::Jobs;
 use crate::reads::{Key, Source};
-use crate::{Bucket, Error, Name, read_page};
+use crate::{Bucket, Error, Name, Stored, read_page};
 
 /// Enough to raise the alarm.
 const MAX_BAD_OBJECTS: usize = 8;
@@ -15,7 +15,7 @@ const MAX_BAD_OBJECTS: usize = 8;
 /// A read that has failed.
 #[derive(Clone, Copy)]
 pub(crate) enum Failed {
-    Part(Object, Key),
+    Part(Stored, Key),
     Page(Attempt),
 }
 
@@ -39,7 +39,7 @@ impl BadObjects {
         self.0.keys().copied()
     }
 
-    /// Forgets those that retention has deleted, tries those that are due, and says when the next is.
+    /// Forgets those that the map no longer names, tries those that are due, and says when the next is.
     pub fn turn(&mut self, now: Instant, map: &Map, jobs: &mut Jobs<(Name, bool)>) -> Instant {
         self.0.retain(|_, (failed, _)| failed.is_named_by(map));
         for (failed, retry_at) in self.0.values_mut().filter(|(_, retry_at)| *retry_at <= now) {
@@ -59,24 +59,27 @@ impl BadObjects {
 impl Failed {
     fn name(self) -> Name {
         match self {
-            Self::Part(object, key) => Name::Data(key.partition(), object.attempt),
+            Self::Part(stored, _) => Name::Data(stored.id, stored.object.attempt),
             Self::Page(attempt) => Name::Page(attempt),
         }
     }
 
     fn is_named_by(self, map: &Map) -> bool {
         match self {
-            Self::Part(_, key) => map.standing(key.partition()) != Standing::Gone,
+            Self::Part(Stored { id, object, .. }, _) => match map.standing(id) {
+                Standing::Sealed(_) => map.object(id) == Some(object),
+                standing => standing != Standing::Gone,
+            },
             Self::Page(attempt) => map.pages().any(|page| page == attempt),
         }
     }
 
     async fn retry(self, bucket: &dyn Bucket) -> Result<(), Error> {
-        let (object, key) = match self {
+        let (stored, key) = match self {
             Self::Page(attempt) => return read_page(bucket, attempt).await.map(drop),
-            Self::Part(object, key) => (object, key),
+            Self::Part(stored, key) => (stored, key),
         };
-        let source = Source::open(bucket, key.partition(), object, 0).await?;
+        let source = Source::open(bucket, stored, 0).await?;
         match key {
             Key::Footer(_) => Ok(()),
             Key::Run(_, chunk, range) => source.pages(bucket, (chunk, range), usize::MAX / 2).await.map(drop),

@@ -27,7 +27,7 @@ pub struct Catalogue {
     pub(crate) map_index: u64,
     pub(crate) map: Bytes,
     pub(crate) shards: Shards,
-    /// In a restored cluster's first catalogue, what the restore found.
+    /// What the restore found, if the cluster began with one.
     pub(crate) restored: Option<Restored>,
 }
 
@@ -86,9 +86,16 @@ pub(crate) async fn numbers(bucket: &dyn Bucket) -> Result<Vec<u64>, Error> {
     Ok(bucket.list_all(CATALOGUES).await?.iter().filter_map(number).collect())
 }
 
+/// Fails unless this is still the store that was seen to have the catalogue `number`.
+pub(crate) async fn confirm(bucket: &dyn Bucket, number: u64) -> Result<(), Error> {
+    numbers(bucket).await?.pop().filter(|newest| *newest >= number).map(drop).ok_or_else(none_found)
+}
+
 /// A cluster claims its store before it uses it, so this store is another one under the same URL.
 pub(crate) fn none_found() -> Error {
     Error::Failed(
-        "it has no catalogue: either it has been emptied, or the URL means another store on this node".into(),
+        "it has no catalogue: either the URL means another store on this node, or it has been emptied, and \
+         `tidelog init --object-store` must be run again"
+            .into(),
     )
 }

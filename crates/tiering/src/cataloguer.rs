@@ -2,20 +2,25 @@
 //!
 //! It is made anew at each election. Nothing rests on its being the only one: any committed map may be
 //! catalogued, and the [chain](crate::catalogue) puts the catalogues in order.
+//!
+//! What the controller wants of the store passes through here. No upload begins before this leader has added to the
+//! chain, and no file is released before its object has just been [seen](crate::presence).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_control::{Archival, Attempt, Change, Map};
-use tidelog_protocol::wire::Bootstrap;
-use tidelog_protocol::{ClusterId, Instant, Now, marks};
+use tidelog_protocol::wire::{Bootstrap, Restored};
+use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, PartitionId, codec, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::job::Jobs;
-use crate::{Bucket, Catalogue, Error, sweep, write_page};
+use crate::presence::{self, Presence};
+use crate::{Bucket, Catalogue, Error, Stored, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
 const BYTES_A_PERIOD: usize = 1 << 20;
+/// And one that has not changed is written this seldom, so that any older backup is behind the store.
 const MAX_PERIODS: usize = 12;
 
 pub(crate) struct Cataloguer {
@@ -23,12 +28,22 @@ pub(crate) struct Cataloguer {
     period: Duration,
     /// `NEVER` while a round is under way.
     due_at: Instant,
-    /// The newest catalogue, if it is one of its own.
+    /// The newest catalogue, if it is one of its own. Until there is one, the store may be a copy's.
     written: Option<Arc<Written>>,
+    idle_rounds: usize,
+    /// What the next catalogue is to be stamped with, and whether that has been proposed.
+    stamp: (Digest, bool),
     shards: Shards,
     /// Where the next sweep goes on. It is away while one runs.
     cursor: Option<String>,
     page_in_hand: Option<Attempt>,
+    /// The controller's latest wishes, until they can be seen to.
+    uploads: Option<Archival>,
+    releases: Vec<PartitionId>,
+    /// Whether objects are being looked for, for each [`Purpose`].
+    is_checking: [bool; 2],
+    /// For the metadata group.
+    pub proposals: Vec<Change>,
     round_error: Option<Error>,
     sweep_error: Option<Error>,
 }
@@ -38,10 +53,21 @@ pub(crate) struct Written {
     map: Map,
     map_bytes: usize,
     shards: Shards,
+    restored: Option<Restored>,
+    /// It follows a claim, so the store may have been emptied of what the map names.
+    begins_a_chain: bool,
+}
+
+/// Why objects are looked for.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Archiving,
+    Release,
 }
 
 pub(crate) enum Outcome {
     Round(Result<Round, Error>),
+    Checked(Purpose, Arc<Written>, Result<Presence, Error>),
     Swept(Result<String, Error>),
     PageWritten(Attempt, Result<(), Error>),
 }
@@ -49,18 +75,34 @@ pub(crate) enum Outcome {
 pub(crate) enum Round {
     /// This is the newest catalogue.
     Written(Arc<Written>),
-    /// Another leader has written one meanwhile, or has a later map.
+    /// Another has been written meanwhile.
     Overtaken,
+    /// The newest is another cluster's, or is not in this leader's past. A leader that has merely been deposed finds
+    /// that too, but can commit nothing.
     Replaced(ClusterId),
     /// The cluster has no map yet, and is to begin with this.
     FirstMap(Box<Map>),
 }
 
 impl Cataloguer {
-    pub fn new(term: u64, period: Duration, now: Instant) -> Self {
-        let (written, shards, page_in_hand, round_error, sweep_error) = Default::default();
-        let cursor = Some(String::new());
-        Self { term, period, due_at: now, written, shards, cursor, page_in_hand, round_error, sweep_error }
+    pub fn new((boot, term): (BootId, u64), period: Duration, now: Instant) -> Self {
+        Self {
+            term,
+            period,
+            due_at: now,
+            written: None,
+            idle_rounds: 0,
+            stamp: (Digest::default().then(&codec::encode(&(boot, term))), false),
+            shards: Shards::new(),
+            cursor: Some(String::new()),
+            page_in_hand: None,
+            uploads: None,
+            releases: Vec::new(),
+            is_checking: [false; 2],
+            proposals: Vec::new(),
+            round_error: None,
+            sweep_error: None,
+        }
     }
 
     pub fn error(&self) -> Option<&Error> {
@@ -71,14 +113,23 @@ impl Cataloguer {
         merge(&mut self.shards, shards);
     }
 
+    pub fn vet(&mut self, archival: Archival) {
+        match archival {
+            Archival::Uploads { .. } => self.uploads = Some(archival),
+            Archival::Release(ids) => self.releases = ids,
+            _ => self.proposals.push(Change::Archive(archival)),
+        }
+    }
+
     /// Starts what is due, and says when to be called again.
     pub fn turn(&mut self, now: Now, map: &Map, bootstrap: &Bootstrap, jobs: &mut Jobs<Outcome>) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
         if restore_from.is_none() && !map.is_archiving() {
             return Instant::NEVER;
         }
-        if self.due_at <= now.instant {
-            self.due_at = Instant::NEVER;
+        let is_stamped = map.last_stamp().is_some_and(|(_, stamp)| stamp == self.stamp.0.0);
+        if self.due_at <= now.instant || self.stamp.1 && is_stamped {
+            (self.due_at, self.stamp.1) = (Instant::NEVER, false);
             if let Some(url) = restore_from {
                 let cluster = bootstrap.cluster;
                 let work = async move |it: Arc<dyn Bucket>| Outcome::Round(first_map(&*it, cluster).await);
@@ -86,56 +137,121 @@ impl Cataloguer {
                 return Instant::NEVER;
             }
             let written = self.written.clone();
-            let is_new =
-                written.as_ref().is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
-            let draft = is_new.then(|| Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone()));
-            jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
+            let is_new = self.idle_rounds >= MAX_PERIODS
+                || written
+                    .as_ref()
+                    .is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
+            if is_new && map.has_safeguards() && !is_stamped {
+                let stored = written.and_then(|it| it.map.last_stamp()).map_or(0, |(index, _)| index);
+                self.proposals.push(Change::Archive(Archival::Stamp { stamp: self.stamp.0.0, stored }));
+                (self.due_at, self.stamp.1) = (now.instant + self.period, true);
+            } else {
+                self.idle_rounds = if is_new { 0 } else { self.idle_rounds + 1 };
+                let draft =
+                    is_new.then(|| Catalogue::new(bootstrap.cluster, now.wall, map, self.shards.clone()));
+                jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
+            }
         }
-        if let Some(attempt) = map.pending_page().filter(|it| self.page_in_hand != Some(*it))
-            && let Some(page) = map.draft_page()
-        {
-            self.page_in_hand = Some(attempt);
-            jobs.spawn_blocking(async move |bucket| {
-                Outcome::PageWritten(attempt, write_page(&*bucket, attempt, &page).await)
-            });
+        if let Some(written) = self.written.clone() {
+            self.see_to_wishes(map, written, jobs);
         }
         self.due_at
     }
 
-    /// Takes in what came of one of its jobs, and gives what should be proposed for it.
-    pub fn finish(&mut self, now: Instant, outcome: Outcome, jobs: &mut Jobs<Outcome>) -> Option<Change> {
+    /// Only for a leader whose own catalogue has been the newest. A copy would use the real cluster's names again.
+    fn see_to_wishes(&mut self, map: &Map, written: Arc<Written>, jobs: &mut Jobs<Outcome>) {
+        self.proposals.extend(self.uploads.take().map(Change::Archive));
+        if let Some(attempt) = map.pending_page().filter(|it| self.page_in_hand != Some(*it))
+            && let Some(page) = map.draft_page()
+        {
+            let number = written.number;
+            self.page_in_hand = Some(attempt);
+            jobs.spawn_blocking(async move |bucket| {
+                let write = async {
+                    write_page(&*bucket, attempt, &page).await?;
+                    catalogue::confirm(&*bucket, number).await
+                };
+                Outcome::PageWritten(attempt, write.await)
+            });
+        }
+        let mut ids = std::mem::take(&mut self.releases);
+        ids.retain(|id| map.object(*id) == written.map.object(*id));
+        self.check(Purpose::Release, written, ids, jobs);
+    }
+
+    fn check(
+        &mut self,
+        purpose: Purpose,
+        written: Arc<Written>,
+        ids: Vec<PartitionId>,
+        jobs: &mut Jobs<Outcome>,
+    ) {
+        if !ids.is_empty() && !std::mem::replace(&mut self.is_checking[purpose as usize], true) {
+            jobs.spawn_blocking(async move |bucket| {
+                let presence = presence::check(&*bucket, (&written.map, written.number), &ids).await;
+                Outcome::Checked(purpose, written, presence)
+            });
+        }
+    }
+
+    /// Takes in what came of one of its jobs, and gives any objects that it found missing.
+    pub fn finish(&mut self, now: Instant, outcome: Outcome, jobs: &mut Jobs<Outcome>) -> Vec<Stored> {
         match outcome {
             Outcome::Round(round) => {
                 let periods = self.written.as_ref().map_or(0, |it| it.map_bytes / BYTES_A_PERIOD);
                 self.due_at = now + self.period * periods.clamp(1, MAX_PERIODS) as u32;
                 self.round_error = round.as_ref().err().cloned();
-                self.on_round(round.ok()?, jobs)
+                round.into_iter().for_each(|round| self.on_round(round, jobs));
+            }
+            Outcome::Checked(purpose, written, presence) => {
+                self.is_checking[purpose as usize] = false;
+                match presence {
+                    Ok(presence) => return self.on_checked(purpose, &written.map, presence),
+                    Err(error) => self.round_error = Some(error),
+                }
             }
             Outcome::Swept(cursor) => {
                 self.sweep_error = cursor.as_ref().err().cloned();
                 self.cursor = Some(cursor.unwrap_or_default());
-                None
             }
             Outcome::PageWritten(attempt, result) => {
                 let is_written = result.map_err(|error| self.round_error = Some(error)).is_ok();
-                Some(Change::Archive(Archival::EndPage { attempt, is_written }))
+                self.proposals.push(Change::Archive(Archival::EndPage { attempt, is_written }));
             }
         }
+        Vec::new()
     }
 
-    fn on_round(&mut self, round: Round, jobs: &mut Jobs<Outcome>) -> Option<Change> {
+    fn on_checked(&mut self, purpose: Purpose, map: &Map, mut presence: Presence) -> Vec<Stored> {
+        if !presence.missing.is_empty() && map.has_safeguards() {
+            marks::reached("the leader found an object missing");
+            self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
+        }
+        presence.found.sort_unstable();
+        let (ids, step): (_, fn(_) -> _) = match purpose {
+            Purpose::Archiving => {
+                (map.restorable(|id| presence.found.binary_search(&id).is_ok()), Archival::Catalogued)
+            }
+            Purpose::Release => (presence.found, Archival::Release),
+        };
+        self.proposals.extend((!ids.is_empty()).then(|| Change::Archive(step(ids))));
+        presence.missing
+    }
+
+    fn on_round(&mut self, round: Round, jobs: &mut Jobs<Outcome>) {
         let written = match round {
             Round::Written(written) => written,
             Round::Overtaken => {
                 self.written = None;
-                return None;
+                return;
             }
             Round::Replaced(cluster) => {
                 marks::reached("a cluster found that it had been replaced");
-                tracing::error!(%cluster, "another cluster has taken over the object store");
-                return Some(Change::Archive(Archival::Replaced(cluster)));
+                tracing::warn!(%cluster, "the object store has a catalogue that is not in this node's past");
+                self.written = None;
+                return self.proposals.push(Change::Archive(Archival::Replaced(cluster)));
             }
-            Round::FirstMap(map) => return Some(Change::Restore(map)),
+            Round::FirstMap(map) => return self.proposals.push(Change::Restore(map)),
         };
         if let Some(cursor) = self.cursor.take() {
             let written = written.clone();
@@ -143,9 +259,12 @@ impl Cataloguer {
                 Outcome::Swept(sweep::sweep(&*bucket, &written.map, written.number, cursor).await)
             });
         }
+        self.stamp.0 = self.stamp.0.then(&written.number.to_le_bytes());
         self.on_commits(written.shards.clone());
-        let restorable = self.written.insert(written).map.restorable();
-        (!restorable.is_empty()).then_some(Change::Archive(Archival::Catalogued(restorable)))
+        let mut ids = written.map.restorable(|_| true);
+        ids.extend(written.map.all_held().filter(|_| written.begins_a_chain));
+        self.check(Purpose::Archiving, written.clone(), ids, jobs);
+        self.written = Some(written);
     }
 
     fn has_new_commits(&self, written: &Written) -> bool {
@@ -164,24 +283,28 @@ async fn round(
     let newest = *catalogue::numbers(bucket).await?.last().ok_or_else(catalogue::none_found)?;
     let ours = ours.filter(|ours| ours.number == newest);
     let Some(mut draft) = draft else { return Ok(ours.map_or(Round::Overtaken, Round::Written)) };
-    if ours.is_none() {
+    let (map, mut begins_a_chain) = (draft.map()?, false);
+    if let Some(ours) = ours {
+        draft.restored = ours.restored.clone();
+    } else {
         let theirs = Catalogue::read(bucket, newest).await?;
         if theirs.cluster != draft.cluster {
             return Ok(Round::Replaced(theirs.cluster));
         }
-        // Its writer may have deleted objects that an older map names.
-        if theirs.map_index > draft.map_index {
-            marks::reached("a leader's map was older than the catalogue");
-            return Ok(Round::Overtaken);
+        // Its writer may have deleted objects that this map names, and archived others that it does not.
+        if theirs.map_index > draft.map_index || !map.follows(&theirs.map()?) {
+            marks::reached("a leader's map did not follow from the catalogue");
+            return Ok(Round::Replaced(theirs.cluster));
         }
         merge(&mut draft.shards, theirs.shards);
+        (draft.restored, begins_a_chain) = (theirs.restored, theirs.map_index == 0);
     }
     let number = match draft.append(bucket, newest).await {
         Err(Error::Taken(_)) => return Ok(Round::Overtaken),
         appended => appended?,
     };
-    let (map, map_bytes) = (draft.map()?, draft.map.len());
-    Ok(Round::Written(Arc::new(Written { number, map, map_bytes, shards: draft.shards })))
+    let (map_bytes, Catalogue { shards, restored, .. }) = (draft.map.len(), draft);
+    Ok(Round::Written(Arc::new(Written { number, map, map_bytes, shards, restored, begins_a_chain })))
 }
 
 async fn first_map(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Round, Error> {

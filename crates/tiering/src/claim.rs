@@ -20,19 +20,28 @@ const RACERS: usize = 8;
 /// A cluster that is still running adds a catalogue every few seconds, so a claim seldom loses twice.
 const CLAIM_TRIES: usize = 4;
 
-/// `racer` must differ from one call to the next.
+/// `racer` must differ from one call to the next. A cluster that `is_running` may begin again in an emptied store.
 pub(crate) async fn prepare(
     bucket: &dyn Bucket,
     StorePlan { url, bootstrap, claim }: &StorePlan,
     racer: (NodeId, Timestamp),
+    is_running: bool,
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     for _ in 0..CLAIM_TRIES {
         let (number, draft) = match Catalogue::newest(bucket).await? {
+            // A cluster's id is that of its nodes, whether or not it is a restored one.
+            Some((_, ours))
+                if ours.cluster == bootstrap.cluster && ours.restored.is_some() && !is_restore =>
+            {
+                let why =
+                    "a restore onto these nodes has begun: finish it with --restore, or give another prefix";
+                return Err(Error::Failed(why.into()));
+            }
             Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
             Some((number, old)) if is_restore => (number, restore(bucket, old, bootstrap, racer.1).await?),
             Some((_, other)) => return Err(belongs_to(other.cluster)),
-            None if is_restore => {
+            None if is_restore && !is_running => {
                 return Err(Error::Failed("it has no catalogue, so there is nothing to restore".into()));
             }
             None if !bucket.list(DATA, "", 1).await?.is_empty() => {
@@ -65,9 +74,14 @@ async fn restore(
     bootstrap: &Bootstrap,
     now: Timestamp,
 ) -> Result<Catalogue, Error> {
-    let lists = salvage::lists(bucket, old.cluster).await?;
+    let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
+    lists.retain(|list| !salvage::is_of_a_copy(&list.map, &catalogued));
+    if catalogued.bootstrap().is_none() && lists.is_empty() {
+        return Err(Error::Failed(
+            "its cluster never wrote a map there, so there is nothing to restore".into(),
+        ));
+    }
     let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
-    let catalogued = old.map()?;
     let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
     let map = newer.max_by_key(Map::index).unwrap_or(catalogued);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
@@ -76,7 +90,10 @@ async fn restore(
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
     let commits = shards.values().map(|(_, commits)| commits).collect();
-    let (map, losses) = map.restored(bootstrap, (commits, &folders), now);
+    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now);
+    // What earlier restores lost is lost still.
+    let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);
+    losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
     let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
     Ok(Catalogue { restored: Some(restored), ..Catalogue::new(bootstrap.cluster, now, &map, shards) })
 }

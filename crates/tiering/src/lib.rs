@@ -8,6 +8,7 @@
 //! | `reads` | serves readers and producers from objects, through a bounded cache |
 //! | `pages` | fetches the pages of the map that questions need |
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
+//! | `presence` | on that leader, looks for each object before it counts as archived, and again before its files go |
 //! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
 //! | [`salvage`] | uploads what a stopped node holds |
 //!
@@ -25,6 +26,7 @@ mod golden;
 mod job;
 mod name;
 mod pages;
+mod presence;
 mod reads;
 mod record;
 pub mod salvage;
@@ -37,6 +39,6 @@ pub use catalogue::Catalogue;
 pub use job::Work;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};
-pub use reads::Ask;
+pub use reads::{Ask, Stored};
 pub use tiering::{Done, Event, Job, Options, Tiering};
 pub use uploads::verify;

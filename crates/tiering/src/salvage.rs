@@ -5,12 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, Folder, JUMP, Map, Object};
-use tidelog_protocol::{ClusterId, Ending, PartitionId};
+use tidelog_protocol::{ClusterId, Ending, PartitionId, Timestamp};
 use tidelog_storage::Export;
 
+use crate::catalogue::{self, Shards};
 use crate::name::SALVAGE;
 use crate::uploads::{self, Failure};
-use crate::{Bucket, Error, Name, record};
+use crate::{Bucket, Catalogue, Error, Name, record};
 
 /// What has been salvaged from one folder.
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,6 +49,29 @@ pub async fn publish(
     list: &List,
 ) -> Result<(), Error> {
     record::write(bucket, Name::Salvage(cluster, list.folder.node, attempt), list).await
+}
+
+/// Whether any cluster has claimed the store.
+pub async fn has_catalogues(bucket: &dyn Bucket) -> Result<bool, Error> {
+    Ok(!catalogue::numbers(bucket).await?.is_empty())
+}
+
+/// Readies a store for the folders of `cluster`, unless it has something already. It is as if that had claimed it.
+pub async fn claim(bucket: &dyn Bucket, cluster: ClusterId) -> Result<(), Error> {
+    if has_catalogues(bucket).await? {
+        return Ok(());
+    }
+    match Catalogue::new(cluster, Timestamp(0), &Map::default(), Shards::new()).append(bucket, 0).await {
+        Ok(_) | Err(Error::Taken(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whether a folder with this map is of a copy of the cluster that has `catalogued`, and has gone its own way.
+pub fn is_of_a_copy(map: &Map, catalogued: &Map) -> bool {
+    let has_parted =
+        map.replaced_by().is_some() || map.index() >= catalogued.index() && !map.follows(catalogued);
+    has_parted && catalogued.bootstrap().is_some()
 }
 
 /// All that has been salvaged of a cluster.

@@ -3,11 +3,13 @@
 //! It goes by a catalogue that its own leader has written, and deletes an object only if that shows the object's
 //! attempt as ended and does not name it. No later catalogue can name it either, so this needs no clock, and it
 //! is safe however late a request lands. An object that is written late is found by the next sweep.
+//!
+//! While a sealed partition is kept, no object of it goes until another has been archived in its place.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use tidelog_control::{Attempt, Map, MapPage};
+use tidelog_control::{Attempt, Map, MapPage, Standing};
 use tidelog_protocol::marks;
 
 use crate::bucket::LISTING_LENGTH;
@@ -81,14 +83,18 @@ impl Sweep<'_> {
             Name::Page(attempt) => map.pending_page() != Some(attempt) && map.pages().all(|it| it != attempt),
             Name::Data(id, attempt) if map.upload(id).is_some_and(|it| it.attempt == attempt) => false,
             Name::Data(id, attempt) => {
+                // The object that it is known to be safe in, if the partition is still kept.
                 let named = match map.page_of(id) {
-                    None => map.object(id),
+                    None if matches!(map.standing(id), Standing::Sealed(_)) => {
+                        Some(map.object(id).filter(|_| map.is_archived(id)))
+                    }
+                    None => None,
                     Some(page) => match self.page(page).await? {
-                        Some(page) => page.get(id).and_then(|paged| paged.object),
+                        Some(page) => page.get(id).map(|paged| paged.object),
                         None => return Ok(false),
                     },
                 };
-                let is_garbage = named.is_none_or(|object| object.attempt != attempt);
+                let is_garbage = named.is_none_or(|it| it.is_some_and(|object| object.attempt != attempt));
                 if is_garbage && named.is_some() {
                     marks::reached("the object of a failed upload was swept");
                 }

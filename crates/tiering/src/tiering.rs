@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{Attempt, Change, Map, MapPage, Object};
+use tidelog_control::{Archival, Attempt, Change, Map, MapPage, Object};
 use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
 use tidelog_protocol::{HashRange, Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::Store;
@@ -14,9 +14,9 @@ use crate::bad_objects::{BadObjects, Failed};
 use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
-use crate::reads::{Fetched, Reads};
+use crate::reads::{Fetched, Key, Reads};
 use crate::uploads::{Failure, Uploaded, Uploads};
-use crate::{Ask, Error, Lookup, Name, Pinned, claim};
+use crate::{Ask, Error, Lookup, Name, Pinned, Stored, claim};
 
 /// Sizes. The simulator shrinks them.
 #[derive(Clone, Copy, Debug)]
@@ -114,17 +114,22 @@ impl Tiering {
     /// Tries a store for `tidelog init`, on the node `me`. A call that comes during another is to be repeated.
     pub fn prepare(&mut self, now: Now, me: NodeId, call: Call, plan: StorePlan) {
         if !std::mem::replace(&mut self.is_preparing, true) {
-            let url = plan.url.clone();
+            let (url, is_running) = (plan.url.clone(), *self.jobs.url == *plan.url);
             let job = self.jobs.spawn_blocking(async move |bucket| {
-                Outcome::Prepared(call, claim::prepare(&*bucket, &plan, (me, now.wall)).await)
+                Outcome::Prepared(call, claim::prepare(&*bucket, &plan, (me, now.wall), is_running).await)
             });
             job.aim_at(&url);
         }
     }
 
-    /// Asks about a partition that is in `object`. An event with `ticket` answers, in a later turn.
-    pub fn ask(&mut self, ticket: u64, partition: PartitionId, object: Object, ask: Ask) {
-        self.reads.ask(ticket, partition, object, ask);
+    /// Asks about a partition that is in the store. An event with `ticket` answers, in a later turn.
+    pub fn ask(&mut self, ticket: u64, stored: Stored, ask: Ask) {
+        self.reads.ask(ticket, stored, ask);
+    }
+
+    /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe.
+    pub fn vet(&mut self, archival: Archival) {
+        self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone()));
     }
 
     /// Drops the questions with these tickets. One that has been answered already may still give its event.
@@ -187,9 +192,12 @@ impl Tiering {
             }
             Outcome::Led(term, outcome) => {
                 let cataloguer = self.cataloguer.as_mut().filter(|it| it.term == term);
-                let finish = |jobs: &mut _| cataloguer?.finish(now, outcome, jobs);
-                let change = self.jobs.lend(move |it| Outcome::Led(term, it), finish);
-                self.events.extend(change.map(Event::Propose));
+                let Some(cataloguer) = cataloguer else { return };
+                let finish = |jobs: &mut _| cataloguer.finish(now, outcome, jobs);
+                for stored in self.jobs.lend(move |it| Outcome::Led(term, it), finish) {
+                    self.bad_objects.note(Failed::Part(stored, Key::Footer(stored.id)), now + self.period);
+                }
+                self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             }
             Outcome::Prepared(call, result) => {
                 self.is_preparing = false;
@@ -214,17 +222,23 @@ impl Tiering {
             self.jobs.url = url.into();
         }
         if self.cataloguer.as_ref().map(|it| it.term) != leading {
-            self.cataloguer = leading.map(|term| Cataloguer::new(term, self.period, now.instant));
+            self.cataloguer =
+                leading.map(|term| Cataloguer::new((store.boot(), term), self.period, now.instant));
         }
         let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
             let term = cataloguer.term;
-            self.jobs
-                .lend(move |it| Outcome::Led(term, it), |jobs| cataloguer.turn(now, map, bootstrap, jobs))
+            let turn = |jobs: &mut _| cataloguer.turn(now, map, bootstrap, jobs);
+            let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
+            self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
+            due
         });
         let now = now.instant;
         let due =
             due.min(self.jobs.lend(Outcome::Fetched, |jobs| self.reads.turn(now, jobs, &mut self.events)));
         let due = due.min(self.jobs.lend(Outcome::Retried, |jobs| self.bad_objects.turn(now, map, jobs)));
+        if let Health::Doubtful(_, Some(_)) = self.health {
+            self.uploads.give_up(map, store);
+        }
         match &mut self.health {
             _ if !map.is_archiving() => due,
             Health::Working => {

@@ -8,7 +8,7 @@ use tidelog_storage::{Export, Store, Unavailable};
 
 use crate::job::Jobs;
 use crate::reads::Source;
-use crate::{Bucket, Error, Name, Options};
+use crate::{Bucket, Error, Name, Options, Stored, catalogue};
 
 /// Small files wait for the store and not for the processor, so several go at once.
 const MAX_RUNNING: usize = 8;
@@ -21,6 +21,8 @@ pub(crate) struct Uploads {
     ended: BTreeMap<Attempt, (PartitionId, Option<Object>)>,
     /// The index of the map, if it has nothing that could be started. It may list thousands of other nodes' uploads.
     idle_at: Option<u64>,
+    /// The index of the map whose attempts it last gave up.
+    given_up_at: Option<u64>,
 }
 
 pub(crate) type Uploaded = (PartitionId, Attempt, Result<Object, Failure>);
@@ -37,7 +39,7 @@ impl Uploads {
         if self.idle_at.replace(map.index()) == Some(map.index()) {
             return;
         }
-        self.ended.retain(|attempt, (id, _)| map.upload(*id).is_some_and(|it| it.attempt == *attempt));
+        self.forget_the_ended(map);
         for (id, upload) in map.uploads().filter(|(_, upload)| upload.boot == store.boot()) {
             let attempt = upload.attempt;
             if self.running.len() >= MAX_RUNNING || self.running.values().sum::<usize>() >= chunk_bytes {
@@ -53,10 +55,30 @@ impl Uploads {
             };
             self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
             jobs.spawn_blocking(async move |bucket| {
-                let result = async { write(&*bucket, (id, attempt), ending, export()?).await };
+                let result = async {
+                    let object = write(&*bucket, (id, attempt), ending, export()?).await?;
+                    // A folder that is no longer mounted takes writes, and gives them back.
+                    catalogue::confirm(&*bucket, 1).await.map(|()| object).map_err(Failure::Store)
+                };
                 (id, attempt, result.await)
             });
         }
+    }
+
+    /// Fails the attempts that it has not started, so that other holders get them.
+    pub fn give_up(&mut self, map: &Map, store: &Store) {
+        self.idle_at = None;
+        if self.given_up_at.replace(map.index()) != Some(map.index()) {
+            self.forget_the_ended(map);
+            let ours = map.uploads().filter(|(_, upload)| upload.boot == store.boot());
+            for (id, upload) in ours.filter(|(_, upload)| !self.running.contains_key(&upload.attempt)) {
+                self.ended.entry(upload.attempt).or_insert((id, None));
+            }
+        }
+    }
+
+    fn forget_the_ended(&mut self, map: &Map) {
+        self.ended.retain(|attempt, (id, _)| map.upload(*id).is_some_and(|it| it.attempt == *attempt));
     }
 
     pub fn finish(&mut self, id: PartitionId, attempt: Attempt, object: Option<Object>) {
@@ -94,7 +116,9 @@ pub async fn verify(
     object: Object,
     ending: Ending,
 ) -> Result<(), Error> {
-    let source = Source::open(bucket, id, object, Options::default().small_bytes).await?;
+    let source =
+        Source::open(bucket, Stored { id, object, digest: ending.digest }, Options::default().small_bytes)
+            .await?;
     let (layout, mut digest) = (&source.layout, Digest::default());
     for chunk in layout.chunks_from(0) {
         let bytes = source.get(bucket, layout.chunk_span(chunk)).await?;

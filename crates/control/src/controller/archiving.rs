@@ -30,6 +30,12 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
 pub(super) fn problems(survey: &Survey) -> Vec<String> {
     let map = survey.map;
     let Some(url) = map.store_url() else { return Vec::new() };
+    if map.replaced_by().is_some() && map.replaced_by() == map.bootstrap().map(|it| it.cluster) {
+        return vec![format!(
+            "a copy of this cluster has written to {url}, or this one is the copy, as a backup is: it archives nothing. \
+             Stop it, and to go on from that store, use `tidelog init --restore`"
+        )];
+    }
     if let Some(cluster) = map.replaced_by() {
         return vec![format!(
             "cluster {cluster} has taken over {url}: this one archives nothing, and should be stopped"
@@ -69,7 +75,17 @@ pub(super) fn spares_a_copy(survey: &Survey, entry: &Entry) -> bool {
         let mut involved = entry.partition.replicas.iter().chain([&survey.liveness.me]);
         involved.all(|node| can_use_store(survey, *node)) && late_by_seconds(survey).is_none()
     };
-    survey.map.is_archiving() && (entry.is_archived || is_keeping_up())
+    let leader = report_of(survey, survey.liveness.me);
+    let finds_objects = leader.is_some_and(|it| it.store_error.is_none() && it.bad_objects.is_empty());
+    let is_about_to_go =
+        if entry.is_archived { holders_see_the_store(survey, entry) } else { is_keeping_up() };
+    survey.map.is_archiving() && finds_objects && is_about_to_go
+}
+
+/// A store that most of a file's holders say they cannot use may be a folder that only the leader's machine has.
+fn holders_see_the_store(survey: &Survey, entry: &Entry) -> bool {
+    let reports = entry.partition.replicas.iter().filter_map(|node| report_of(survey, *node));
+    2 * reports.filter(|report| report.store_error.is_some()).count() <= entry.partition.replicas.len()
 }
 
 fn late_by_seconds(survey: &Survey) -> Option<u64> {
@@ -159,6 +175,7 @@ fn releases(survey: &Survey) -> Option<Archival> {
             }
         }
     }
+    ids.retain(|id| map.entry(*id).is_some_and(|entry| holders_see_the_store(survey, entry)));
     (!ids.is_empty()).then_some(Archival::Release(ids))
 }
 

@@ -7,6 +7,8 @@
 //! | a catalogue names it and all its ancestors | is *archived*: a restore would include it | [`Archival::Catalogued`] |
 //! | its holders let it go | is *released*, and has no replicas | [`Archival::Release`] |
 //!
+//! The leader looks for the object before each of the last two steps. If it is [missing](Archival::Missing), the way begins again.
+//!
 //! An attempt names one object, and is never begun twice. So once a map shows an attempt as ended and does not
 //! name its object, no later map will.
 
@@ -127,9 +129,9 @@ impl Map {
 
     /// Those of them that it would include if this map were the catalogue. Without its ancestors a partition
     /// is of no use, since its keys' records would follow a gap.
-    pub fn restorable(&self) -> Vec<PartitionId> {
+    pub fn restorable(&self, is_in_store: impl Fn(PartitionId) -> bool) -> Vec<PartitionId> {
         let mut uploaded: Vec<_> = self.unarchived().filter_map(|(_, id)| self.entry(id)).collect();
-        uploaded.retain(|entry| entry.object.is_some());
+        uploaded.retain(|entry| entry.object.is_some() && is_in_store(entry.partition.id));
         uploaded.sort_unstable_by_key(|entry| entry.partition.id);
         let mut restorable = Vec::new();
         for Entry { partition, .. } in uploaded {
@@ -142,6 +144,11 @@ impl Map {
             }
         }
         restorable
+    }
+
+    /// The archived partitions that nodes still hold.
+    pub fn all_held(&self) -> impl Iterator<Item = PartitionId> {
+        self.archive.held.iter().map(|(.., id)| *id)
     }
 
     /// A stream's archived partitions that nodes still hold, oldest first.
@@ -178,6 +185,9 @@ impl Map {
                 self.archive.uploads.clear();
                 self.archive.paging = None;
             }
+            _ if !self.has_safeguards() => {}
+            Archival::Stamp { stamp, stored } => self.stamp(*stamp, *stored),
+            Archival::Missing(objects) => objects.iter().for_each(|it| self.forget_object(*it)),
         }
     }
 
@@ -206,6 +216,19 @@ impl Map {
         if self.archive.unarchived.remove(&(entry.sealed_at, id)) {
             entry.is_archived = true;
             self.archive.held.insert((entry.partition.stream, entry.sealed_at, id));
+        }
+    }
+
+    fn forget_object(&mut self, (id, attempt): (PartitionId, Attempt)) {
+        // Without a holder, the one hope is that someone puts the object back.
+        let is_there =
+            |id: &NodeId| !self.silent.contains(id) && self.node(*id).is_some_and(|it| !it.superseded);
+        let is_held = self.entry(id).is_some_and(|entry| entry.partition.replicas.iter().any(is_there));
+        let is_named = |entry: &&mut Box<Entry>| entry.object.is_some_and(|it| it.attempt == attempt);
+        if let Some(entry) = self.partitions.get_mut(&id).filter(is_named).filter(|_| is_held) {
+            (entry.object, entry.is_archived) = (None, false);
+            self.archive.held.remove(&(entry.partition.stream, entry.sealed_at, id));
+            self.archive.on_sealed(entry);
         }
     }
 

@@ -25,6 +25,7 @@ mod restore;
 mod roster;
 mod safeguards;
 mod salvage;
+mod stamps;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};

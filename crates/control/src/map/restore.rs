@@ -140,6 +140,7 @@ impl Map {
             (bootstrap.restore_from.clone(), archive.last_attempt.0 + JUMP);
         (self.last_stream.0, self.last_partition.0) = (old.last_stream.0 + JUMP, old.last_partition.0 + JUMP);
         self.last_intent = old.last_intent;
+        self.safeguards.stamps = Default::default();
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
         self.last_producer = old.last_producer + JUMP;

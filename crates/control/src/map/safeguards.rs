@@ -8,10 +8,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::Version;
 
 use super::Map;
+use super::stamps::Stamps;
 
 /// Below that version it must stay as it begins, since no snapshot would keep it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Safeguards {}
+pub struct Safeguards {
+    pub(super) stamps: Stamps,
+}
 
 impl Map {
     /// Whether the cluster is at [`Version::SAFEGUARDS`] or later.

@@ -76,7 +76,9 @@ impl Position {
         let mut shard = View::of(&context.session, &stream.name, partition).await?;
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
-            let is_here = number.partition == partition && number.offset <= shard.offsets.end;
+            // A restore or a forced seal may have ended the shard below a number that it once gave.
+            let is_closed = !shard.children.is_empty();
+            let is_here = number.partition == partition && (is_closed || number.offset <= shard.offsets.end);
             Kind::InvalidArgument
                 .unless(is_here, "that sequence number is not of this shard")
                 .map(|()| number)
@@ -87,7 +89,7 @@ impl Position {
             (Type::Latest, None, _) => shard.offsets.end,
             (Type::AtSequenceNumber, Some(text), _) => number(text)?.offset,
             (Type::AfterSequenceNumber, Some(text), _) => {
-                number(text).map(|it| it.offset + u64::from(it.is_record))?
+                number(text).map(|it| it.offset.saturating_add(it.is_record.into()))?
             }
             (Type::AtTimestamp, None, Some(Time(time))) => {
                 not_before = time;

@@ -139,6 +139,7 @@ impl MetadataHost {
     fn carry_out_orders(&mut self, map: &Map, cx: &mut Context) {
         for order in self.orders.drain(..) {
             match order {
+                Order::Propose(Change::Archive(archival)) => cx.tiering.vet(archival),
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, reply) => cx.reply(call, reply),
                 Order::DemandDecision(intent) => {

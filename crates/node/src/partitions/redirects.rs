@@ -109,7 +109,7 @@ impl Partitions {
             cx.store.count_saved(self.last_ticket, id, probe.producer);
         } else if let Some(object) = released::object(id, map, &mut cx.tiering).filter(|_| has_room) {
             marks::reached("an object was asked to settle a session");
-            cx.tiering.ask(self.last_ticket, id, object, Ask::Count(probe.producer));
+            cx.tiering.ask(self.last_ticket, object, Ask::Count(probe.producer));
         } else {
             self.on_counted(self.last_ticket, None, map, cx);
         }

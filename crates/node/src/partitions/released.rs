@@ -1,11 +1,11 @@
 //! Partitions that no node holds any more. Any node answers for them, from the object store.
 
-use tidelog_control::{Map, Object, Standing};
+use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{Push, Succession};
 use tidelog_protocol::{Instant, Offset, Page, PartitionId, marks};
 use tidelog_replica::Supply;
-use tidelog_tiering::{Error, Tiering};
+use tidelog_tiering::{Error, Stored, Tiering};
 
 use super::Partitions;
 
@@ -17,8 +17,9 @@ pub(super) fn is_released(id: PartitionId, map: &Map) -> bool {
 }
 
 /// The partition's object, unless the page that names it is not at hand, or a restore has lost its records.
-pub(super) fn object(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Option<Object> {
-    map.recall(id, &mut tiering.pages()).ok()??.1
+pub(super) fn object(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Option<Stored> {
+    let (partition, object) = map.recall(id, &mut tiering.pages()).ok()??;
+    Some(Stored { id, object: object?, digest: partition.ending?.digest })
 }
 
 /// Its start and how it ends, or else what there is of it instead.

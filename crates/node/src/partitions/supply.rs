@@ -47,7 +47,7 @@ impl Source for Records<'_> {
         *self.last_ticket += 1;
         let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
         match released::is_released(id, self.map).then(|| released::object(id, self.map, tiering)).flatten() {
-            Some(object) => tiering.ask(ticket, id, object, Ask::Records(range, from, max_bytes)),
+            Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),
             None => store.read(ticket, id, range, from, max_bytes),
         }
         ticket

@@ -63,11 +63,12 @@ impl Stored {
         AllPages(&mut self.pages, objects)
     }
 
-    /// An object that nothing names.
+    /// An object that nothing names. One is kept if a restore has emptied its partition, since no other has its records.
     pub fn orphan(&mut self, objects: &Objects, map: &Map) -> Checked<Option<String>> {
-        let named = self.check_names(map, objects, "the map")?;
+        let (named, mut pages) = (self.check_names(map, objects, "the map")?, self.pages(objects));
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_)) | None => false,
+            Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(name) => !named.contains(&name),
         };
         Ok(objects.keys().find(is_orphan).cloned())

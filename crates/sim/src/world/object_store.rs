@@ -13,6 +13,7 @@ use tidelog_tiering::{Done, Name};
 use super::World;
 use crate::agenda::Agenda;
 use crate::clients::Moment;
+use crate::dice::Dice;
 use crate::objects::{ObjectStore, Service};
 use crate::{Checked, broken};
 
@@ -22,23 +23,25 @@ const CLAIM_TRIES: usize = 50;
 
 /// One process's jobs, by when each can go on. They end with it, wherever they have got to.
 #[derive(Default)]
-pub(super) struct StoreJobs(Agenda<Pin<Box<dyn Future<Output = Done> + Send>>>);
+pub(super) struct StoreJobs(Agenda<(ObjectStore, Running)>);
+type Running = Pin<Box<dyn Future<Output = Done> + Send>>;
 
 impl StoreJobs {
     /// Takes the node's new jobs, and says when any job can next go on.
     pub fn begin(&mut self, now: Instant, store: &ObjectStore, node: &mut Node) -> Instant {
         let mut jobs = Vec::new();
         node.take_store_jobs(&mut jobs);
-        jobs.into_iter().for_each(|job| self.0.add(now, job.run(Arc::new(store.clone()))));
+        jobs.into_iter().for_each(|job| self.0.add(now, (store.clone(), job.run(Arc::new(store.clone())))));
         self.0.next_at()
     }
 
-    pub fn advance(&mut self, moment: Moment, store: &ObjectStore, node: &mut Node) {
+    pub fn advance(&mut self, moment: Moment, node: &mut Node) {
         while self.0.next_at() <= moment.real {
-            let mut job = self.0.pop().expect("one is due");
+            let (store, mut job) = self.0.pop().expect("one is due");
+            store.set_time(moment.real);
             match store.poll(&mut job) {
                 Ok(done) => node.on_store_job_done(moment.local, done),
-                Err(at) => self.0.add(at, job),
+                Err(at) => self.0.add(at, (store, job)),
             }
         }
     }
@@ -60,6 +63,26 @@ impl World {
     /// Has requests for the names that begin with `start` take this much longer, until the store is next set.
     pub fn hold_store_requests(&mut self, start: &'static str, extra: Duration) {
         self.objects.state().held = Some((start, extra));
+    }
+
+    /// From now on a node finds another store at the URL: an empty one, or one with all that the cluster's has now.
+    pub fn give_own_store(&mut self, node: usize, is_empty: bool) {
+        tracing::info!("n{node} has a store of its own");
+        let own = ObjectStore::new(Service::GOOD, self.random.fork());
+        if !is_empty {
+            own.state().objects = self.objects.state().objects.clone();
+        }
+        self.servers[node].own_store = Some(own);
+    }
+
+    /// Has a node see the cluster's store again.
+    pub fn share_store(&mut self, node: usize) {
+        self.servers[node].own_store = None;
+    }
+
+    /// Has the operator claim the store again, as after it has been emptied.
+    pub fn claim_store_again(&mut self) -> Checked {
+        self.claim_store(&self.map().bootstrap().expect("there is a cluster").clone())
     }
 
     /// The names of the objects in one of the store's folders.

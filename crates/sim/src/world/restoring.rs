@@ -11,10 +11,12 @@ use tidelog_client::machine::PoolOptions;
 use tidelog_node::{Salvage, SalvageError};
 use tidelog_protocol::wire::Restored;
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream};
+use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue};
 
-use super::World;
 use super::cluster::RECOVERY_TIME;
+use super::server::Server;
+use super::{Restoration, World};
 use crate::check::Lineage;
 use crate::objects::{Service, Snapshot, at_once};
 use crate::{Checked, Place, Progress, Van, WriteId, broken, require};
@@ -36,6 +38,12 @@ impl World {
         Ok(())
     }
 
+    /// A start that ends once the folder has been opened, as when its salvage cannot be withdrawn.
+    pub fn fail_to_withdraw(&mut self, node: usize) {
+        let server = &self.servers[node];
+        drop(Salvage::open(server.disk.clone(), &server.config, &mut self.random));
+    }
+
     /// What a node's shell does before it starts the node.
     pub(super) fn withdraw_salvage(&mut self, node: usize) -> Checked {
         if Salvage::is_marked(&*self.servers[node].disk).is_ok_and(|is_marked| is_marked) {
@@ -51,7 +59,8 @@ impl World {
         work: impl AsyncFnOnce(Salvage, &dyn Bucket) -> Result<T, SalvageError>,
     ) -> Checked<Option<T>> {
         let server = &self.servers[node];
-        let Ok(salvage) = Salvage::open(server.disk.clone(), &server.config, &mut self.random) else {
+        let opened = Salvage::open(server.disk.clone(), &server.config, &mut self.random);
+        let Ok(salvage) = opened.and_then(|salvage| salvage.aimed_at(None)) else {
             return Ok(None);
         };
         let store = self.objects.clone();
@@ -73,6 +82,29 @@ impl World {
         heir.predecessor = Some(Box::new(self));
         heir.bootstrap(nodes, nodes.min(3))?;
         Ok(heir)
+    }
+
+    /// What the last restore said.
+    pub fn restored(&self) -> Option<&Restored> {
+        self.checker.inherited.as_ref().map(|(_, restored)| restored)
+    }
+
+    /// Starts backups of all this cluster's folders on a network of their own, with the same store. This one goes on,
+    /// and so do its checks of the store.
+    pub fn start_backup_beside(mut self, backups: &[MemoryDisk]) -> Checked<Self> {
+        let mut copy = Self::new(self.setup.clone(), self.random.random());
+        copy.objects = self.objects.clone();
+        copy.set_time(self.now);
+        copy.checker.stored.is_excused = true;
+        copy.allow_forks();
+        for (node, backup) in backups.iter().enumerate() {
+            copy.servers.push(Server::new(self.servers[node].config.clone()));
+            copy.restore(node, backup, Restoration::Blocks);
+            copy.start(node)?;
+        }
+        copy.connect_operator(None);
+        copy.predecessor = Some(Box::new(self));
+        Ok(copy)
     }
 
     /// The cluster that this one was restored from.

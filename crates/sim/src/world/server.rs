@@ -15,6 +15,7 @@ use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
 use crate::net::{Arrival, Sockets};
+use crate::objects::ObjectStore;
 use crate::{Checked, Host, ReplicaState, require};
 
 pub(super) struct Server {
@@ -33,6 +34,8 @@ pub(super) struct Server {
     pub is_disk_full: bool,
     /// Nothing ever starts on it again.
     pub is_scrapped: bool,
+    /// What it finds at the store's URL, if that is not the cluster's store.
+    pub own_store: Option<ObjectStore>,
 }
 
 pub(super) struct Process {
@@ -66,6 +69,7 @@ impl Server {
             is_disk_failing,
             is_disk_full,
             is_scrapped,
+            own_store: None,
         }
     }
 
@@ -177,7 +181,7 @@ impl World {
             self.servers[index].reboot(&mut self.random);
             return Ok(Instant::NEVER);
         }
-        process.store_jobs.advance(moment, &self.objects, &mut process.node);
+        process.store_jobs.advance(moment, &mut process.node);
         let (mut sockets, mut took) = (self.net.sockets(host), Duration::ZERO);
         let reads_clients = process.wait.clients_at.is_none_or(|at| moment.local.instant >= at);
         // A real loop may find its timers due before it has read all its sockets.
@@ -202,7 +206,8 @@ impl World {
             &mut self.random,
         );
         let next_job = process.jobs.next_at().max(server.stalled_until);
-        let next_job = next_job.min(process.store_jobs.begin(moment.real, &self.objects, &mut process.node));
+        let store = server.own_store.as_ref().unwrap_or(&self.objects);
+        let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.node));
         let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();
         self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;

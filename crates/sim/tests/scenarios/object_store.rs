@@ -17,11 +17,11 @@ pub fn archiving(nodes: usize, partitions: u32) -> Scenario {
     })
 }
 
-fn until_released(s: &mut Stage, id: PartitionId) {
+pub fn until_released(s: &mut Stage, id: PartitionId) {
     s.until(format_args!("p{id} is released"), |world| world.is_released(id));
 }
 
-fn expect_problem(s: &mut Stage, words: &str) {
+pub fn expect_problem(s: &mut Stage, words: &str) {
     let deadline = s.now() + secs(15);
     while !s.problem().unwrap().is_some_and(|problem| problem.contains(words)) {
         s.expect(Promise::Recovery, s.now() < deadline, format_args!("the status never says `{words}`"));

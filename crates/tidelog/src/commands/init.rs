@@ -81,13 +81,18 @@ fn for_scripts(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Res
 }
 
 fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored) -> Result<()> {
-    let (at, salvaged) =
-        (output::time(*catalogued_at), format!(", and from {salvaged_nodes} salvaged folder(s)"));
-    let salvaged = if *salvaged_nodes == 0 { "" } else { &salvaged };
-    output::line(format_args!("It is restored from cluster {cluster}'s catalogue of {at}{salvaged}."))?;
+    let (at, salvaged) = (output::time(*catalogued_at), format!("{salvaged_nodes} salvaged folder(s)"));
+    output::line(match (catalogued_at.0, salvaged_nodes) {
+        (0, _) => format!("It is restored from {salvaged} of cluster {cluster}."),
+        (_, 0) => format!("It is restored from cluster {cluster}'s catalogue of {at}."),
+        _ => format!("It is restored from cluster {cluster}'s catalogue of {at}, and from {salvaged}."),
+    })?;
     output::line("Groups go on from their commits of that time, and every key's key_seq starts afresh.")?;
+    output::line(
+        "A stream that was made later than all of that is lost with its records, and cannot be listed here.",
+    )?;
     if losses.is_empty() {
-        return output::line("No saved record is lost.");
+        return output::line("The streams that are restored have all their saved records.");
     }
     let mut losses: Vec<_> = losses.iter().collect();
     losses.sort_by_key(|it| (&it.stream, it.range));

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::output;
+use crate::{output, units};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -17,14 +17,17 @@ pub struct Args {
     /// The --dir of a stopped node
     #[arg(value_name = "DIR", required = true)]
     dirs: Vec<PathBuf>,
+    /// Where to put it, if the cluster had no object store. The restored cluster keeps its history there
+    #[arg(long, value_name = "URL", value_parser = units::store_url)]
+    object_store: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { dirs, json }: Args) -> Result<()> {
+pub fn run(Args { dirs, object_store, json }: Args) -> Result<()> {
     for dir in dirs {
-        let (url, folder) = tidelog_server::salvage(&dir)?;
+        let (url, folder) = tidelog_server::salvage(&dir, object_store.as_deref())?;
         let objects = || folder.logs.values().filter_map(|log| log.object);
         let (partitions, bytes) = (objects().count(), objects().map(|object| object.bytes).sum::<u64>());
         let damaged: Vec<_> =

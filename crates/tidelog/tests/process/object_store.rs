@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde_json::{Value, json};
 use tidelog_local::Signal;
 
-use crate::support::{Load, TestCluster, eventually, tidelog};
+use crate::support::{Load, Run, TestCluster, eventually, tidelog};
 
 /// A cluster with the stream `s`, and the folder that is its store.
 fn archiving(nodes: usize, flags: &str) -> (TestCluster, PathBuf) {
@@ -194,4 +194,39 @@ fn a_running_cluster_takes_a_store_and_then_no_other() {
     cluster.until_archived();
     init("store/").succeeds();
     init("other").fails(1, "cannot move it");
+}
+
+#[test]
+fn the_folders_of_a_cluster_that_had_no_store_are_salvaged_into_one() {
+    let mut old = TestCluster::with_stream(3, 2);
+    old.save_numbers(0..500);
+    old.roll_all();
+    old.save_numbers(500..1000);
+    old.kill_all().unwrap();
+    let store = old.folder().join("store");
+    for node in old.nodes() {
+        let command = format!("salvage {}", node.dir.display());
+        tidelog(&command).fails(1, "name one with --object-store");
+        tidelog(&format!("{command} --object-store file://{}", store.display())).succeeds();
+    }
+
+    let (new, said) = restored(&store);
+    assert_eq!(said["lost"], json!([]));
+    new.save_numbers(1000..1100);
+    assert_eq!(new.read_numbers(None).0, Vec::from_iter(0..1100));
+}
+
+/// Each node's working folder stands for its machine.
+#[test]
+fn init_refuses_a_folder_that_each_machine_has_for_itself() {
+    let cluster = TestCluster::planned(2);
+    let start = |node: usize| {
+        let (argv, home) = (cluster.argv(node), cluster.folder().join(format!("home-{node}")));
+        fs::create_dir(&home).unwrap();
+        let mut command = std::process::Command::new(&argv[0]);
+        command.args(&argv[1..]).current_dir(home);
+        Run::new(command, "").spawn()
+    };
+    let _nodes = [start(0), start(1)];
+    cluster.tidelog("init --object-store file:///proc/self/cwd/store").fails(1, "must see the same store");
 }

@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_control::Object;
 use tidelog_protocol::{HashRange, Instant, Offset, Page, PageWriter, PartitionId, ProducerId};
 use tidelog_storage::Cache;
 
 use self::runs::{Need, Runs};
 pub(crate) use self::source::Source;
+pub use self::source::Stored;
 use crate::job::Jobs;
 use crate::{Error, Event, Options};
 
@@ -46,7 +46,7 @@ pub(crate) enum Key {
     Producers(PartitionId, u64),
 }
 
-pub(crate) type Fetched = (Object, Key, Result<Part, Error>);
+pub(crate) type Fetched = (Stored, Key, Result<Part, Error>);
 
 pub(crate) enum Part {
     Footer(Arc<Source>),
@@ -56,8 +56,7 @@ pub(crate) enum Part {
 
 struct Question {
     ticket: u64,
-    partition: PartitionId,
-    object: Object,
+    stored: Stored,
     ask: Ask,
     source: Option<Arc<Source>>,
 }
@@ -94,8 +93,8 @@ impl Reads {
         }
     }
 
-    pub fn ask(&mut self, ticket: u64, partition: PartitionId, object: Object, ask: Ask) {
-        self.ready.push_back(Question { ticket, partition, object, ask, source: None });
+    pub fn ask(&mut self, ticket: u64, stored: Stored, ask: Ask) {
+        self.ready.push_back(Question { ticket, stored, ask, source: None });
     }
 
     /// A run that was fetched for a reader who has gone would keep the others waiting for its room.
@@ -178,11 +177,11 @@ impl Reads {
         question: &mut Question,
         jobs: &mut Jobs<Fetched>,
     ) -> Result<Event, Wait> {
-        let Question { ticket, partition, object, .. } = *question;
+        let Question { ticket, stored: stored @ Stored { id: partition, .. }, .. } = *question;
         let Some(source) = question.source.clone().or_else(|| self.sources.get(partition)) else {
             let (key, small_bytes) = (Key::Footer(partition), self.options.small_bytes);
-            return Err(self.fetch((object, key), jobs, async move |bucket| {
-                Ok(Part::Footer(Arc::new(Source::open(&*bucket, partition, object, small_bytes).await?)))
+            return Err(self.fetch((stored, key), jobs, async move |bucket| {
+                Ok(Part::Footer(Arc::new(Source::open(&*bucket, stored, small_bytes).await?)))
             }));
         };
         question.source = Some(source.clone());
@@ -197,7 +196,7 @@ impl Reads {
                 };
                 let key = Key::Producers(partition, span.start);
                 self.producers.get(key).map(|piece| question.count_in(&piece)).ok_or_else(|| {
-                    self.fetch((object, key), jobs, async move |bucket| {
+                    self.fetch((stored, key), jobs, async move |bucket| {
                         let piece = Bytes::copy_from_slice(&source.get(&*bucket, span).await?);
                         source.layout.count_saved(producer, &piece).map_err(|_| source.damaged())?;
                         Ok(Part::Producers(piece))
@@ -262,7 +261,7 @@ impl Reads {
             return Ok(());
         }
         let source = source.clone();
-        self.fetch((source.object, key), jobs, async move |bucket| {
+        self.fetch((source.stored, key), jobs, async move |bucket| {
             source.pages(&*bucket, (chunk, range), page_bytes).await.map(Part::Run)
         });
         Ok(())
@@ -271,7 +270,7 @@ impl Reads {
     /// Starts a fetch, unless it is under way or too many others are.
     fn fetch<F: Future<Output = Result<Part, Error>> + Send + 'static>(
         &mut self,
-        (object, key): (Object, Key),
+        (stored, key): (Stored, Key),
         jobs: &mut Jobs<Fetched>,
         work: impl FnOnce(Arc<dyn crate::Bucket>) -> F + Send + 'static,
     ) -> Wait {
@@ -280,7 +279,7 @@ impl Reads {
                 return Wait::Room(Instant::NEVER);
             }
             self.fetches.insert(key, Vec::new());
-            jobs.spawn(async move |bucket| (object, key, work(bucket).await));
+            jobs.spawn(async move |bucket| (stored, key, work(bucket).await));
         }
         Wait::For(key)
     }

@@ -3,16 +3,35 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_control::Object;
-use tidelog_protocol::{HashRange, Page, PartitionId};
+use tidelog_control::{Map, Object, Standing};
+use tidelog_protocol::{Digest, HashRange, Page, PartitionId};
 use tidelog_storage::{Buckets, Layout};
 
 use crate::{Bucket, Error, Name};
 
+/// A partition's object, as the map has it.
+#[derive(Clone, Copy, Debug)]
+pub struct Stored {
+    /// The partition.
+    pub id: PartitionId,
+    /// Where its records are.
+    pub object: Object,
+    /// What they come to. An object with any other digest has been overwritten.
+    pub digest: Digest,
+}
+
+impl Stored {
+    /// That of a partition which is not paged.
+    pub(crate) fn in_map(map: &Map, id: PartitionId) -> Option<Self> {
+        let Standing::Sealed(partition) = map.standing(id) else { return None };
+        Some(Self { id, object: map.object(id)?, digest: partition.ending?.digest })
+    }
+}
+
 /// An object whose footer has been read.
 pub(crate) struct Source {
     name: Name,
-    pub object: Object,
+    pub stored: Stored,
     pub layout: Layout,
     small_bytes: u64,
     /// All of it, if it is small.
@@ -22,16 +41,16 @@ pub(crate) struct Source {
 impl Source {
     pub async fn open(
         bucket: &dyn Bucket,
-        id: PartitionId,
-        object: Object,
+        stored @ Stored { id, object, digest }: Stored,
         small_bytes: u64,
     ) -> Result<Self, Error> {
         let (name, is_small) = (Name::Data(id, object.attempt), object.bytes <= small_bytes);
         let from = if is_small { 0 } else { object.bytes.saturating_sub(object.footer_bytes.into()) };
         let end = get(bucket, name, from..object.bytes).await?;
-        let layout = Layout::parse(id, &end).map_err(|_| name.damaged())?;
+        let layout =
+            Layout::parse(id, &end).ok().filter(|it| it.ending().digest == digest).ok_or(name.damaged())?;
         // A client's buffer may be far larger than what it has read into it.
-        Ok(Self { name, object, layout, small_bytes, whole: is_small.then(|| Bytes::copy_from_slice(&end)) })
+        Ok(Self { name, stored, layout, small_bytes, whole: is_small.then(|| Bytes::copy_from_slice(&end)) })
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -130,6 +130,13 @@ impl Stage {
         (self.world, self.traffic) = (check(old.restore_beside(nodes)), None);
     }
 
+    /// From now on the script plays on a copy of the cluster, from these backups. The real one goes on running.
+    #[track_caller]
+    pub fn start_backup_beside(&mut self, backups: &[tidelog_storage::MemoryDisk]) {
+        let real = std::mem::replace(&mut self.world, World::new(Default::default(), 0));
+        (self.world, self.traffic) = (check(real.start_backup_beside(backups)), None);
+    }
+
     /// Demands a prefix of each van's records of the restored cluster, with all those in partitions that are `due`.
     #[track_caller]
     pub fn review_restore(&mut self, due: impl Fn(PartitionId) -> bool) {

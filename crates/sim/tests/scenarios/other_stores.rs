@@ -1,0 +1,151 @@
+//! The store is not what a node takes it for, or the cluster is not the one that has the store.
+
+use tidelog_client::Error;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{PartitionId, Version};
+use tidelog_sim::{Progress, Service};
+
+use crate::object_store::{archiving, expect_problem, until_released};
+use crate::script::*;
+
+fn without_pages(nodes: usize, partitions: u32) -> Scenario {
+    archiving(nodes, partitions).with_nodes(|config| config.control.page_partitions = 1000)
+}
+
+#[track_caller]
+fn expect_in_store(s: &Stage, id: PartitionId) {
+    let is_there = s.object_of(id).is_some_and(|name| s.objects_in("data/").contains(&name));
+    s.expect(Promise::Saved, is_there, format_args!("p{id} is released, and is not in the store"));
+}
+
+/// An empty one is a folder that is no longer mounted. A full one is a replica of the bucket.
+#[test]
+fn a_node_uploads_to_a_store_that_only_it_sees() {
+    for is_empty in [true, false] {
+        without_pages(3, 6).variant(format!("empty: {is_empty}")).play(|s| {
+            s.save_everywhere();
+            let stray = (s.leader(METADATA) + 1) % 3;
+            s.give_own_store(stray, is_empty);
+            if !is_empty {
+                // The map will name an object that the store lacks, for a moment.
+                s.replace_object("none", None);
+            }
+            let ids = (1..=6).map(PartitionId);
+            ids.clone().for_each(|id| _ = s.rolled(id));
+            s.wait(secs(3));
+            s.share_store(stray);
+            for id in ids {
+                until_released(s, id);
+                expect_in_store(s, id);
+            }
+        });
+    }
+}
+
+#[test]
+fn an_object_that_vanishes_before_its_release_is_uploaded_again() {
+    let scenario = without_pages(3, 1).with_stream(|it| it.local_retention = secs(4));
+    scenario.reaches("the leader found an object missing").play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        let name = s.object_of(P1).unwrap();
+        s.replace_object(&name, None);
+        until_released(s, P1);
+        expect_in_store(s, P1);
+    });
+}
+
+#[test]
+fn nothing_is_released_to_an_emptied_store_until_it_is_claimed_and_filled_again() {
+    without_pages(3, 1).with_stream(|it| it.local_retention = secs(4)).play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.objects_in("").iter().for_each(|name| drop(s.replace_object(name, None)));
+        s.wait(secs(8));
+        s.expect(Promise::Saved, !s.is_released(P1), "it is released");
+        s.claim_store_again().unwrap();
+        until_released(s, P1);
+        expect_in_store(s, P1);
+    });
+}
+
+#[test]
+fn nothing_is_released_to_a_store_that_only_the_leader_sees() {
+    without_pages(3, 1).with_nodes(|config| config.control.linger = secs(3)).play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        for node in [(leader + 1) % 3, (leader + 2) % 3] {
+            s.give_own_store(node, true);
+            s.kill(node);
+            s.start(node);
+            s.wait(secs(2));
+        }
+        s.rolled(P1);
+        s.wait(secs(8));
+        s.expect(Promise::Saved, !s.is_released(P1), "one machine has the only copy");
+        s.nodes().for_each(|node| s.share_store(node));
+        until_released(s, P1);
+    });
+}
+
+/// If it is busy for long enough before it first reaches the store, its map is as late as the real one.
+#[test]
+fn a_backup_that_is_started_beside_the_cluster_changes_nothing_in_the_store() {
+    for is_late in [false, true] {
+        without_pages(3, 1).losing_records().variant(format!("late: {is_late}")).play(|s| {
+            assert!(s.map().version() >= Version::SAFEGUARDS);
+            let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+            s.save_everywhere();
+            let child = s.rolled(P1);
+            s.save_everywhere();
+            s.rolled(child);
+            until_released(s, child);
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.wait(secs(1));
+            let (before, index) = (s.objects_in(""), s.map().index());
+
+            s.set_store(if is_late { Service { delay: secs(600), ..Service::GOOD } } else { Service::GOOD });
+            s.start_backup_beside(&backups);
+            let mut open = s.rolled(P1);
+            while is_late && s.map().index() <= index {
+                open = s.rolled(open);
+            }
+            s.set_store(Service::GOOD);
+            for node in s.nodes() {
+                s.kill(node);
+                s.start(node);
+            }
+            s.administer(AdminChange::DeleteStream(STREAM.into()));
+            s.wait(secs(5));
+            s.expect(Promise::Saved, s.objects_in("") == before, "the copy has changed the store");
+            s.until("it knows", |world| world.map().replaced_by().is_some());
+            expect_problem(s, "this one is the copy");
+        });
+    }
+}
+
+#[test]
+fn an_object_with_other_records_under_the_same_name_is_an_error() {
+    let stranger = std::cell::RefCell::new(Vec::new());
+    let archive = |s: &mut Stage, van| {
+        s.save(Van(van));
+        s.rolled(P1);
+        until_released(s, P1);
+        s.object_of(P1).unwrap()
+    };
+    without_pages(3, 1).losing_records().variant("one".into()).play(|s| {
+        let name = archive(s, 1);
+        *stranger.borrow_mut() = s.replace_object(&name, None);
+    });
+    without_pages(3, 1).losing_records().variant("other".into()).play(|s| {
+        let name = archive(s, 2);
+        let own = s.replace_object(&name, Some(stranger.borrow().clone()));
+        s.assume(own.len() == stranger.borrow().len());
+        let reader = s.read(ReaderOptions::default());
+        let stopped = s.stopped(reader);
+        let is_error = stopped == Progress::Failed(Error::BadObject { partition: P1, object: name });
+        s.expect(Promise::Saved, is_error, format_args!("it ends with {stopped:?}"));
+    });
+}

@@ -1,0 +1,66 @@
+//! A restore is cut short or repeated, and still says all that is lost.
+
+use tidelog_protocol::ClusterId;
+use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
+use tidelog_sim::Service;
+
+use crate::object_store::archiving;
+use crate::script::*;
+
+fn lose_the_cluster(s: &mut Stage) {
+    s.save_everywhere();
+    s.nodes().for_each(|node| s.cut_power(node));
+    s.restore_beside(3);
+}
+
+fn prepare(s: &mut Stage, bootstrap: Bootstrap) -> Option<Response> {
+    let url = s.map().store_url().unwrap().into();
+    s.ask(Request::PrepareStore(StorePlan { url, bootstrap, claim: true })).unwrap().ok()
+}
+
+/// The same nodes have the same cluster id, whether or not they are restored.
+#[test]
+fn an_empty_cluster_cannot_take_the_claim_of_a_restore() {
+    archiving(3, 1).losing_records().play(|s| {
+        lose_the_cluster(s);
+        let empty = Bootstrap { restore_from: None, ..s.map().bootstrap().unwrap().clone() };
+        let answer = prepare(s, empty);
+        s.expect(Promise::Saved, answer.is_none(), "an empty cluster is given a store with history");
+    });
+}
+
+#[test]
+fn what_a_restore_lost_is_told_again_and_by_the_next_restore() {
+    archiving(3, 1).losing_records().play(|s| {
+        lose_the_cluster(s);
+        let first = s.restored().unwrap().clone();
+        s.wait(secs(2));
+        let again = prepare(s, s.map().bootstrap().unwrap().clone());
+        let is_same = again == Some(Response::PrepareStore(Some(first.clone())));
+        s.expect(Promise::Saved, is_same, format_args!("a repeat is told {again:?}"));
+        let second = prepare(s, Bootstrap { cluster: ClusterId(7), ..s.map().bootstrap().unwrap().clone() });
+        let is_told =
+            matches!(second, Some(Response::PrepareStore(Some(it))) if it.losses.contains(&first.losses[0]));
+        s.expect(Promise::Saved, is_told, "the second restore leaves out what the first lost");
+    });
+}
+
+/// A folder keeps only its last 256 boots.
+#[test]
+fn a_salvage_is_withdrawn_after_hundreds_of_failed_starts() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        for node in s.nodes() {
+            s.salvage_and_keep(node).unwrap();
+            (0..260).for_each(|_| s.fail_to_withdraw(node));
+        }
+        s.hold_store_requests("catalogue/", secs(60));
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.set_store(Service::GOOD);
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}

@@ -1,0 +1,22 @@
+# Files were released for an object that the store lacked
+
+**Found by** a review. One node's mount went away, and it uploaded into the bare mount point and read that back. All three holders then deleted
+their files, and `status` said healthy. The same came of a folder that each machine had for itself, and of a store that was emptied.
+
+**Cause.** Nobody but the uploader ever looked at an object, and a release asked the store nothing.
+
+| fix | test |
+|---|---|
+| The metadata leader reads each object's footer before it is called archived, and again before its release, between two looks at the chain. A missing one is forgotten by the map and uploaded again. | `a_node_uploads_to_a_store_that_only_it_sees`, `an_object_that_vanishes_before_its_release_is_uploaded_again` |
+| An upload or a page counts only if that store still has catalogues afterwards. | the first of those |
+| Nothing is released while most of a file's holders say that they cannot use the store. | `nothing_is_released_to_a_store_that_only_the_leader_sees` |
+| `init` has every other node see the claim. It asks whether a stranger could have the store, which older nodes answer too. | `init_refuses_a_folder_that_each_machine_has_for_itself` |
+| `init --object-store` begins a new chain in an emptied store, and all held partitions are then looked for. | `nothing_is_released_to_an_emptied_store_until_it_is_claimed_and_filled_again` |
+| A node that cannot use the store fails the attempts that it has not begun, so other holders get them. | the first |
+
+**Cost.** Two small requests and a listing for each partition. While the store is down nothing is released, so a leaving node's files are copied
+instead. A repeated `init --object-store` now needs the store. Uploading again needs cluster version 3: below it the files stay, and `status` names the object.
+
+**Not checked at a release:** the middle of an object. Its uploader read all of it back, and reading it again would put every byte through the leader.
+
+**On the way.** Looking for 32 objects at once hung in the simulator, whose futures have no wakers: seeds 96 and 136.
