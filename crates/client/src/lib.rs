@@ -47,7 +47,7 @@ pub use producer::{Delivery, Producer};
 pub use reader::Reader;
 pub use reader_memory::ReaderMemory;
 pub use slot_reader::SlotReader;
-pub use slot_writer::{Appending, SlotWriter};
+pub use slot_writer::{Appending, SlotClaim, SlotWriter};
 pub use tidelog_protocol as protocol;
 pub use tidelog_protocol::wire::Sequence;
 pub use tidelog_security::{Credentials, Proof};

@@ -57,15 +57,28 @@ impl SlotReader {
 
     /// What is at each of these places. It waits out any outage. A slot's end is one that its leader has just confirmed.
     pub async fn offsets(&self, places: &[(u32, Mark)]) -> Vec<Result<Found, Error>> {
+        self.offsets_within(places, Duration::MAX).await.into_iter().flatten().collect()
+    }
+
+    /// The same, but only for so long. Those that have been found by then are given, and the others are `None`.
+    pub async fn offsets_within(
+        &self,
+        places: &[(u32, Mark)],
+        limit: Duration,
+    ) -> Vec<Option<Result<Found, Error>>> {
         let begin = |Metered { reader, .. }: &mut Metered| {
             places.iter().map(|&(slot, it)| reader.search(slot, it)).collect()
         };
         let (mut searches, mut found) =
             (OpenSearches(&self.driver, self.driver.with(|it, _| begin(it))), Vec::new());
-        for &id in &searches.1 {
-            found.push(self.until(|reader, _| reader.take_found(id)).await);
-        }
-        searches.1.clear();
+        let in_turn = async {
+            for &id in &searches.1 {
+                found.push(Some(self.until(|reader, _| reader.take_found(id)).await));
+            }
+        };
+        _ = tokio::time::timeout(limit, in_turn).await;
+        searches.1.drain(..found.len());
+        self.driver.with(|it, _| found.extend(searches.1.iter().map(|id| it.reader.take_found(*id))));
         found
     }
 

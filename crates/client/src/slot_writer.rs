@@ -44,6 +44,17 @@ pub struct SlotWriter {
 #[derive(Debug)]
 pub struct Appending(oneshot::Receiver<Result<u64, AppendError>>);
 
+/// What came of [claiming](SlotWriter::claim) a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotClaim {
+    /// Its keys may be put anywhere.
+    Granted,
+    /// Native producers write there, so its keys must stay in it.
+    Refused,
+    /// The cluster is at a version that keeps no claims.
+    NotKept,
+}
+
 type Machine = machine::SlotWriter<oneshot::Sender<Result<u64, AppendError>>>;
 
 /// Those who ask while one request is under way share the next.
@@ -97,6 +108,29 @@ impl SlotWriter {
         self.driver
             .with(|Dispatcher(it), now| it.submit(sender, topic, (batch, sequence), now.instant + timeout));
         Appending(receiver)
+    }
+
+    /// Notes that the caller has refused a batch itself, so that its producer's next cannot take its place in the slot.
+    pub fn on_refused(&self, topic: &str, slot: u32, sequence: Sequence) {
+        self.driver.with(|Dispatcher(it), now| it.on_refused(now.instant, (topic, slot), sequence));
+    }
+
+    /// Asks that keys which belong in `slot` may be put in other slots. Once that is granted, native producers are
+    /// refused in that slot for good.
+    pub async fn claim(
+        &self,
+        topic: &Stream,
+        slot: u32,
+        timeout: Duration,
+    ) -> Result<SlotClaim, AppendError> {
+        let (sender, receiver) = oneshot::channel();
+        self.driver.with(|Dispatcher(it), now| it.claim(sender, topic, slot, now.instant + timeout));
+        match Appending(receiver).await {
+            Ok(_) => Ok(SlotClaim::Granted),
+            Err(AppendError::Behind) => Ok(SlotClaim::Refused),
+            Err(AppendError::AlreadyStored) => Ok(SlotClaim::NotKept),
+            Err(error) => Err(error),
+        }
     }
 
     /// Waits until the batches that have no answer yet leave room for more.

@@ -8,7 +8,7 @@ use axum::extract::Query;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidelog_client::{Error, Reader, ReaderOptions, Start};
-use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Record, SavedRecord, Timestamp};
+use tidelog_protocol::{Checkpoint, PartitionId, Record, SavedRecord, Timestamp};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Answer, PATIENCE, Session, Viewer};
@@ -65,7 +65,7 @@ pub(crate) async fn serve(Viewer { session, .. }: Viewer, Query(question): Query
 }
 
 async fn open(session: &Session, Question { stream, key, after, since }: &Question) -> Result<Reader, Error> {
-    let range = HashRange::only(session.hash(stream, key).await?);
+    let range = session.range_of(stream, key).await?;
     let start = match (after, since) {
         (Some(checkpoint), _) => Start::Checkpoint(checkpoint.clone()),
         (None, Some(time)) => Start::Checkpoint(session.admin.checkpoint_at(stream, range, *time).await?),

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tidelog_client::Error;
 use tidelog_protocol::wire::{Description, HistoryPage, PartitionStatus};
-use tidelog_protocol::{FastMap, KeyHash, Partition, PartitionId, Timestamp};
+use tidelog_protocol::{FastMap, HashRange, KeyHash, Partition, PartitionId, Timestamp};
 
 use crate::recent::Dated;
 use crate::{Answer, Session, Viewer};
@@ -41,6 +41,12 @@ impl Session {
 
     pub async fn hash(&self, stream: &str, key: &str) -> Result<KeyHash, Error> {
         Ok(self.describe(stream).await?.value.stream.hash.hash(key.as_bytes()))
+    }
+
+    /// The hashes that may hold a key's records. In a topic, a Kafka producer may have put it in any slot.
+    pub async fn range_of(&self, stream: &str, key: &str) -> Result<HashRange, Error> {
+        let function = self.describe(stream).await?.value.stream.hash;
+        Ok(function.slots().map_or(HashRange::only(function.hash(key.as_bytes())), |_| HashRange::ALL))
     }
 
     async fn lags(&self, stream: &str) -> Result<(Value, f64), Error> {

@@ -53,6 +53,7 @@ pub struct Coordinator {
     liveness: Liveness,
     kafka_timers: Timers,
     check_at: Instant,
+    has_safeguards: bool,
 }
 
 impl Coordinator {
@@ -68,7 +69,13 @@ impl Coordinator {
             liveness: Liveness::new(now, shard),
             kafka_timers: Timers::default(),
             check_at: now,
+            has_safeguards: false,
         }
+    }
+
+    /// Tells it whether the cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
+    pub fn set_safeguards(&mut self, has_safeguards: bool) {
+        self.has_safeguards = has_safeguards;
     }
 
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
@@ -175,7 +182,8 @@ impl Coordinator {
         self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
         let (entry, cost) = self.waiting.take_entry(shard);
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
-        let (calls, steps) = entry.into_iter().unzip();
+        let first = self.has_safeguards.then_some((None, Step::Safeguards));
+        let (calls, steps) = first.into_iter().chain(entry).unzip();
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at

@@ -17,6 +17,10 @@ const MAX_GROUPS: usize = 10_000;
 const MAX_MEMBERS: usize = 20_000;
 /// The memory of one stream's groups, counted in runs of hashes. The largest group has room to spare.
 const MAX_STREAM_SIZE: usize = 1 << 18;
+/// Beyond that only new groups are refused, since those that are left over must not harm the ones in use. New members
+/// are refused beyond this, and those that there are only beyond the next.
+const MAX_STREAM_SIZE_TO_JOIN: usize = MAX_STREAM_SIZE / 2 * 3;
+const MAX_STREAM_SIZE_TO_GO_ON: usize = MAX_STREAM_SIZE * 2;
 /// Kafka's groups have no runs, so their work is counted in bytes.
 pub(crate) const BYTES_PER_RUN: usize = 32;
 /// How many clean leaves, and how many resets and deletions, are remembered for the sake of retries.
@@ -40,6 +44,15 @@ pub(crate) enum Step {
     Inherit(u64, Commits),
     /// A timer of the Kafka group of this name has run out.
     TimeOut(String, Timeout),
+    /// The cluster has its safeguards, so this entry goes by [`Rules::Safeguards`]. It is the entry's first step.
+    Safeguards,
+}
+
+/// How an entry is applied. Every build must apply an old entry as the first one did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rules {
+    First,
+    Safeguards,
 }
 
 impl Step {
@@ -55,6 +68,7 @@ impl Step {
             Self::Request(GroupRequest::List(_) | GroupRequest::ListKafka(..) | GroupRequest::Kafka(..))
             | Self::Forget(_)
             | Self::Inherit(..)
+            | Self::Safeguards
             | Self::TimeOut(..) => (None, None),
         }
     }
@@ -82,12 +96,14 @@ impl CoordinatorShard {
     /// Applies the command of the entry at `index`. It is total and deterministic.
     pub fn apply(&mut self, index: u64, command: &Command) -> Effect {
         self.index = self.first_fence + index;
+        let rules =
+            if command.0.first() == Some(&Step::Safeguards) { Rules::Safeguards } else { Rules::First };
         let refusals = command.0.iter().enumerate().filter_map(|(number, step)| match step {
             Step::Request(GroupRequest::Kafka(name, rights, action)) => {
-                let error = self.kafka_step(number, name, rights, action).err()?;
+                let error = self.kafka_step((number, rules), name, rights, action).err()?;
                 Some((number, Ok(GroupResponse::Kafka(Err(error)))))
             }
-            _ => Some((number, Err(self.measured_step(step).err()?))),
+            _ => Some((number, Err(self.measured_step(step, rules).err()?))),
         });
         Effect(refusals.collect())
     }
@@ -200,7 +216,7 @@ impl CoordinatorShard {
 
     fn kafka_step(
         &mut self,
-        number: usize,
+        (number, rules): (usize, Rules),
         name: &str,
         rights: &Rights,
         action: &Action,
@@ -210,14 +226,14 @@ impl CoordinatorShard {
             _ => None,
         };
         if nonce.is_none_or(|nonce| !self.done.contains(&nonce)) {
-            self.kafka.apply(self.ticket(number), name, rights, action)?;
+            self.kafka.apply((self.ticket(number), rules), name, rights, action)?;
             nonce.into_iter().for_each(|nonce| remember(&mut self.done, nonce));
         }
         Ok(())
     }
 
     /// A step changes one group, and what at most one of its members owns.
-    fn measured_step(&mut self, step: &Step) -> Result<(), Refusal> {
+    fn measured_step(&mut self, step: &Step, rules: Rules) -> Result<(), Refusal> {
         let (Some(key), member) = step.subject() else { return self.step(step) };
         let size = |shard: &Self| {
             let group = shard.groups.get(key);
@@ -228,7 +244,12 @@ impl CoordinatorShard {
             Step::Request(GroupRequest::Change(_, change)) => !matches!(change, GroupChange::Delete(_)),
             _ => false,
         };
-        if may_grow && total > MAX_STREAM_SIZE {
+        let limit = match self.groups.get(key).filter(|_| rules == Rules::Safeguards) {
+            None => MAX_STREAM_SIZE,
+            Some(group) if member.is_some_and(|it| !group.has_member(it)) => MAX_STREAM_SIZE_TO_JOIN,
+            Some(_) => MAX_STREAM_SIZE_TO_GO_ON,
+        };
+        if may_grow && total > limit {
             let why = "this stream has too many groups, members and hash ranges: delete some of its groups";
             return Err(Refusal::Invalid(why.into()));
         }
@@ -243,7 +264,7 @@ impl CoordinatorShard {
     fn step(&mut self, step: &Step) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
-            Step::Request(_) => {}
+            Step::Request(_) | Step::Safeguards => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
             Step::Disconnect(key, lifeline) => {
@@ -257,7 +278,7 @@ impl CoordinatorShard {
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
                     // They fitted in the old cluster, with their members.
-                    _ = self.measured_step(&Step::Request(create));
+                    _ = self.measured_step(&Step::Request(create), Rules::First);
                 }
             }
             Step::Forget(stream) => {

@@ -309,3 +309,44 @@ fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
     assert!(shard.join("a").is_ok());
     assert_eq!(codec::decode(&codec::encode(&shard.shard)), Ok(shard.shard));
 }
+
+#[test]
+fn a_tenants_leftover_groups_do_not_keep_the_members_of_another_out() {
+    let mut shard = Shard::new();
+    shard.coordinator.set_safeguards(true);
+    shard.rights = Rights::Only(vec!["vans".into()]);
+    shard.commit(None, 5).unwrap();
+    let mut names = 0..;
+    for count in [5000, 100, 1] {
+        let slots = (0..count).map(|slot| (slot, Committed { offset: 0, metadata: String::new() })).collect();
+        let offsets = [("vans".into(), TopicOffsets { stream: StreamId(1), slots })];
+        let (commit, rights) = (Action::Commit(None, Stamp::default(), offsets.into()), shard.rights.clone());
+        let request =
+            |name: u32| GroupRequest::Kafka(name.to_string(), rights.clone(), commit.clone().into());
+        while shard.request(request(names.next().unwrap())).is_ok() {}
+    }
+    assert_eq!(["a", "b", "c"].map(|id| shard.join(id).err()), [None; 3]);
+}
+
+#[test]
+fn a_kafka_group_without_offsets_is_open_only_to_rights_that_cover_its_makers() {
+    let only = |topics: &[&str]| Rights::Only(topics.iter().map(|it| it.to_string()).collect());
+    let mut shard = Shard::new();
+    shard.coordinator.set_safeguards(true);
+    shard.rights = only(&["invoices"]);
+    shard.join("a").unwrap();
+    let generation = shard.joined("a").generation;
+    shard.ask(Action::Sync(speaker("a", generation), [].into())).unwrap();
+    assert_eq!(codec::decode(&codec::encode(&shard.shard)).as_ref(), Ok(&shard.shard));
+
+    shard.rights = only(&["vans"]);
+    let commit = shard.commit_of(Some(speaker("a", generation)), 5);
+    for action in
+        [Action::Describe, Action::Join(shard.joining("b")), Action::Leave(Nonce(1), name("a")), commit]
+    {
+        assert_eq!(shard.ask(action), Err(Error::Unauthorized));
+    }
+    assert_eq!(shard.request(GroupRequest::ListKafka(0, only(&["vans"]))), Ok(Answer::Groups(vec![], 1)));
+    shard.rights = only(&["invoices", "refunds"]);
+    assert_eq!(shard.join("b"), Ok(Answer::Wait));
+}

@@ -284,3 +284,17 @@ fn one_stream_cannot_have_all_the_groups() {
     while shard.turn(Vec::new()).is_some() {}
     assert!(shard.ask(create(GroupKey { stream: StreamId(2), ..key("other") })).is_ok());
 }
+
+#[test]
+fn groups_that_are_left_over_do_not_stop_the_members_of_another() {
+    let mut shard = Shard::with_group();
+    shard.coordinator.set_safeguards(true);
+    let (first, mut start) = (shard.join(1), RangeMap::filled(10));
+    cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
+    let refused = (0..40).position(|n| {
+        shard.change(GroupChange::Heartbeat(committing(1, &first, 20 + n))).expect("its member goes on");
+        shard.ask(GroupRequest::Change(key(&format!("job-{n}")), GroupChange::Create(start.clone()))).is_err()
+    });
+    assert_eq!(refused, Some(14));
+    shard.join(2);
+}

@@ -9,7 +9,7 @@ use std::net::IpAddr;
 
 use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::StrBytes;
-use tidelog_protocol::{Brokers, ClusterId, StreamId};
+use tidelog_protocol::{Address, Brokers, ClusterId, StreamId};
 use twox_hash::XxHash3_64;
 use uuid::Uuid;
 
@@ -38,6 +38,8 @@ pub(crate) struct Cluster {
     own: Option<usize>,
     /// Places in `brokers`, which may repeat.
     entry_nodes: Vec<usize>,
+    /// Those that would be its entry nodes if they could be used.
+    pub passed_over: Vec<Address>,
 }
 
 impl Cluster {
@@ -58,7 +60,13 @@ impl Cluster {
         if client_id.ends_with(WIDE_SUFFIX) {
             entry_nodes = with_aliases(&entry_nodes, &mut brokers);
         }
-        Self { id: cluster, own, entry_nodes, brokers }
+        let mut usable = 0;
+        let ranked = all.into_iter().take_while(|it| {
+            usable += usize::from(it.is_usable);
+            usable < ENTRY_NODES
+        });
+        let passed_over = ranked.filter(|it| !it.is_usable).map(|it| it.address).collect();
+        Self { id: cluster, own, entry_nodes, brokers, passed_over }
     }
 
     /// The broker for whatever concerns no slot.

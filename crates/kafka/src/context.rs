@@ -8,17 +8,20 @@ use kafka_protocol::protocol::StrBytes;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
+use crate::departures::Prompts;
 use crate::group_state::GroupState;
 use crate::readers::Readers;
 use crate::room::{Room, Space};
 use crate::session::Session;
 use crate::topic::Topic;
-use crate::{FindBrokers, lock};
+use crate::{BeginWrite, FindBrokers, lock};
 
 /// What lasts from one of a connection's requests to the next.
 pub(crate) struct Connection {
     pub peer: IpAddr,
     pub find_brokers: FindBrokers,
+    pub begin_write: BeginWrite,
+    pub prompts: Mutex<Prompts>,
     pub groups: Mutex<GroupState>,
     pub readers: Readers,
 }
@@ -41,9 +44,14 @@ impl Context {
 
     /// The cluster as this client is to see it. It waits for the node to join one.
     pub async fn cluster(&self) -> Cluster {
+        self.cluster_for(self.connection.peer).await
+    }
+
+    /// The same, if it were at `peer`.
+    pub async fn cluster_for(&self, peer: IpAddr) -> Cluster {
         loop {
             match (self.connection.find_brokers)().await {
-                Some(brokers) => return Cluster::new(brokers, self.connection.peer, &self.client_id),
+                Some(brokers) => return Cluster::new(brokers, peer, &self.client_id),
                 None => tokio::time::sleep(RETRY).await,
             }
         }

@@ -10,17 +10,20 @@
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
 //! | `gaps` | how a producer is told that its batches are out of order |
+//! | `claims` | when a key may go to another slot than the topic's choice |
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
-//! | `brokers` | which nodes a client is sent to |
+//! | `brokers`, `departures` | which nodes a client is sent to, and how it hears that one is lost |
 //! | `session`, `readers`, `room` | one caller's connections and memory |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
 
 mod arrival;
 mod brokers;
+mod claims;
 mod connection;
 mod context;
+mod departures;
 mod error;
 mod gaps;
 mod group_state;
@@ -59,6 +62,9 @@ const READ_BUFFER_BYTES: usize = 4 << 10;
 /// Asks the node for its view of the cluster, which it lacks until it has joined one.
 pub type FindBrokers = Box<dyn Fn() -> BoxFuture<'static, Option<Brokers>> + Send + Sync>;
 
+/// Keeps a stopping node running until what it gives is dropped. It gives nothing once that is too late.
+pub type BeginWrite = Box<dyn Fn() -> Option<Box<dyn Send>> + Send + Sync>;
+
 /// What all of a node's Kafka connections share.
 pub struct Service {
     deputy: Deputy<Session>,
@@ -84,7 +90,7 @@ impl Service {
         input: impl AsyncRead + Unpin,
         mut output: impl AsyncWrite + Unpin,
         peer: IpAddr,
-        find_brokers: FindBrokers,
+        (find_brokers, begin_write): (FindBrokers, BeginWrite),
         until_refused: impl FnOnce(CredentialId) -> BoxFuture<'static, ()>,
     ) {
         let serving = async {
@@ -97,8 +103,8 @@ impl Service {
                 }
                 None => (None, self.deputy.session(None)),
             };
-            let (groups, readers) = Default::default();
-            let connection = Connection { peer, find_brokers, groups, readers };
+            let (groups, readers, prompts) = Default::default();
+            let connection = Connection { peer, find_brokers, begin_write, groups, readers, prompts };
             let refused = async { until_refused(caller?).map(Some).await };
             tokio::select! {
                 ending = connection::serve(connection, session, input, output) => ending,

@@ -9,6 +9,8 @@ use tidelog_client::{Admin, Client, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Stream, StreamId};
 
+use crate::claims::Claims;
+use crate::departures::Departures;
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::lock;
@@ -24,6 +26,8 @@ pub(crate) struct Session {
     pub admin: Admin,
     pub writer: SlotWriter,
     pub gaps: Gaps,
+    pub claims: Claims,
+    pub departures: Departures,
     pub readers: ReaderSupply,
     pub frames: Room,
     pub decoded: Room,
@@ -45,6 +49,8 @@ impl From<Client> for Session {
             admin: client.admin(),
             writer: client.slot_writer(),
             gaps: Gaps::default(),
+            claims: Claims::default(),
+            departures: Departures::default(),
             readers: ReaderSupply::new(client),
             frames,
             decoded,
@@ -105,7 +111,7 @@ impl Session {
             tracing::warn!(
                 topic = stream.name,
                 partitioner = ?slots.partitioner(),
-                "a Kafka producer does not use the topic's partitioner: a key that others write too will be in no order"
+                "a Kafka producer does not use the topic's partitioner: a key that other Kafka producers write too will be in no order"
             );
         }
     }

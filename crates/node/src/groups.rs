@@ -121,6 +121,7 @@ impl Shard {
 
     fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
         let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
+        coordinator.set_safeguards(map.has_safeguards());
         coordinator.turn(now, &replica.state().0, |stream| map.has_deleted(stream), &mut self.orders)
     }
 

@@ -9,12 +9,14 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writes};
-use tidelog_protocol::{BlockWriter, FastMap, Instant, Offset, ProducerId, Record, Records, codec, marks};
+use tidelog_protocol::{
+    BlockWriter, FastMap, Instant, Offset, ProducerId, Record, Records, Version, codec, marks,
+};
 
 use crate::Outlook;
-use crate::keys::Span;
+use crate::keys::{Span, second_of};
 use crate::producers::{Advances, Row, RowCache};
-use crate::slots::Stamper;
+use crate::slots::{Drafting, Stamper};
 use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
 
@@ -126,6 +128,9 @@ impl Appender {
             return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
         }
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        if let Some(slots) = spec.hash.slots() {
+            self.stamper.admit_native(batch, (slots, &state.slots), self.drafting(draft, around))?;
+        }
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
         for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).flatten()) {
@@ -163,14 +168,22 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
-        let placement =
-            self.stamper.place(batch, (spec, &state.slots), (self.drafts, draft.refuses_new_keys))?;
+        let placement = self.stamper.place(batch, (spec, &state.slots), self.drafting(draft, around))?;
         if placement.is_new {
             for (record, encoded) in Records(batch.records).flatten() {
                 self.push(draft, (&record, encoded), (spec, state), around);
             }
         }
         Ok(placement.status)
+    }
+
+    fn drafting(&self, draft: &Draft, around: &Surroundings<'_>) -> Drafting {
+        Drafting {
+            number: self.drafts,
+            refuses_new_rows: draft.refuses_new_keys,
+            has_safeguards: around.store.version() >= Version::SAFEGUARDS,
+            second: second_of(around.now.wall),
+        }
     }
 
     /// Appends a record. In a topic, whoever wrote it, it gets its slot's next offset.
@@ -227,11 +240,13 @@ impl Appender {
         let Draft { block, advances, has_key_seqs, acks, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
-        let index = if has_records || !advances.is_empty() {
+        let (slots, checks) = self.stamper.finish_draft(&state.slots);
+        let index = if has_records || !advances.is_empty() || !checks.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
-            let command = match self.stamper.finish_draft(&state.slots) {
-                slots if slots.is_empty() => Command::Append { advances, has_key_seqs },
-                slots => Command::AppendToSlots { advances, has_key_seqs, slots },
+            let command = match (slots.is_empty(), checks.is_empty()) {
+                (true, true) => Command::Append { advances, has_key_seqs },
+                (false, true) => Command::AppendToSlots { advances, has_key_seqs, slots },
+                (_, false) => Command::AppendWithChecks { advances, has_key_seqs, slots, checks },
             };
             group.propose(&codec::encode(&command), block)
         } else {

@@ -18,6 +18,7 @@ fn golden_formats() {
     Formats::default()
         .layout::<Command>("an entry")
         .layout::<State>("a snapshot")
+        .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
         .bytes("a key table's row", keys.encoded())
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);
 }

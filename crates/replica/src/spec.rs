@@ -35,6 +35,9 @@ impl Spec {
     }
 }
 
+/// How long a slot remembers an idle producer. It is what Kafka does.
+pub(crate) const PRODUCER_LIFE: Duration = Duration::from_hours(24);
+
 /// Settings that trade one cost against another.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
@@ -45,11 +48,18 @@ pub struct Tuning {
     /// A partition whose key table is this large refuses new keys. The table's places and its snapshot's size are
     /// 32 bits wide, and must also hold a merge of two such tables and the keys that were in flight.
     pub max_key_table_bytes: usize,
+    /// A slot remembers an idle producer for this long, however soon its stream's keys expire.
+    pub least_producer_life: Duration,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { snapshot_after_bytes: 4 << 20, piece_bytes: 512 << 10, max_key_table_bytes: 1 << 30 }
+        Self {
+            snapshot_after_bytes: 4 << 20,
+            piece_bytes: 512 << 10,
+            max_key_table_bytes: 1 << 30,
+            least_producer_life: PRODUCER_LIFE,
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::Spec;
 use crate::keys::KeyTable;
 use crate::piece::{Piece, Reach, Source};
 use crate::producers::{Advances, ProducerTable};
-use crate::slots::{SlotAdvances, SlotTable};
+use crate::slots::{SlotAdvances, SlotChecks, SlotTable};
 
 pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
 
@@ -46,6 +46,10 @@ pub(crate) enum Command {
     /// As `Seal`, with each child's last piece of a large table, so that a new leader need not send all of that again. Nothing
     /// was in flight when it was proposed. Only once the cluster has its safeguards.
     SealWithPieces(Intent, Option<(Ending, Piece)>, Vec<(PartitionId, Piece)>),
+    /// As `AppendToSlots`, once the cluster has its safeguards.
+    AppendWithChecks { advances: Advances, has_key_seqs: bool, slots: SlotAdvances, checks: SlotChecks },
+    /// As `SweepKeys`, where the producers of slots are remembered for longer than keys.
+    SweepApart { now: Timestamp, keys_silent_since: Timestamp, producers_silent_since: Timestamp },
 }
 
 /// Where a partition is in its life.
@@ -122,7 +126,11 @@ impl State {
             Command::Append { advances, has_key_seqs } => self.append(advances, has_key_seqs, block),
             Command::AppendToSlots { advances, has_key_seqs, slots } => {
                 self.append(advances, has_key_seqs, block);
-                self.slots.apply(slots);
+                self.slots.apply(slots, SlotChecks::default());
+            }
+            Command::AppendWithChecks { advances, has_key_seqs, slots, checks } => {
+                self.append(advances, has_key_seqs, block);
+                self.slots.apply(slots, checks);
             }
             Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
             Command::Open(endings, last_pieces)
@@ -159,6 +167,10 @@ impl State {
             Command::SweepKeys { now, silent_since } => {
                 self.keys.sweep(now, silent_since);
                 self.slots.sweep(now, silent_since);
+            }
+            Command::SweepApart { now, keys_silent_since, producers_silent_since } => {
+                self.keys.sweep(now, keys_silent_since);
+                self.slots.sweep(now, producers_silent_since);
             }
             Command::SweepSlots { now, silent_since } => self.slots.sweep(now, silent_since),
             Command::Inherit(_) | Command::Open(..) | Command::Freeze(_) | Command::Seal(..) => {

@@ -2,11 +2,12 @@
 //!
 //! A connection is never accepted only to be closed, since franz-go takes that for a wrong setting and fails its
 //! records. So a full node leaves newcomers in the backlog, and one that is stopping or cut off closes the port.
-//! One that is stopping hangs up last of all: see [`linger`].
+//! One that is stopping answers the writes that it has begun, and hangs up last of all: see [`linger`].
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use tidelog_node::Node;
@@ -51,6 +52,21 @@ pub struct KafkaNode {
     node: NodeHandle,
     /// The map's count.
     revocations: watch::Receiver<u64>,
+    writes: Writes,
+}
+
+/// Counts the Produce requests that are under way. Its top bit says that no more may begin.
+#[derive(Clone, Debug, Default)]
+struct Writes(Arc<AtomicUsize>);
+
+const NO_MORE: usize = 1 << (usize::BITS - 1);
+
+struct Write(Writes);
+
+impl Drop for Write {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 impl KafkaNode {
@@ -74,12 +90,21 @@ impl KafkaNode {
             }
         }
     }
+
+    /// Keeps a stopping node running until the result is dropped, unless it is too late to begin a write. A client that
+    /// gets no answer must send its records again, and without a producer id they are then stored twice.
+    pub fn begin_write(&self) -> Option<impl Send + use<>> {
+        let one_more = |count| (count & NO_MORE == 0).then_some(count + 1);
+        self.writes.0.fetch_update(Ordering::SeqCst, Ordering::SeqCst, one_more).ok()?;
+        Some(Write(self.writes.clone()))
+    }
 }
 
 /// The port, while it is being served.
 pub(crate) struct Port {
     standing: watch::Sender<Standing>,
     revocations: watch::Sender<u64>,
+    writes: Writes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +115,11 @@ enum Standing {
 }
 
 impl Port {
+    /// Lets no more writes begin, and says whether all have ended.
+    pub fn drain(&self) -> bool {
+        self.writes.0.fetch_or(NO_MORE, Ordering::SeqCst) & !NO_MORE == 0
+    }
+
     /// Tells it how the node is.
     pub fn follow(&self, is_stopping: bool, is_isolated: bool) {
         let standing = match (is_stopping, is_isolated) {
@@ -134,8 +164,12 @@ pub(crate) fn start(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    let port = Port { standing: watch::Sender::new(Standing::Sound), revocations: watch::Sender::new(0) };
-    let node = KafkaNode { node, revocations: port.revocations.subscribe() };
+    let port = Port {
+        standing: watch::Sender::new(Standing::Sound),
+        revocations: watch::Sender::new(0),
+        writes: Writes::default(),
+    };
+    let node = KafkaNode { node, revocations: port.revocations.subscribe(), writes: port.writes.clone() };
     let greeter = Greeter { identity: identity.cloned(), service, node };
     runtime.spawn(serve(socket.local_addr()?, socket, port.standing.subscribe(), connections, greeter));
     // Dropping it would wait for any name look-up that a request has begun.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tidelog_node::{Node, Wait};
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{POLL, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, Now};
 use tidelog_storage::Job;
 
@@ -79,10 +79,18 @@ impl NodeLoop {
             if let Some(unsupported) = self.node().unsupported_version() {
                 return Err(unsupported.into());
             }
-            if self.is_stopping() && (self.node().may_stop() || now.instant >= self.stop_by) {
-                tracing::info!(handed_over = self.node().may_stop(), "stopped");
-                return Ok(());
+            if !self.is_stopping() {
+                continue;
             }
+            // Kafka's writes go on during the handover, but are left some time to end.
+            if self.node().may_stop() || now.instant + REQUEST_TIMEOUT >= self.stop_by {
+                let is_drained = self.kafka_port.as_ref().is_none_or(kafka::Port::drain);
+                if is_drained && self.node().may_stop() || now.instant >= self.stop_by {
+                    tracing::info!(handed_over = self.node().may_stop(), "stopped");
+                    return Ok(());
+                }
+            }
+            due = due.min(now.instant + POLL);
         }
     }
 

@@ -14,7 +14,7 @@ pub struct Place {
     from: Origin,
     /// Go on after the records that this token covers
     #[arg(long, value_name = "TOKEN", allow_hyphen_values = true)]
-    checkpoint: Option<String>,
+    pub checkpoint: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug)]

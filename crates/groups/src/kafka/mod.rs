@@ -4,6 +4,7 @@
 //! All that Kafka's broker keeps in memory during a rebalance is replicated here, so a new coordinator carries on with
 //! it. Only the [`Timers`] start afresh.
 
+mod group;
 mod membership;
 mod offsets;
 mod takers;
@@ -18,6 +19,8 @@ use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Offsets, Rights, Stamp, Ticket};
 use tidelog_protocol::{StreamId, codec};
 
+use crate::shard::Rules;
+use group::Group;
 use membership::Membership;
 use offsets::GroupOffsets;
 pub(crate) use timers::{Timeout, Timers};
@@ -31,6 +34,8 @@ const MAX_BYTES: usize = 32 << 20;
 const MAX_BYTES_FOR_NEW_GROUPS: usize = MAX_BYTES / 4 * 3;
 /// So one tenant cannot keep the others from making groups.
 const MAX_TENANT_BYTES: usize = MAX_BYTES / 4;
+/// Its groups that exist have this much more, so that those which are left over never keep their members out.
+const TENANT_RESERVE_BYTES: usize = MAX_TENANT_BYTES / 2;
 /// Kafka's default bounds.
 const SESSION_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(6)..=Duration::from_mins(30);
 /// The memory of a group or a topic, and of a member, apart from their texts.
@@ -55,27 +60,6 @@ pub(crate) struct KafkaGroups {
     deleted_at: Ticket,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Group {
-    maker: Tenant,
-    members: Membership,
-    offsets: GroupOffsets,
-}
-
-impl Group {
-    fn is_empty(&self) -> bool {
-        self.members.is_empty() && self.offsets.is_empty()
-    }
-
-    fn bytes(&self) -> usize {
-        if self.is_empty() { 0 } else { ITEM_BYTES + self.members.bytes() + self.offsets.bytes() }
-    }
-
-    fn is_open_to(&self, rights: &Rights) -> bool {
-        *rights == Rights::All || self.offsets.topics().all(|(topic, _)| rights.cover(topic))
-    }
-}
-
 /// Refuses what no state would accept, before it takes up room in the log.
 pub(crate) fn vet(name: &str, rights: &Rights, action: &Action) -> Result<(), Error> {
     match action {
@@ -91,15 +75,26 @@ pub(crate) fn vet(name: &str, rights: &Rights, action: &Action) -> Result<(), Er
 /// Changes.
 impl KafkaGroups {
     /// Does `action`, whose place in the log is `now`.
-    pub fn apply(&mut self, now: Ticket, name: &str, rights: &Rights, action: &Action) -> Result<(), Error> {
+    pub fn apply(
+        &mut self,
+        (now, rules): (Ticket, Rules),
+        name: &str,
+        rights: &Rights,
+        action: &Action,
+    ) -> Result<(), Error> {
         let group = self.groups.get(name);
-        if group.is_some_and(|group| !group.is_open_to(rights)) {
+        if group.is_some_and(|group| !group.is_open_to(rights, rules)) {
             return Err(Error::Unauthorized);
         }
         let maker = group.map_or_else(|| tenant_of(rights), |group| group.maker);
-        let room = self.room(group, maker);
+        let room = self.room(group, maker, rules);
         match action {
-            Action::Join(join) => self.change(name, maker, |group| group.members.join(join, room)),
+            Action::Join(join) => self.change(name, maker, |group| {
+                if let (true, Rules::Safeguards, Rights::Only(streams)) = (group.is_empty(), rules, rights) {
+                    group.makers_streams = Some(streams.clone());
+                }
+                group.members.join(join, room)
+            }),
             Action::Sync(speaker, assignments) => {
                 self.change(name, maker, |group| group.members.sync(speaker, assignments, room))
             }
@@ -154,16 +149,17 @@ impl KafkaGroups {
     }
 
     /// By how many bytes a group may grow, or how large a new one may be.
-    fn room(&self, group: Option<&Group>, maker: Tenant) -> usize {
+    fn room(&self, group: Option<&Group>, maker: Tenant, rules: Rules) -> usize {
         let limit = match group {
             Some(_) => MAX_BYTES,
             None if self.groups.len() < MAX_GROUPS => MAX_BYTES_FOR_NEW_GROUPS,
             None => 0,
         };
+        let reserve = if group.is_some() && rules == Rules::Safeguards { TENANT_RESERVE_BYTES } else { 0 };
         let of_maker = maker.and(self.bytes.get(&maker).copied()).unwrap_or(0);
         limit
             .saturating_sub(self.bytes.values().sum())
-            .min(MAX_TENANT_BYTES.saturating_sub(of_maker))
+            .min((MAX_TENANT_BYTES + reserve).saturating_sub(of_maker))
             .min(MAX_GROUP_BYTES.saturating_sub(group.map_or(0, Group::bytes)))
     }
 
@@ -206,7 +202,7 @@ impl KafkaGroups {
     }
 
     pub fn list(&self, rights: &Rights, shards: u32) -> Answer {
-        let open = self.groups.iter().filter(|(_, group)| group.is_open_to(rights));
+        let open = self.groups.iter().filter(|(_, group)| group.is_open_to(rights, Rules::Safeguards));
         Answer::Groups(open.map(|(name, group)| (name.clone(), group.members.summary())).collect(), shards)
     }
 

@@ -18,13 +18,15 @@ use crate::context::Context;
 
 const GROUP_TYPE: &str = "classic";
 
-/// A client asks every broker for the groups that it coordinates, and joins the lists. So only its entry node has any.
+/// A client asks every broker for the groups that it coordinates, and joins the lists. So only one node has any.
+/// The client's address has no part in choosing it, since each node may see another.
 pub(crate) async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
     let passes = |filter: &[StrBytes], value| {
         filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value))
     };
     let response = ListGroupsResponse::default();
-    if !passes(&request.types_filter, GROUP_TYPE) || !cx.cluster().await.may_be_entry_node() {
+    let anywhere = std::net::Ipv4Addr::UNSPECIFIED.into();
+    if !passes(&request.types_filter, GROUP_TYPE) || !cx.cluster_for(anywhere).await.may_be_entry_node() {
         return response;
     }
     let found = Box::pin(cx.session.admin.kafka_groups()).await.map_err(trouble);

@@ -62,12 +62,17 @@ impl<'a> Batch<'a> {
         let (mut rest, mut headers) = (&*records, HeaderBuf::default());
         for _ in 0..self.count {
             let record = field(&mut rest).flatten().and_then(|bytes| self.record(bytes, &mut headers));
-            take(record.ok_or(InvalidRecord)?)?;
+            let (record, timestamp) = record.ok_or(InvalidRecord)?;
+            // Minus one is Kafka's "none". A record has no place for a time before 1970.
+            if timestamp < -1 {
+                return Err(ResponseError::InvalidTimestamp.into());
+            }
+            take(record)?;
         }
         if rest.is_empty() { Ok(()) } else { Err(InvalidRecord.into()) }
     }
 
-    fn record<'r>(&self, mut bytes: &'r [u8], headers: &'r mut HeaderBuf) -> Option<Record<'r>> {
+    fn record<'r>(&self, mut bytes: &'r [u8], headers: &'r mut HeaderBuf) -> Option<(Record<'r>, i64)> {
         let _attributes = bytes.split_off_first()?;
         let (timestamp, _offset_delta) =
             (self.base_timestamp.wrapping_add(varint(&mut bytes)?), varint(&mut bytes)?);
@@ -76,13 +81,14 @@ impl<'a> Batch<'a> {
         for _ in 0..u64::try_from(varint(&mut bytes)?).ok()? {
             headers.push(field(&mut bytes)??, field(&mut bytes)?);
         }
-        bytes.is_empty().then(|| Record {
+        let record = Record {
             null_key: key.is_none(),
             null_value: value.is_none(),
             created_at: timestamp.try_into().ok().map(Timestamp),
             headers: headers.as_headers(),
             ..Record::new(KeyHash(0), key.unwrap_or_default(), value.unwrap_or_default())
-        })
+        };
+        bytes.is_empty().then_some((record, timestamp))
     }
 }
 

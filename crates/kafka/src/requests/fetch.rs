@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
-use tidelog_client::{Fetch, FetchError, Fetched, SlotReader};
-use tidelog_protocol::timing::RETRY;
+use tidelog_client::{Fetch, FetchError, Fetched, Mark, SlotReader};
+use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
+use crate::departures::should_prompt;
 use crate::error::Error;
 use crate::{PATIENCE, records};
 
@@ -32,10 +34,15 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     if request.session_id != 0 {
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }
-    let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
+    let began = Instant::now();
+    let deadline = began + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
     let (mut topics, mut seen) = (Vec::with_capacity(request.topics.len()), FastSet::default());
     for topic in request.topics {
         topics.push(Wanted::new(cx, topic, &mut seen).await);
+    }
+    if let Some(topic) = topics.iter_mut().find(|it| !it.fetches.is_empty()).filter(|_| should_prompt(cx)) {
+        let last = topic.fetches.pop().map(|it| refusal(it.slot as i32, ResponseError::NotLeaderOrFollower));
+        topic.refused.extend(last);
     }
     drop((request.forgotten_topics_data, seen));
     // Refusals take room, and are answered at once.
@@ -59,6 +66,13 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         }
         sleep_until(deadline.min(Instant::now() + RETRY)).await;
     };
+
+    if bytes == 0 && is_all_served {
+        // What was saved before this fetch began may still be on its way to the reader.
+        let is_hasty = began.elapsed() < RETRY;
+        join_all(topics.iter().zip(&mut found).map(|(topic, found)| topic.confirm_ends(found, is_hasty)))
+            .await;
+    }
 
     // Records are held once as batches, and once in the frame.
     let slots: usize = topics.iter().map(|topic| topic.fetches.len()).sum();
@@ -115,6 +129,21 @@ impl Wanted {
             }
         }
         Self { name, reader: opened.ok().map(|(reader, _)| reader), fetches, refused }
+    }
+
+    /// Asks the leaders where the slots end, for all of them or for those that have no end. An answer without records
+    /// tells a consumer whether it has read everything. What the leaders do not say in time is left as unknown.
+    async fn confirm_ends(&self, found: &mut [Result<Fetched, FetchError>], is_for_all: bool) {
+        let slots =
+            self.fetches.iter().zip(found).filter_map(|(fetch, it)| Some((fetch.slot, it.as_mut().ok()?)));
+        let (places, answers): (Vec<_>, Vec<_>) = slots
+            .filter(|(_, it)| is_for_all || it.end.is_none())
+            .map(|(slot, it)| ((slot, Mark::Latest), it))
+            .unzip();
+        let Some(reader) = self.reader.as_ref().filter(|_| !places.is_empty()) else { return };
+        for (answer, end) in answers.into_iter().zip(reader.offsets_within(&places, BACKOFF).await) {
+            answer.end = end.and_then(Result::ok).map(|end| end.offset);
+        }
     }
 
     fn wait(&self) -> Option<impl Future<Output = ()>> {

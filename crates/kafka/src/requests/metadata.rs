@@ -1,6 +1,7 @@
 //! Which brokers and topics there are.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use futures_util::{StreamExt, stream};
 use kafka_protocol::ResponseError;
@@ -16,6 +17,7 @@ use uuid::Uuid;
 
 use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
+use crate::lock;
 use crate::topic::Topic;
 
 /// What a slot takes in the answer, before and after that is encoded.
@@ -30,6 +32,7 @@ type Found = Result<Topic, MetadataResponseTopic>;
 
 /// No topic is made by being asked for, since its number of slots could never be changed.
 pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
+    lock(&cx.connection.prompts).informed_at = Some(Instant::now());
     let mut cluster = cx.cluster().await;
     if cx.version <= LATEST_OF_KAFKAJS {
         cluster.keep_one_entry_node();

@@ -7,13 +7,14 @@ use kafka_protocol::messages::list_offsets_response::{
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tidelog_client::{Found, Mark};
-use tidelog_protocol::Timestamp;
-use tokio::time::timeout;
+use tidelog_protocol::wire::{Request, Response};
+use tidelog_protocol::{Checkpoint, HashRange, PartitionId, RangeMap, Timestamp};
 
 use super::fetch::for_consumer;
 use crate::PATIENCE;
 use crate::context::Context;
-use crate::error::{Error, Result};
+use crate::error::Result;
+use crate::topic::Topic;
 
 const EARLIEST: i64 = -2;
 
@@ -38,11 +39,29 @@ async fn search(
         return Err(UnknownTopicOrPartition.into());
     }
     let open = cx.session.readers.for_searches(&topic)?;
-    let places: Vec<_> =
-        partitions.iter().map(|it| (it.partition_index as u32, mark(it.timestamp))).collect();
-    let found =
-        timeout(PATIENCE, open.reader.offsets(&places)).await.map_err(|_| ResponseError::RequestTimedOut)?;
-    Ok(found.into_iter().map(|it| it.map_err(Error::from)).collect())
+    let marks = partitions.iter().map(|it| (it.partition_index as u32, mark(it.timestamp)));
+    // To look for a quiet slot's first record takes a read in every partition before it.
+    let is_whole =
+        marks.clone().any(|(_, mark)| mark == Mark::Earliest) && has_all_its_records(cx, &topic).await;
+    let is_known =
+        |&(slot, mark): &(u32, Mark)| is_whole && mark == Mark::Earliest && slot < topic.slots.count();
+    let places: Vec<_> = marks.clone().filter(|it| !is_known(it)).collect();
+    // Clients ask again only for the slots that have failed, so one that is slow or down holds up no other for long.
+    let mut found = open.reader.offsets_within(&places, PATIENCE).await.into_iter();
+    let answer = |place| match is_known(&place) {
+        true => Ok(Found { offset: 0, saved_at: None }),
+        false => Ok(found.next().flatten().ok_or(ResponseError::RequestTimedOut)??),
+    };
+    Ok(marks.map(answer).collect())
+}
+
+/// Whether retention has deleted nothing, as far as this node knows. If it has since, a fetch finds that out.
+async fn has_all_its_records(cx: &Context, topic: &Topic) -> bool {
+    let (from, after) = (Checkpoint::origin(topic.stream.id, HashRange::ALL), PartitionId(0));
+    match cx.session.admin.call(Request::Lineage { from, after }).await {
+        Ok(Response::Lineage(page)) => page.floor == RangeMap::default(),
+        _ => false,
+    }
 }
 
 /// A time is one at which records were saved. Their producers' timestamps are in no order, and nothing indexes them.

@@ -16,6 +16,7 @@ use tidelog_protocol::wire::Refusal;
 use crate::PATIENCE;
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
+use crate::departures::should_prompt;
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::records::Batch;
@@ -29,10 +30,11 @@ const LONG_BATCH: Duration = Duration::from_micros(200);
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (cx, request) = arrival.decode::<ProduceRequest>().await?;
-    let mut topics = Vec::with_capacity(request.topic_data.len());
+    let (write, mut topics) = ((cx.connection.begin_write)(), Vec::with_capacity(request.topic_data.len()));
     for data in request.topic_data {
         let topic = match (&request.transactional_id, request.acks) {
             (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
+            (None, _) if write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
             (None, -1..=1) => cx.session.topic(&data.name).await,
             (None, _) => Err(ResponseError::InvalidRequiredAcks.into()),
         };
@@ -40,7 +42,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         for slot in data.partition_data {
             cx.session.writer.room().await;
             let began = Instant::now();
-            slots.push((slot.index, topic.clone().and_then(|topic| append(&cx.session, &topic, &slot))));
+            slots.push((slot.index, queue(&cx, (&data.name, &topic), &slot).await));
             // A request may hold thousands of batches that each take milliseconds to decompress.
             if began.elapsed() > LONG_BATCH {
                 tokio::task::yield_now().await;
@@ -58,6 +60,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             }
             response.responses.push(topic);
         }
+        drop(write);
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
         }
@@ -68,10 +71,32 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }))
 }
 
-fn append(session: &Session, topic: &Topic, data: &PartitionProduceData) -> Result<Queued> {
-    let mut ours =
-        SlotBatch::new(topic.slots, data.index as u32).ok_or(ResponseError::UnknownTopicOrPartition)?;
-    let theirs = Batch::decode(data.records.as_deref().unwrap_or_default())?;
+async fn queue(
+    cx: &Context,
+    (name, topic): (&str, &Result<Topic>),
+    data: &PartitionProduceData,
+) -> Result<Queued> {
+    let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
+    let (session, is_idempotent) = (&cx.session, theirs.as_ref().is_ok_and(|it| it.sequence.is_some()));
+    let queued = match topic {
+        Ok(_) if is_idempotent && should_prompt(cx) => Err(ResponseError::NotLeaderOrFollower.into()),
+        Ok(topic) => append(session, topic, slot, &theirs).await,
+        Err(error) => Err(error.clone()),
+    };
+    if let (Err(_), Ok(Batch { sequence: Some(sequence), .. })) = (&queued, theirs) {
+        session.writer.on_refused(name, slot, sequence);
+    }
+    queued
+}
+
+async fn append(
+    session: &Session,
+    topic: &Topic,
+    slot: u32,
+    theirs: &std::result::Result<Batch<'_>, ResponseError>,
+) -> Result<Queued> {
+    let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
+    let theirs = theirs.as_ref().map_err(|error| *error)?;
     let producer = theirs.sequence.map(|it| it.producer);
     let copied = theirs.for_each(|record| {
         // Told that a small batch is too large, Java's producer would split it and send it again for ever.
@@ -79,9 +104,15 @@ fn append(session: &Session, topic: &Topic, data: &PartitionProduceData) -> Resu
         let kind = if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge };
         ours.push(record).map_err(|limits| Error::new(kind, limits))
     });
-    copied.inspect_err(|_| producer.into_iter().for_each(|it| session.gaps.on_refused(it)))?;
-    if ours.misplaced() > 0 {
+    let on_refused = || producer.into_iter().for_each(|it| session.gaps.on_refused(it));
+    copied.inspect_err(|_| on_refused())?;
+    if !ours.misplaced().is_empty() {
         session.on_misplaced_keys(topic);
+        let claimed = Box::pin(session.claims.make(&session.writer, topic, ours.misplaced())).await;
+        if claimed.as_ref().is_err_and(|error| error.kind == ResponseError::InvalidRecord) {
+            on_refused();
+        }
+        claimed?;
     }
     Ok(Queued { appending: session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE), producer })
 }
@@ -104,21 +135,28 @@ struct Queued {
 impl Queued {
     async fn offset(self, gaps: &Gaps) -> Result<u64> {
         let Self { appending, producer } = self;
-        appending.await.map_err(|error| {
-            let kind = match error {
-                AppendError::Gap => {
-                    producer.map_or(ResponseError::NotEnoughReplicas, |it| gaps.error_for(it))
-                }
-                AppendError::NoRoom => ResponseError::KafkaStorageError,
-                AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
-                AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
-                AppendError::TimedOut => ResponseError::RequestTimedOut,
-                AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
-                AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
-                AppendError::Invalid(_) => ResponseError::InvalidRecord,
-            };
-            Error::new(kind, error)
+        appending.await.map_err(|error| match (error, producer) {
+            (AppendError::Gap, Some(producer)) => Error::new(gaps.error_for(producer), AppendError::Gap),
+            (error, _) => error.into(),
         })
+    }
+}
+
+impl From<AppendError> for Error {
+    fn from(error: AppendError) -> Self {
+        let kind = match error {
+            AppendError::Gap => ResponseError::NotEnoughReplicas,
+            AppendError::NoRoom => ResponseError::KafkaStorageError,
+            AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
+            // Clients take it for success.
+            AppendError::AlreadyStored => ResponseError::DuplicateSequenceNumber,
+            AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
+            AppendError::TimedOut => ResponseError::RequestTimedOut,
+            AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
+            AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
+            AppendError::Invalid(_) => ResponseError::InvalidRecord,
+        };
+        Self::new(kind, error)
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
-use crate::{Offset, ProducerId};
+use crate::{CredentialId, Offset, ProducerId, codec};
 
 /// How many of a producer's batches a slot remembers, and so how many may be in flight. It is Kafka's number.
 pub const REMEMBERED_BATCHES: usize = 5;
@@ -49,9 +49,57 @@ impl Sequence {
         Self { first: self.first.wrapping_add(count) & Self::MASK, ..self }
     }
 
+    /// How many numbers there are from `first` up to `next`.
+    pub fn between(first: u32, next: u32) -> u32 {
+        next.wrapping_sub(first) & Self::MASK
+    }
+
     /// Whether it begins after `number`, the shorter way round.
     pub fn is_past(self, number: u32) -> bool {
         (1..=Self::MASK / 2).contains(&(self.first.wrapping_sub(number) & Self::MASK))
+    }
+}
+
+/// A batch for a slot says more in the bits of its producer that the id and the epoch leave. Builds that do not know of
+/// these ignore them.
+impl Batch<'_> {
+    const NEEDS_NO_OFFSET: u128 = 1 << 80;
+    const CLAIMS: u128 = 1 << 81;
+    const OWNER_AT: u32 = 96;
+
+    /// Stands for its sender's credential. It is zero unless the cluster is secured.
+    pub fn owner(&self) -> u32 {
+        (self.producer.0 >> Self::OWNER_AT) as u32
+    }
+
+    /// The same batch from the holder of `credential`, whatever it said before.
+    #[must_use]
+    pub fn owned_by(self, credential: CredentialId) -> Self {
+        let owner = u128::from(codec::checksum(&credential.0.to_le_bytes()).max(1)) << Self::OWNER_AT;
+        Self { producer: ProducerId(self.producer.0 & ((1 << Self::OWNER_AT) - 1) | owner), ..self }
+    }
+
+    /// Whether its sender takes an ack that covers no numbers to mean that it is stored, too long ago to say where.
+    pub fn needs_no_offset(&self) -> bool {
+        self.producer.0 & Self::NEEDS_NO_OFFSET != 0
+    }
+
+    /// The same batch from such a sender.
+    #[must_use]
+    pub fn needing_no_offset(self) -> Self {
+        Self { producer: ProducerId(self.producer.0 | Self::NEEDS_NO_OFFSET), ..self }
+    }
+
+    /// The slot whose keys this probe asks to put in other slots. An ack that covers a number grants that, and
+    /// [`Behind`](super::AckStatus::Behind) refuses it. Any other ack is from a cluster that keeps no claims.
+    pub fn claimed_slot(&self) -> Option<u32> {
+        (self.producer.0 & Self::CLAIMS != 0).then_some(self.producer.0 as u32)
+    }
+
+    /// Makes a probe into such a claim.
+    #[must_use]
+    pub fn claiming(self, slot: u32) -> Self {
+        Self { producer: ProducerId(Self::CLAIMS | u128::from(slot)), ..self }
     }
 }
 

@@ -9,14 +9,13 @@ use std::time::Duration;
 use tidelog_protocol::{Instant, TimeOfDay};
 
 use super::Turn;
+use crate::spec::PRODUCER_LIFE;
 use crate::state::{Command, Phase};
 
 /// The table is looked over this many times in the life of a key.
 const SWEEPS_A_LIFE: u32 = 8;
 /// Also how soon a sweep that could not be made is tried again.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
-/// How long a slot remembers an idle producer, unless its stream's keys expire. It is what Kafka does.
-const PRODUCER_LIFE: Duration = Duration::from_hours(24);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -27,7 +26,9 @@ pub(super) struct Expiry {
 impl Expiry {
     pub fn advance(&mut self, turn: &Turn<'_>) -> Option<Command> {
         let key_life = turn.outlook.key_expiry.filter(|_| !turn.state.keys.encoded().is_empty());
-        let producer_life = turn.outlook.key_expiry.unwrap_or(PRODUCER_LIFE);
+        // A request can wait in a paused node, and is stored again if its producer has been forgotten by then.
+        let least = turn.tuning.least_producer_life;
+        let producer_life = turn.outlook.key_expiry.map_or(PRODUCER_LIFE, |life| life.max(least));
         let Some(life) = key_life.or((turn.state.slots.row_count() > 0).then_some(producer_life)) else {
             self.sweep_at = None;
             return None;
@@ -39,13 +40,16 @@ impl Expiry {
         let is_undisturbed = turn.outlook.intent.is_none() && turn.state.phase == Phase::Open;
         let time = usable_time(life, turn).filter(|_| is_undisturbed)?;
         self.sweep_at = Some(turn.now + LEAST_PAUSE.max(life / SWEEPS_A_LIFE));
-        let silent_since = time.earliest - life;
-        let sweep = Command::SweepKeys { now: time.latest, silent_since };
-        if key_life.is_some() && turn.state.keys.needs_sweep(silent_since) {
-            return Some(sweep);
+        let (now, keys_silent_since, producers_silent_since) =
+            (time.latest, time.earliest - life, time.earliest - producer_life);
+        if key_life.is_some() && turn.state.keys.needs_sweep(keys_silent_since) {
+            return Some(match turn.outlook.has_safeguards && turn.state.slots.row_count() > 0 {
+                true => Command::SweepApart { now, keys_silent_since, producers_silent_since },
+                false => Command::SweepKeys { now, silent_since: keys_silent_since },
+            });
         }
-        let sweep = Command::SweepSlots { now: time.latest, silent_since };
-        turn.state.slots.needs_sweep(silent_since).then_some(sweep)
+        let sweep = Command::SweepSlots { now, silent_since: producers_silent_since };
+        turn.state.slots.needs_sweep(producers_silent_since).then_some(sweep)
     }
 
     pub fn wake_at(&self) -> Instant {

@@ -1,4 +1,4 @@
-//! A partition's rows, end to end, and an index of their places. A row costs about 75 bytes.
+//! A partition's rows, end to end, and an index of their places. A row costs about 115 bytes.
 
 use std::hash::BuildHasher;
 
@@ -16,6 +16,8 @@ pub(super) struct Rows {
     rows: Vec<Row>,
     index: HashTable<u32>,
     hasher: KeyedHasher,
+    /// What a few of the rows hold elsewhere.
+    extra_bytes: usize,
 }
 
 impl Rows {
@@ -30,23 +32,28 @@ impl Rows {
 
     /// Puts what `change` makes of the row for `key`, if there is one, in its place. Returns that place.
     pub fn update(&mut self, key: RowKey, change: impl FnOnce(Option<&Row>) -> Row) -> u32 {
-        let Self { rows, index, hasher } = self;
+        let Self { rows, index, hasher, extra_bytes } = self;
         let key_at = |place: &u32| rows[*place as usize].key();
-        match index.entry(hasher.hash_one(key), |it| key_at(it) == key, |it| hasher.hash_one(key_at(it))) {
-            Entry::Occupied(place) => {
-                let row = &mut rows[*place.get() as usize];
-                *row = change(Some(row));
-                *place.get()
-            }
-            Entry::Vacant(place) => {
-                // Doubling would waste up to half of what is often a node's largest allocation.
-                if rows.len() == rows.capacity() {
-                    rows.reserve_exact(rows.len() / 8 + 16);
+        let place =
+            match index.entry(hasher.hash_one(key), |it| key_at(it) == key, |it| hasher.hash_one(key_at(it)))
+            {
+                Entry::Occupied(place) => {
+                    let row = &mut rows[*place.get() as usize];
+                    *extra_bytes -= row.checks.extra_bytes();
+                    *row = change(Some(row));
+                    *place.get()
                 }
-                rows.push(change(None));
-                *place.insert(rows.len() as u32 - 1).get()
-            }
-        }
+                Entry::Vacant(place) => {
+                    // Doubling would waste up to half of what is often a node's largest allocation.
+                    if rows.len() == rows.capacity() {
+                        rows.reserve_exact(rows.len() / 8 + 16);
+                    }
+                    rows.push(change(None));
+                    *place.insert(rows.len() as u32 - 1).get()
+                }
+            };
+        *extra_bytes += rows[place as usize].checks.extra_bytes();
+        place
     }
 
     /// Keeps the rows that `is_kept` likes, which may change anything of them but their keys.
@@ -58,7 +65,7 @@ impl Rows {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<Row>() + self.index.allocation_size()
+        self.rows.capacity() * size_of::<Row>() + self.index.allocation_size() + self.extra_bytes
     }
 }
 
@@ -68,7 +75,8 @@ impl From<Vec<Row>> for Rows {
         let (mut index, hasher) = (HashTable::with_capacity(rows.len()), KeyedHasher::default());
         let hash = |place: &u32| hasher.hash_one(rows[*place as usize].key());
         (0..rows.len() as u32).for_each(|place| _ = index.insert_unique(hash(&place), place, hash));
-        Self { rows, index, hasher }
+        let extra_bytes = rows.iter().map(|row| row.checks.extra_bytes()).sum();
+        Self { rows, index, hasher, extra_bytes }
     }
 }
 

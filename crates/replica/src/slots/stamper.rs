@@ -3,8 +3,10 @@
 use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
 use tidelog_protocol::{FastMap, Records, Slots, marks};
 
+use super::checks::{Check, Contents};
+use super::placer::{NOT_FOR_NATIVE_PRODUCERS, Placer};
 use super::row::{Claim, Decision, Placed, Row, RowKey};
-use super::table::{SlotAdvances, SlotTable};
+use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
 
 /// Lives for one term of leadership.
@@ -16,6 +18,19 @@ pub(crate) struct Stamper {
     ahead: FastMap<RowKey, (Row, u64)>,
     /// What the draft does to the table.
     draft: SlotAdvances,
+    checks: SlotChecks,
+    /// What it has given the slots that had no placer.
+    placer: Placer,
+}
+
+/// How things stand for one entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Drafting {
+    pub number: u64,
+    pub refuses_new_rows: bool,
+    /// The cluster's version allows checks and placers.
+    pub has_safeguards: bool,
+    pub second: u32,
 }
 
 /// Where a batch for a slot goes.
@@ -44,13 +59,13 @@ impl Stamper {
         &mut self.next[(slot - table.numbers().start) as usize]
     }
 
-    /// Judges a well-formed batch for a slot, for the draft with this number. If it is new, the very next records to
+    /// Judges a well-formed batch for a slot, for this draft. If it is new, the very next records to
     /// be stamped must be all of its own.
     pub fn place(
         &mut self,
         batch: &Batch<'_>,
         (spec, table): (&Spec, &SlotTable),
-        (draft, refuses_new_rows): (u64, bool),
+        drafting: Drafting,
     ) -> Result<Placement, AckStatus> {
         let sequence = Sequence::of(batch);
         let committed = |first_offset, next: u32| AckStatus::Committed {
@@ -59,40 +74,98 @@ impl Stamper {
             first_offset,
             skipped: Vec::new(),
         };
+        let said = |status| Ok(Placement { status, is_new: false });
         if batch.is_probe() {
-            return Ok(Placement { status: committed(0, sequence.first), is_new: false });
+            let is_granted =
+                batch.claimed_slot().map(|slot| self.claim(slot, table, drafting)).transpose()?;
+            return said(committed(0, sequence.first + u32::from(is_granted == Some(true))));
         }
         let invalid = |why: &str| AckStatus::Invalid(why.into());
         let slots = spec.hash.slots().ok_or_else(|| invalid("the stream is not a topic"))?;
-        let (slot, count) = measure(batch, slots).map_err(invalid)?;
-        let key = (slot as u16, sequence.producer);
-        let known = self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key)).copied();
+        let (slot, count, contents) = measure(batch, slots).map_err(invalid)?;
+        let row = |owner| {
+            let key = (slot as u16, sequence.producer, owner);
+            self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key))
+        };
+        // Whoever goes on from a row that has no owner gets a copy of it.
+        let known = row(batch.owner()).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
-        let claim = Claim { sequence, count, follows: batch.unsettled > 0 };
+        let Drafting { number: draft, second, .. } = drafting;
+        let claim = Claim { sequence, count, follows: batch.unsettled > 0, contents, second };
         let next = sequence.after(count).first;
         let decision = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 })?;
-        if let Decision::Repeat(slot_offset) = decision {
-            return Ok(Placement { status: committed(slot_offset, next), is_new: false });
-        }
-        if known.is_none() && refuses_new_rows {
+        let slot_offset = match decision {
+            Decision::Repeat(slot_offset) => return said(committed(slot_offset, next)),
+            Decision::OldRepeat if batch.needs_no_offset() => return said(committed(0, sequence.first)),
+            Decision::OldRepeat => return Err(AckStatus::Behind),
+            Decision::Renumber(slot_offset) => slot_offset,
+            Decision::Append => self.next_of(slot, table).0,
+        };
+        if known.is_none() && drafting.refuses_new_rows {
             marks::reached("new producer of a slot refused for want of memory");
             return Err(AckStatus::NoRoomForProducer);
         }
-        let (slot_offset, _) = *self.next_of(slot, table);
+        // An earlier leader may have heard of the version before this node has.
+        let may_check = drafting.has_safeguards || known.as_ref().is_some_and(|row| row.checks.run > 0);
+        let is_new = decision == Decision::Append;
+        let check = Check { owner: batch.owner(), contents, second, is_renumbered: !is_new };
+        let check = (may_check && sequence.is_issued()).then_some(check);
+        let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
-        self.ahead.insert(key, (Row::with(known.as_ref(), placed), draft));
+        let row = Row::with(known.as_ref(), placed, check);
+        self.ahead.insert(row.key(), (row, draft));
         self.draft.batches.push(placed);
-        Ok(Placement { status: committed(slot_offset, next), is_new: true })
+        self.checks.batches.push(check);
+        Ok(Placement { status: committed(slot_offset, next), is_new })
+    }
+
+    /// Leaves the placing of a slot's keys to Kafka's producers. It says no while the cluster cannot keep that.
+    fn claim(&mut self, slot: u32, table: &SlotTable, drafting: Drafting) -> Result<bool, AckStatus> {
+        if !table.numbers().contains(&slot) {
+            return Err(AckStatus::Invalid("the slot is not this partition's".into()));
+        }
+        match self.placer_of(slot, Placer::Producers, table, drafting) {
+            Placer::Partitioner => Err(AckStatus::Behind),
+            placer => Ok(placer == Placer::Producers),
+        }
+    }
+
+    /// Refuses a native batch if Kafka's producers may have put one of its keys in another slot.
+    pub fn admit_native(
+        &mut self,
+        batch: &Batch<'_>,
+        (slots, table): (Slots, &SlotTable),
+        drafting: Drafting,
+    ) -> Result<(), AckStatus> {
+        for (record, _) in Records(batch.records).flatten() {
+            let (slot, is_by_key) = (slots.of_hash(record.hash), !record.filler && !record.explicit_hash);
+            if is_by_key && self.placer_of(slot, Placer::Partitioner, table, drafting) == Placer::Producers {
+                return Err(AckStatus::Invalid(NOT_FOR_NATIVE_PRODUCERS.into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// A slot's placer, which is the `wanted` one if it has none yet. The partition's other slots then get it too.
+    fn placer_of(&mut self, slot: u32, wanted: Placer, table: &SlotTable, drafting: Drafting) -> Placer {
+        let committed = table.slot(slot).placer;
+        if committed != Placer::Undecided {
+            return committed;
+        }
+        if self.placer == Placer::Undecided && drafting.has_safeguards {
+            (self.placer, self.checks.placer) = (wanted, wanted);
+        }
+        self.placer
     }
 
     /// Ends the draft, and says what it does to the table.
-    pub fn finish_draft(&mut self, table: &SlotTable) -> SlotAdvances {
+    pub fn finish_draft(&mut self, table: &SlotTable) -> (SlotAdvances, SlotChecks) {
         let mut advances = std::mem::take(&mut self.draft);
         for (slot, end) in &mut advances.ends {
             let (next, is_in_draft) = self.next_of(*slot, table);
             (*end, *is_in_draft) = (*next, false);
         }
-        advances
+        (advances, std::mem::take(&mut self.checks))
     }
 
     /// The table has all the drafts up to this one.
@@ -101,15 +174,16 @@ impl Stamper {
     }
 }
 
-/// The batch's slot, and how many records it has. Each must take the next offset, so none may be skipped.
-fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> {
-    let (mut slot, mut count) = (None, 0);
+/// The batch's slot, how many records it has, and their checksums. Each must take the next offset, so none may be skipped.
+fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32, Contents), &'static str> {
+    let (mut slot, mut count, mut contents) = (None, 0, Contents::default());
     for (record, _) in Records(batch.records).flatten() {
         let own = slots.of_hash(record.hash);
         if record.filler || record.key_seq.is_some() || *slot.get_or_insert(own) != own {
             return Err("a batch for a slot has records of that slot alone, with no fillers and no key_seq");
         }
         count += 1;
+        contents.add(&record);
     }
-    Ok((slot.ok_or("the batch has no records")?, count))
+    Ok((slot.ok_or("the batch has no records")?, count, contents))
 }

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Sequence, SlotEnds};
 use tidelog_protocol::{Offset, Timestamp, marks};
 
+use super::checks::Check;
+use super::placer::Placer;
 use super::row::{Placed, Row, RowKey};
 use super::rows::Rows;
 use crate::keys::second_of;
@@ -21,11 +23,47 @@ pub(crate) struct SlotTable {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "stored::Slot", into = "stored::Slot")]
 pub(super) struct Slot {
     /// The next slot offset. It is never above the partition's next offset.
     pub next: u64,
     /// The highest issued id whose row has expired.
     pub forgotten: u64,
+    pub placer: Placer,
+}
+
+/// Neither of a slot's numbers reaches its top bit, so those two bits hold its placer.
+mod stored {
+    use super::{Deserialize, Placer, Serialize};
+
+    const TOP: u64 = 1 << 63;
+
+    #[derive(Serialize, Deserialize)]
+    pub(super) struct Slot {
+        next: u64,
+        forgotten: u64,
+    }
+
+    impl From<super::Slot> for Slot {
+        fn from(super::Slot { next, forgotten, placer }: super::Slot) -> Self {
+            match placer {
+                Placer::Undecided => Self { next, forgotten },
+                Placer::Partitioner => Self { next: next | TOP, forgotten },
+                Placer::Producers => Self { next, forgotten: forgotten | TOP },
+            }
+        }
+    }
+
+    impl From<Slot> for super::Slot {
+        fn from(Slot { next, forgotten }: Slot) -> Self {
+            let placer = match (next & TOP, forgotten & TOP) {
+                (0, 0) => Placer::Undecided,
+                (_, 0) => Placer::Partitioner,
+                _ => Placer::Producers,
+            };
+            Self { next: next & !TOP, forgotten: forgotten & !TOP, placer }
+        }
+    }
 }
 
 /// What one entry does to the table.
@@ -34,6 +72,15 @@ pub(crate) struct SlotAdvances {
     /// The next offset of each slot that has records in it.
     pub(super) ends: Vec<(u32, u64)>,
     pub(super) batches: Vec<Placed>,
+}
+
+/// What else it does, once the cluster has its safeguards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotChecks {
+    /// One for each of its batches.
+    pub(super) batches: Vec<Option<Check>>,
+    /// For every slot of the partition that has none yet.
+    pub(super) placer: Placer,
 }
 
 /// Part of a table, on its way to a child: all the child's slots, and some of their rows.
@@ -49,14 +96,20 @@ impl SlotAdvances {
     }
 }
 
+impl SlotChecks {
+    pub fn is_empty(&self) -> bool {
+        self.placer == Placer::Undecided && self.batches.iter().all(Option::is_none)
+    }
+}
+
 impl SlotTable {
     /// What a row weighs in memory. In a snapshot or a piece it is nearly always less.
     pub const ROW_BYTES: usize = size_of::<Row>();
 
     /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
     pub fn new(slots: Range<u32>, start: Offset) -> Self {
-        let first_slot = slots.start;
-        Self { first_slot, slots: vec![Slot { next: start, forgotten: 0 }; slots.len()], ..Self::default() }
+        let slot = Slot { next: start, forgotten: 0, placer: Placer::Undecided };
+        Self { first_slot: slots.start, slots: vec![slot; slots.len()], ..Self::default() }
     }
 
     pub(super) fn numbers(&self) -> Range<u32> {
@@ -80,14 +133,21 @@ impl SlotTable {
         SlotEnds { offset, first_slot: self.first_slot, next: self.slots.iter().map(|it| it.next).collect() }
     }
 
-    pub fn apply(&mut self, SlotAdvances { ends, batches }: SlotAdvances) {
+    pub fn apply(&mut self, SlotAdvances { ends, batches }: SlotAdvances, checks: SlotChecks) {
         for (slot, next) in ends {
             let slot = self.slot_mut(slot);
             assert!(slot.next < next, "a slot offset is given once");
             slot.next = next;
         }
-        for batch in batches {
-            let place = self.rows.update(batch.key, |known| Row::with(known, batch));
+        if checks.placer != Placer::Undecided {
+            let undecided = self.slots.iter_mut().filter(|slot| slot.placer == Placer::Undecided);
+            undecided.for_each(|slot| slot.placer = checks.placer);
+        }
+        for (number, batch) in batches.into_iter().enumerate() {
+            let ((slot, producer), check) = (batch.key, checks.batches.get(number).copied().flatten());
+            let key = (slot, producer, check.map_or(0, |it| it.owner));
+            let row = Row::with(self.row(key).or_else(|| self.row((slot, producer, 0))), batch, check);
+            let place = self.rows.update(key, |_| row);
             self.changes.iter_mut().for_each(|changes| changes.push(place));
         }
     }
@@ -96,7 +156,7 @@ impl SlotTable {
     pub fn rows_for(&self, slots: Range<u32>, places: impl Iterator<Item = usize>) -> SlotRows {
         let rows = places.filter_map(|place| self.rows.all().get(place));
         SlotRows {
-            rows: rows.filter(|row| slots.contains(&row.key().0.into())).copied().collect(),
+            rows: rows.filter(|row| slots.contains(&row.key().0.into())).cloned().collect(),
             slots: self.numbers().filter(|it| slots.contains(it)).map(|it| (it, self.slot(it))).collect(),
         }
     }
@@ -106,10 +166,11 @@ impl SlotTable {
         for (number, theirs) in slots {
             let slot = self.slot_mut(*number);
             (slot.next, slot.forgotten) = (slot.next.max(theirs.next), slot.forgotten.max(theirs.forgotten));
+            slot.placer = slot.placer.max(theirs.placer);
         }
         for their_row in rows {
             self.rows.update(their_row.key(), |ours| {
-                *ours.filter(|it| it.rank() >= their_row.rank()).unwrap_or(their_row)
+                ours.filter(|it| it.rank() >= their_row.rank()).unwrap_or(their_row).clone()
             });
         }
     }
@@ -118,7 +179,7 @@ impl SlotTable {
     pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
         let Self { first_slot, slots, rows, .. } = self;
         rows.retain(|row| {
-            let (slot, producer) = row.key();
+            let (slot, producer, _) = row.key();
             if row.idle_since == 0 {
                 row.idle_since = second_of(now);
             }

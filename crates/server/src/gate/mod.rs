@@ -83,8 +83,16 @@ impl Gate {
         let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
         let (map, allowance) = (self.node.map(), self.allowances.entry(id).or_default());
         let is_map_old = !self.has_joined || self.node.is_map_catching_up();
-        let allowed = Bearer { map, is_map_old, is_cut_off, id, allowance, now: now.instant }
-            .screen(frame, &mut refusals);
+        let mut bearer = Bearer {
+            map,
+            is_map_old,
+            is_cut_off,
+            id,
+            allowance,
+            now: now.instant,
+            has_changed_batches: false,
+        };
+        let (allowed, is_unchanged) = (bearer.screen(frame, &mut refusals), !bearer.has_changed_batches);
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         if let Some(ClientFrame::Call(call, request)) = &allowed
             && let Request::Bootstrap(bootstrap) | Request::PrepareStore(StorePlan { bootstrap, .. }) =
@@ -99,9 +107,7 @@ impl Gate {
                 let secret = AdminResponse::Secret(Hidden(key.secret_of(Secret(ticket.0).claims()).0));
                 net.send(conn, &NodeFrame::Reply(call, Ok(Response::Admin(secret))));
             }
-            (Some(ClientFrame::Produce(_)), _) if refusals.is_empty() => {
-                self.node.on_frame(now, conn, body, net)
-            }
+            (Some(ClientFrame::Produce(_)), _) if is_unchanged => self.node.on_frame(now, conn, body, net),
             (Some(rest), _) => self.node.on_frame(now, conn, &codec::encode(&rest), net),
             (None, _) => {}
         }

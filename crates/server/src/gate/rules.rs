@@ -26,6 +26,8 @@ pub(super) struct Bearer<'a> {
     pub id: CredentialId,
     pub allowance: &'a mut Allowance,
     pub now: Instant,
+    /// The frame's batches cannot be passed on as they came.
+    pub has_changed_batches: bool,
 }
 
 impl<'a> Bearer<'a> {
@@ -55,19 +57,21 @@ impl<'a> Bearer<'a> {
     }
 
     /// Takes out those that are not allowed, and gives their acks. A malformed one is for the node to refuse.
+    /// Those for slots are marked as this credential's, since anybody can name any producer id.
     fn screen_batches(&mut self, batches: &mut Batches) -> Option<NodeFrame> {
         let (mut allowed, mut acks) = (Vec::new(), Vec::new());
-        for (batch, encoded) in batches.iter().flatten() {
+        for (batch, _) in batches.iter().flatten() {
             match self.admit_batch(&batch) {
-                Ok(()) => allowed.push(encoded),
+                Ok(()) if batch.for_slot => allowed.push(batch.owned_by(self.id)),
+                Ok(()) => allowed.push(batch),
                 Err(status) => acks.push(Ack { tag: batch.tag, status }),
             }
         }
-        if acks.is_empty() {
-            return None;
+        self.has_changed_batches = !acks.is_empty() || allowed.iter().any(|batch| batch.for_slot);
+        if self.has_changed_batches {
+            *batches = allowed.into_iter().collect();
         }
-        *batches = Batches(allowed.concat().into());
-        Some(NodeFrame::Acks(Acks::from_iter(acks)))
+        (!acks.is_empty()).then(|| NodeFrame::Acks(Acks::from_iter(acks)))
     }
 
     fn admit_batch(&mut self, batch: &Batch<'_>) -> Result<(), AckStatus> {

@@ -25,6 +25,8 @@ pub(crate) struct Clocks {
     pub first_stall_at: Option<Instant>,
     /// The streams' key expiry. Without one, no key may ever be forgotten.
     pub key_life: Option<Duration>,
+    /// A slot remembers a producer for this long, even if keys expire sooner.
+    pub least_producer_life: Duration,
     ever_wrong: BTreeSet<usize>,
     is_past_outvoting: bool,
     /// The furthest that any node's clock has been out.
@@ -56,7 +58,7 @@ impl Clocks {
         // One clock may date the row while it is behind, and another judge it while it is ahead.
         let may_seem_a_day = (self.now - since) + 2 * self.worst_skew >= PRODUCER_LIFE;
         match self.key_life {
-            Some(life) => self.apparent_age(since, self.now) >= life,
+            Some(life) => self.apparent_age(since, self.now) >= life.max(self.least_producer_life),
             None => self.is_past_outvoting && may_seem_a_day,
         }
     }

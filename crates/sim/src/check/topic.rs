@@ -41,6 +41,10 @@ struct Batch {
     /// Where it was first known to be.
     base: Option<u64>,
     acked_at: Option<Instant>,
+    /// Its sender has taken a later batch's ack to mean that this one is saved too.
+    is_implied: bool,
+    /// It belongs after its sender's earlier ones.
+    is_ordered: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -62,8 +66,29 @@ impl Topic {
     }
 
     pub fn new_batch(&mut self, made_at: Instant, sender: Host, slot: u32, count: u32) -> BatchId {
-        self.batches.push(Batch { sender, slot, count, made_at, base: None, acked_at: None });
+        let (base, acked_at, is_implied) = Default::default();
+        self.batches.push(Batch {
+            sender,
+            slot,
+            count,
+            made_at,
+            base,
+            acked_at,
+            is_implied,
+            is_ordered: true,
+        });
         self.batches.len() as BatchId - 1
+    }
+
+    /// One of several that a sender's tasks have under way at once.
+    pub fn new_unordered_batch(&mut self, made_at: Instant, sender: Host, slot: u32, count: u32) -> BatchId {
+        let id = self.new_batch(made_at, sender, slot, count);
+        self.batches[id as usize].is_ordered = false;
+        id
+    }
+
+    pub fn on_implied(&mut self, id: BatchId) {
+        self.batches[id as usize].is_implied = true;
     }
 
     /// One past the last record of `slot` that is known.
@@ -86,11 +111,6 @@ impl Topic {
         })
     }
 
-    /// A batch that its sender was told is saved, and that nobody has found.
-    pub fn unplaced(&self) -> Option<usize> {
-        self.batches.iter().position(|batch| batch.acked_at.is_some() && batch.base.is_none())
-    }
-
     /// What a cluster that is restored from this one starts with. It owes none of these batches.
     pub fn restored(&self) -> Self {
         let mut topic =
@@ -101,6 +121,12 @@ impl Topic {
 }
 
 impl Checker {
+    /// A batch that its sender was told is saved, and that nobody has found.
+    pub fn unplaced_batch(&self) -> Option<usize> {
+        let is_owed = |it: &Batch| it.acked_at.is_some() || it.is_implied && !self.was_cut_short(it.slot);
+        self.topic.batches.iter().position(|batch| batch.base.is_none() && is_owed(batch))
+    }
+
     /// A sender has been told that its batch is saved, and perhaps where.
     pub fn on_batch_saved(&mut self, id: BatchId, base: Option<u64>) -> Checked {
         let batch = &mut self.topic.batches[id as usize];
@@ -219,7 +245,7 @@ impl Checker {
         }
         let mut last = FastMap::default();
         for (id, batch) in (0..).zip(&self.topic.batches) {
-            let Some(base) = batch.base else { continue };
+            let Some(base) = batch.base.filter(|_| batch.is_ordered) else { continue };
             let earlier =
                 last.insert((batch.sender, batch.slot), (base, id)).filter(|(earlier, _)| *earlier > base);
             let is_excused = earlier.is_none_or(|(_, earlier)| self.may_have_forgotten_sender(earlier));

@@ -5,7 +5,7 @@ use tidelog_protocol::wire::{AdminChange, CallId, Reshard};
 use tidelog_protocol::{Instant, KeyHash, Random, StreamSettings};
 
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Host, Sending, World};
+use crate::{Checked, Habits, Host, Sending, World};
 
 const TOPIC: &str = "topic";
 const MAX_CLIENTS: usize = 6;
@@ -35,7 +35,8 @@ impl Topic {
             topic.id_call = Some(world.change(AdminChange::IssueProducerIds(1)));
             topic.add_consumer(world);
             let (pause, timeout) = (ms(400) / slots, topic.random.span(ms(500), secs(30)));
-            let sending = Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 0 };
+            let sending =
+                Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 0, habits: Habits::Java };
             topic.steady = Some(world.add_slot_producer(sending));
         }
         Ok(topic)
@@ -70,6 +71,7 @@ impl Topic {
             timeout: random.span(ms(20), secs(30)),
             loss: random.one_of([0.0, 0.05, 0.3]),
             padding_bytes: random.magnitude(1, 256) as usize,
+            habits: if id.is_some_and(|(id, _)| id % 2 == 0) { Habits::Librdkafka } else { Habits::Java },
         }));
     }
 

@@ -53,6 +53,10 @@ impl DiskSpeed {
 impl Default for Setup {
     /// Good hardware, and sizes so small that a few records reach every part of storage.
     fn default() -> Self {
+        let mut config =
+            Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) };
+        // No run lasts a day, so producers expire with keys.
+        config.tuning.least_producer_life = Duration::ZERO;
         Self {
             conditions: Conditions::FAIR,
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },
@@ -62,7 +66,7 @@ impl Default for Setup {
             zone_run: 1,
             client_seeds: Vec::new(),
             store: None,
-            config: Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) },
+            config,
         }
     }
 }

@@ -8,7 +8,7 @@ use tidelog_protocol::{HashFunction, Instant, Partitioner, Slots, StreamSettings
 
 use super::World;
 use super::cluster::RECOVERY_TIME;
-use crate::clients::{NativeProducer, Sending, SlotConsumer, SlotProducer, TopicClient};
+use crate::clients::{Habits, KafkaJs, NativeProducer, Sending, SlotConsumer, SlotProducer, TopicClient};
 use crate::dice::{ms, secs};
 use crate::{Checked, Host, broken, require};
 
@@ -34,6 +34,7 @@ impl World {
         let answer = self.ask(Request::Admin(AdminRequest::Change(nonce, change, None)))?;
         self.run_until(secs(5), |world| world.map().stream_named(name).is_some())?;
         self.checker.topic.may_be_short_of_memory = self.setup.config.tuning.max_key_table_bytes < 1 << 20;
+        self.checker.clocks.least_producer_life = self.setup.config.tuning.least_producer_life;
         self.checker.topic.stream = self.map().stream_named(name).cloned();
         require!(Sanity, self.checker.topic.stream.is_some(), "topic {name} is not created: {answer:?}");
         Ok(())
@@ -50,7 +51,10 @@ impl World {
         let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
         tracing::info!("{host} starts: {sending:?}");
         let topic = self.checker.topic.stream.as_ref().expect("the topic has been made");
-        self.add_topic_client(SlotProducer::start(host, endpoints, topic, sending))
+        match sending.habits {
+            Habits::KafkaJs => self.add_topic_client(KafkaJs::start(host, endpoints, topic, sending)),
+            _ => self.add_topic_client(SlotProducer::start(host, endpoints, topic, sending)),
+        }
     }
 
     /// Starts a native producer of the topic, which pauses for up to so long between records.
@@ -107,7 +111,7 @@ impl World {
         self.add_slot_consumer(1 << 20, false);
         self.finish_topic_clients()?;
         let may_be_gone = self.checker.lineage.has_expired_any() || self.checker.lineage.has_deleted_any();
-        match self.checker.topic.unplaced() {
+        match self.checker.unplaced_batch() {
             Some(batch) if !may_be_gone => broken!(Saved, "batch {batch} was saved, and is not in its slot"),
             _ => self.checker.check_topic(),
         }
@@ -158,6 +162,7 @@ impl World {
             timeout: secs(2),
             loss: 0.0,
             padding_bytes: 0,
+            habits: Habits::Java,
         });
         let is_flowing = self.run_until(RECOVERY_TIME, |world| world.has_every_slot_saved(since))?;
         require!(Recovery, is_flowing, "a restored topic takes no writes");

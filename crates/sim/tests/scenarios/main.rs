@@ -22,6 +22,7 @@ mod full_disks;
 mod groups;
 mod health;
 mod kafka_groups;
+mod kafka_producers;
 mod key_tables;
 mod large;
 mod large_map;

@@ -5,13 +5,14 @@
 
 use tidelog_protocol::wire::{self, AdminChange};
 use tidelog_protocol::{Autoscale, KeyHash};
-use tidelog_sim::Sending;
+use tidelog_sim::{Habits, Sending};
 
 use crate::crashes::{Crash, Kind, Parties, Victim};
 use crate::script::*;
 
 /// Five in flight, and a tenth of its requests and answers lost.
-const LOSSY: Sending = Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.1, padding_bytes: 0 };
+const LOSSY: Sending =
+    Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.1, padding_bytes: 0, habits: Habits::Java };
 
 impl Stage {
     fn add_idempotent_producer(&mut self, sending: Sending) -> Host {
@@ -22,7 +23,7 @@ impl Stage {
     }
 
     #[track_caller]
-    fn save_in_every_slot(&mut self) {
+    pub fn save_in_every_slot(&mut self) {
         let since = self.now();
         let has_saved = self.comes_true(secs(5), |world| world.has_every_slot_saved(since));
         self.expect(Promise::Majority, has_saved, "some slot takes no writes within 5 s");

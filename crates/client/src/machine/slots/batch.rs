@@ -1,5 +1,7 @@
 //! Records on their way into one slot, and why they may not get there.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::{Record, Slots};
 
@@ -12,7 +14,7 @@ pub struct SlotBatch {
     slots: Slots,
     pub(super) slot: u32,
     pub(super) count: u32,
-    misplaced: u32,
+    misplaced: BTreeSet<u32>,
     pub(super) encoded: Vec<u8>,
 }
 
@@ -21,7 +23,7 @@ pub struct SlotBatch {
 #[error("a key is at most 1 KiB, a value with its headers 1 MiB, and a batch 3.5 MiB")]
 pub struct TooLarge;
 
-/// Why a batch is not known to be saved.
+/// Why a batch has no offset.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
     /// The slot lacks earlier numbers of its producer. It can be sent again after those.
@@ -30,11 +32,14 @@ pub enum AppendError {
     /// The slot has had later numbers of its producer, and does not remember these among the last five batches.
     #[error("the slot has had later batches of this producer, and does not remember this one")]
     Behind,
+    /// It is saved, but so many later batches of its producer are too that the slot no longer knows where.
+    #[error("the slot has this batch already")]
+    AlreadyStored,
     /// The slot has had a later epoch of its producer.
     #[error("the slot has had a later epoch of this producer")]
     StaleEpoch,
     /// The producer is new to the slot, and a node has no memory to remember another. Known producers go on.
-    #[error("no room for another producer: raise --memory, add nodes, or shorten the topic's --key-expiry")]
+    #[error("no room for another producer: raise --memory, or add nodes")]
     NoRoom,
     /// It may or may not be stored. With a sequence, it is safe to send again.
     #[error("no answer came in time")]
@@ -53,7 +58,13 @@ pub enum AppendError {
 impl SlotBatch {
     /// An empty batch, unless the topic has no such slot.
     pub fn new(slots: Slots, slot: u32) -> Option<Self> {
-        (slot < slots.count()).then(|| Self { slots, slot, count: 0, misplaced: 0, encoded: Vec::new() })
+        (slot < slots.count()).then(|| Self {
+            slots,
+            slot,
+            count: 0,
+            misplaced: BTreeSet::new(),
+            encoded: Vec::new(),
+        })
     }
 
     /// Adds a record's key, value, headers, time and null flags. It goes to this slot wherever its key belongs.
@@ -63,21 +74,22 @@ impl SlotBatch {
         if !record.is_within_limits() || self.encoded.len() + bytes > MAX_BATCH_BYTES {
             return Err(TooLarge);
         }
-        let explicit_hash = null_key || self.slots.of_key(key) != self.slot;
+        let home = (!null_key).then(|| self.slots.of_key(key));
+        let explicit_hash = home != Some(self.slot);
         let plain = Record::new(self.slots.place(self.slot, key), key, value);
         // Or else a batch of one small record would grow several times.
         self.encoded.reserve(bytes + 32);
         Record { explicit_hash, null_key, null_value, created_at, headers, ..plain }
             .encode_into(&mut self.encoded);
         self.count += 1;
-        self.misplaced += u32::from(explicit_hash && !null_key);
+        self.misplaced.extend(home.filter(|_| explicit_hash));
         Ok(())
     }
 
-    /// How many of its keys belong in another slot, by the topic's partitioner. A producer that follows that
-    /// partitioner sends such a key elsewhere, and the two are then in no order.
-    pub fn misplaced(&self) -> u32 {
-        self.misplaced
+    /// The other slots that its keys belong in, by the topic's partitioner. A native producer sends such a key there,
+    /// and the two would be in no order. So [claim](crate::SlotWriter::claim) them first.
+    pub fn misplaced(&self) -> &BTreeSet<u32> {
+        &self.misplaced
     }
 
     pub(super) fn is_for(&self, slots: Option<Slots>) -> bool {

@@ -1,6 +1,7 @@
 //! Writing and reading a topic slot by slot, as a gateway does for Kafka's clients.
 //!
-//! - [`writer`] appends whole [batches](batch) by Kafka's rules, through a [`queue`] for each slot.
+//! - [`writer`] appends whole [batches](batch) by Kafka's rules, through a [`queue`] for each slot, and remembers the
+//!   [`holes`] that failures leave.
 //! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
 //! - [`routing`] knows which partition has each slot.
@@ -10,6 +11,7 @@
 mod batch;
 mod cursor;
 mod ends;
+mod holes;
 mod queue;
 mod reader;
 mod routing;

@@ -14,6 +14,7 @@ use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{REMEMBERED_BATCHES, Sequence};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
+use super::holes::{Holes, Place};
 use super::{AppendError, SlotBatch};
 use crate::machine::timing::Backoff;
 
@@ -25,6 +26,7 @@ const JOINED_BYTES: usize = 256 << 10;
 pub(super) struct Outcomes<T> {
     pub answers: VecDeque<(T, Result<u64, AppendError>)>,
     pub held_bytes: usize,
+    pub holes: Holes,
 }
 
 #[derive(Debug)]
@@ -44,6 +46,7 @@ pub(super) struct Pending<T> {
 #[derive(Debug)]
 pub(super) struct Queue<T> {
     pub stream: StreamId,
+    pub place: Place,
     /// One of the slot's.
     pub hash: KeyHash,
     /// Where the present round goes.
@@ -75,7 +78,14 @@ impl<T> Pending<T> {
 }
 
 impl<T> Outcomes<T> {
-    fn give(&mut self, batch: Pending<T>, answer: Result<u64, AppendError>) {
+    fn give(&mut self, place: Place, batch: Pending<T>, answer: Result<u64, AppendError>) {
+        match answer {
+            _ if !batch.sequence.is_issued() || batch.count == 0 => {}
+            Ok(_) | Err(AppendError::AlreadyStored) => self.holes.on_stored(place, batch.sequence),
+            // The slot is past it.
+            Err(AppendError::Behind | AppendError::StaleEpoch) => {}
+            Err(_) => self.holes.on_failed(place, batch.sequence),
+        }
         self.held_bytes -= batch.bytes();
         self.answers.push_back((batch.token, answer.clone()));
         let answer_for = |(token, before): (T, u32)| (token, answer.clone().map(|it| it + u64::from(before)));
@@ -85,12 +95,13 @@ impl<T> Outcomes<T> {
 
 impl<T> Queue<T> {
     /// It numbers batches that have no sequence as `own_producer`.
-    pub fn new(stream: StreamId, hash: KeyHash, own_producer: u64) -> Self {
+    pub fn new(stream: StreamId, place: Place, hash: KeyHash, own_producer: u64) -> Self {
         let (partition, round, pending, front, sent, last_of, unnumbered, trouble, backoff, is_listed) =
             Default::default();
         let own = (Sequence { producer: own_producer | Sequence::SELF_CHOSEN, epoch: 0, first: 0 }, 0);
         Self {
             stream,
+            place,
             hash,
             partition,
             round,
@@ -192,7 +203,7 @@ impl<T> Queue<T> {
             self.trouble = self.trouble.map(|(since, probe_at)| (since.max(batch.sent_at), probe_at));
         }
         let is_answered = answer != Err(AppendError::TimedOut);
-        outcomes.give(batch, answer);
+        outcomes.give(self.place, batch, answer);
         while self.pending.pop_front_if(|batch| batch.is_none()).is_some() {
             (self.front, self.sent) = (self.front.wrapping_add(1), self.sent.saturating_sub(1));
         }
@@ -276,7 +287,7 @@ impl<T> Queue<T> {
     /// producer's earlier ones, however late their deadlines are.
     pub fn expire(&mut self, now: Instant, outcomes: &mut Outcomes<T>) -> Instant {
         while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.deadline <= now) {
-            outcomes.give(batch, Err(AppendError::TimedOut));
+            outcomes.give(self.place, batch, Err(AppendError::TimedOut));
         }
         let serials = (0..self.pending.len()).map(|place| self.serial_of(place));
         let overdue: Vec<_> =
@@ -291,7 +302,7 @@ impl<T> Queue<T> {
 
     pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
         let all = self.pending.into_iter().flatten().chain(self.unnumbered);
-        all.for_each(|batch| outcomes.give(batch, Err(why.clone())));
+        all.for_each(|batch| outcomes.give(self.place, batch, Err(why.clone())));
     }
 
     fn follows_another(&self, batch: &Pending<T>) -> bool {

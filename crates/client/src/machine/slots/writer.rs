@@ -10,8 +10,9 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, Batch, Batches, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
 };
-use tidelog_protocol::{FastMap, Instant, Now, Stream, StreamId};
+use tidelog_protocol::{FastMap, Instant, Now, Slots, Stream, StreamId};
 
+use super::holes::{Holes, Place};
 use super::queue::{Outcomes, Queue};
 use super::routing::Routing;
 use super::{AppendError, SlotBatch};
@@ -110,7 +111,7 @@ impl<T> SlotWriter<T> {
             queues: FastMap::default(),
             last_queue: 0,
             listed: VecDeque::new(),
-            outcomes: Outcomes { answers: VecDeque::new(), held_bytes: 0 },
+            outcomes: Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() },
             buffer_bytes,
             probe_at: Instant::NEVER,
             expire_at: Instant::NEVER,
@@ -134,6 +135,36 @@ impl<T> SlotWriter<T> {
             let why = "a batch needs records, a slot of its topic, and a producer id that the cluster issued";
             return self.outcomes.answers.push_back((token, Err(AppendError::Invalid(why.into()))));
         };
+        self.enqueue(token, (stream, slots), (batch, sequence), deadline);
+    }
+
+    /// Asks that keys which belong in `slot` may be put in others. It is refused as [`Behind`](AppendError::Behind) if
+    /// native producers write there, and a cluster that keeps no claims says [`AlreadyStored`](AppendError::AlreadyStored).
+    pub fn claim(&mut self, token: T, stream: &Stream, slot: u32, deadline: Instant) {
+        let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
+        else {
+            return self
+                .outcomes
+                .answers
+                .push_back((token, Err(AppendError::Invalid("no such slot".into()))));
+        };
+        let nobodys = Sequence { producer: 0, epoch: 0, first: 0 };
+        self.enqueue(token, (stream, slots), (empty, Some(nobodys)), deadline);
+    }
+
+    /// The caller has refused a batch itself, and must say so before it submits that producer's next.
+    pub fn on_refused(&mut self, now: Instant, (topic, slot): (&str, u32), sequence: Sequence) {
+        self.outcomes.holes.set_time(now);
+        self.outcomes.holes.on_failed(Place::new(topic, slot), sequence);
+    }
+
+    fn enqueue(
+        &mut self,
+        token: T,
+        (stream, slots): (&Stream, Slots),
+        (batch, sequence): (SlotBatch, Option<Sequence>),
+        deadline: Instant,
+    ) {
         let topic = self.topics.entry(stream.id).or_insert_with(|| {
             let mut routing = Routing::new(stream);
             routing.look_up(&mut self.endpoints);
@@ -143,8 +174,8 @@ impl<T> SlotWriter<T> {
         let id = *topic.queues.entry(batch.slot).or_insert_with(|| {
             let mut ids = (1..).map(|step| (self.last_queue + step) % Subject::QUEUE_IDS);
             self.last_queue = ids.find(|id| !self.queues.contains_key(id)).expect("the ids go round");
-            let queue =
-                Queue::new(stream.id, slots.range(batch.slot).first(), self.endpoints.random().random());
+            let (place, hash) = (Place::new(&stream.name, batch.slot), slots.range(batch.slot).first());
+            let queue = Queue::new(stream.id, place, hash, self.endpoints.random().random());
             self.queues.insert(self.last_queue, queue);
             self.last_queue
         });
@@ -191,6 +222,9 @@ impl<T> SlotWriter<T> {
             }
         };
         match (status, subject.serial) {
+            (AckStatus::Committed { first_seq, next_seq, .. }, Some(serial)) if first_seq == next_seq => {
+                settle(queue, serial, Err(AppendError::AlreadyStored))
+            }
             (AckStatus::Committed { first_offset, .. }, Some(serial)) => {
                 settle(queue, serial, Ok(first_offset))
             }
@@ -312,6 +346,7 @@ impl<T> SlotWriter<T> {
             let Some(route) = routing.partition(queue.hash) else { continue };
             queue.follow(route);
             let (empty, round, mut bytes) = (probe(id, queue, routing), queue.round, 0);
+            let place = queue.place;
             let conn = self.endpoints.detour(queue.partition).unwrap_or(entry);
             while bytes < FRAME_BYTES
                 && let Some((pending, serial, follows)) = queue.next_to_send(now)
@@ -319,11 +354,11 @@ impl<T> SlotWriter<T> {
                 let (producer, first_seq) = (pending.sequence.producer_id(), pending.sequence.first.into());
                 let (tag, records) =
                     (Subject { queue: id, round, serial: Some(serial) }.tag(), &pending.records);
-                frames.add(
-                    conn,
-                    &Batch { tag, producer, first_seq, unsettled: follows.into(), records, ..empty },
-                    net,
-                );
+                let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
+                let batch = Batch { tag, producer, first_seq, unsettled, records, ..empty };
+                let batch =
+                    if batch.is_probe() { batch.claiming(place.slot) } else { batch.needing_no_offset() };
+                frames.add(conn, &batch, net);
                 bytes += records.len();
             }
             list(&mut self.listed, id, queue);
@@ -377,6 +412,7 @@ impl<T> Endpoint for SlotWriter<T> {
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        self.outcomes.holes.set_time(now);
         self.take_routes();
         let may_sweep = now >= self.may_sweep_at;
         if may_sweep && self.expire_at <= now {

@@ -1,15 +1,17 @@
 //! The clients of the one topic. Each acts by itself, on dice of its own, until it is told to finish.
 
 mod consumer;
+mod kafkajs;
 mod native;
 mod producer;
 
 use tidelog_client::machine::Endpoints;
 
 pub(crate) use self::consumer::SlotConsumer;
+pub(crate) use self::kafkajs::KafkaJs;
 pub(crate) use self::native::NativeProducer;
-pub use self::producer::Sending;
 pub(crate) use self::producer::SlotProducer;
+pub use self::producer::{Habits, Sending};
 use super::Client;
 use crate::check::Checker;
 

@@ -38,6 +38,19 @@ pub struct Sending {
     pub loss: f64,
     /// The most that a record has in addition to its name.
     pub padding_bytes: usize,
+    /// Whose it has, if it has an id.
+    pub habits: Habits,
+}
+
+/// What one of Kafka's clients does beside keeping the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Habits {
+    /// It sends a batch whatever has become of the earlier ones.
+    Java,
+    /// It sends batches only in order, and so takes an ack to mean that all the earlier ones are saved too.
+    Librdkafka,
+    /// It gives a failed batch's numbers to the next.
+    KafkaJs,
 }
 
 pub(crate) struct SlotProducer {
@@ -96,8 +109,13 @@ impl SlotProducer {
         for (slot, queue) in (0..).zip(&mut self.queues) {
             // Like Kafka's clients, it lets what is in flight drain before it begins a new epoch.
             let is_draining = queue.is_stuck(now, checker) && queue.has_batch_in_flight();
-            for open in queue.window.iter_mut().filter(|open| open.send_at <= now) {
-                if is_draining || open.sequence.is_some() && self.random.chance(self.sending.loss) {
+            for place in 0..queue.window.len() {
+                let is_held = self.sending.habits == Habits::Librdkafka && !queue.is_next_in_order(place);
+                let Some(open) = queue.window.get_mut(place).filter(|open| open.send_at <= now) else {
+                    continue;
+                };
+                if is_draining || is_held || open.sequence.is_some() && self.random.chance(self.sending.loss)
+                {
                     open.send_at = now + RETRY_BACKOFF;
                     continue;
                 }
@@ -130,9 +148,13 @@ impl SlotProducer {
         let place =
             queue.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
         let (open, is_lost) = (&mut queue.window[place], self.random.chance(self.sending.loss));
+        let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
+            }
+            (Err(AppendError::AlreadyStored), Some(_)) => {
+                checker.on_batch_saved(id, None).map(|()| !is_lost)?
             }
             (Err(AppendError::TimedOut), sequence) => sequence.is_none(),
             (Err(AppendError::NoRoom), sequence) if checker.topic.may_be_short_of_memory => {
@@ -156,6 +178,12 @@ impl SlotProducer {
             (Err(error), _) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         };
         open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
+        if self.sending.habits == Habits::Librdkafka && is_saved && open.is_settled {
+            for earlier in queue.window.range_mut(..place).filter(|open| !open.is_settled) {
+                checker.topic.on_implied(earlier.id);
+                (earlier.is_settled, earlier.send_at) = (true, Instant::NEVER);
+            }
+        }
         while queue.window.pop_front_if(|open| open.is_settled).is_some() {}
         if queue.is_stuck(now, checker) {
             queue.begin_epoch();
@@ -170,6 +198,12 @@ impl SlotQueue {
             oldest.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT)
                 && checker.may_have_forgotten_sender(oldest.id)
         })
+    }
+
+    /// Whether all the earlier batches are on their way, and none of the later ones is.
+    fn is_next_in_order(&self, place: usize) -> bool {
+        let mut others = self.window.iter().enumerate().filter(|(at, open)| *at != place && !open.is_settled);
+        others.all(|(at, open)| (at < place) == (open.send_at == Instant::NEVER))
     }
 
     fn has_batch_in_flight(&self) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidelog_client::{Client, ReaderOptions};
-use tidelog_protocol::HashRange;
+use tidelog_protocol::{Checkpoint, HashFunction, HashRange, KeyHash};
 
 use super::lines::Lines;
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
@@ -16,9 +16,12 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(400);
 pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Interrupt) -> Result<()> {
     let opening = async {
         let range = match &args.key {
-            Some(key) => {
-                HashRange::only(client.admin().stream(&args.stream).await?.hash.hash(key.as_bytes()))
-            }
+            Some(key) => match client.admin().stream(&args.stream).await?.hash {
+                HashFunction::Slots(slots) => {
+                    range_in_topic(args, HashFunction::Slots(slots).hash(key.as_bytes()))
+                }
+                function => HashRange::only(function.hash(key.as_bytes())),
+            },
             None => args.range.unwrap_or(HashRange::ALL),
         };
         let start = args.place.start(client, &args.stream, range).await?;
@@ -63,4 +66,17 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
         }
     }
     Ok(lines.finish(reader.checkpoint()).await?)
+}
+
+/// A Kafka producer may have put a key in any slot. But earlier builds read only its own hash, and their checkpoints say
+/// nothing of the others.
+fn range_in_topic(args: &Args, hash: KeyHash) -> HashRange {
+    let checkpoint = args.place.checkpoint.as_ref().and_then(|token| token.parse::<Checkpoint>().ok());
+    if checkpoint.is_none_or(|it| it.range != HashRange::only(hash)) {
+        return HashRange::ALL;
+    }
+    output::note(
+        "this checkpoint covers only the key's own slot: start afresh to get what Kafka producers put in others",
+    );
+    HashRange::only(hash)
 }

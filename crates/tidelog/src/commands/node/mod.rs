@@ -127,9 +127,15 @@ pub fn run(mut args: Args) -> Result<()> {
 fn kafka(client: &Client, identity: Option<&NodeIdentity>) -> KafkaService {
     let service = Arc::new(tidelog_kafka::Service::new(client, identity));
     Arc::new(move |KafkaConnection { input, output, peer, node }| {
+        let writing = node.clone();
+        let begin_write = Box::new(move || writing.begin_write().map(|write| Box::new(write) as _));
         let gate = node.clone();
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
-        Box::pin(service.clone().serve(input, output, peer, brokers, |id| Box::pin(gate.until_refused(id))))
+        Box::pin(
+            service
+                .clone()
+                .serve(input, output, peer, (brokers, begin_write), |id| Box::pin(gate.until_refused(id))),
+        )
     })
 }
 

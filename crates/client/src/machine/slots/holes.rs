@@ -1,0 +1,97 @@
+//! The batches that have lately failed, and that their producers have yet to send again.
+//!
+//! A slot takes any first number from a producer that it may have forgotten. If that producer's previous batch has just
+//! failed here, the slot would be left without it, and librdkafka takes a later batch's ack for an earlier one's too.
+//! So the later batch still says that it follows another, and such a slot refuses it.
+
+use std::time::Duration;
+
+use tidelog_protocol::wire::Sequence;
+use tidelog_protocol::{FastMap, Instant, codec};
+
+/// At least this long, and at most twice. Clients hear of a failure, or give its request up, within a minute.
+const LIFE: Duration = Duration::from_mins(5);
+const MAX_HOLES: usize = 1 << 16;
+
+/// A slot, in whichever topic has a certain name. A producer does not know when a topic is made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Place {
+    name: u32,
+    pub slot: u32,
+}
+
+impl Place {
+    pub fn new(topic: &str, slot: u32) -> Self {
+        Self { name: codec::checksum(topic.as_bytes()), slot }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Holes {
+    /// Each producer's first failed batch in each place, and the age in which it last failed.
+    firsts: FastMap<(Place, u64), (Sequence, u64)>,
+    /// Counts lives.
+    age: u64,
+    /// The last age in which there were too many to remember.
+    overflowed_in: Option<u64>,
+}
+
+impl Holes {
+    pub fn set_time(&mut self, now: Instant) {
+        let age = (now - Instant(0)).as_secs() / LIFE.as_secs();
+        if std::mem::replace(&mut self.age, age) != age {
+            self.firsts.retain(|_, (_, failed_in)| *failed_in + 1 >= age);
+            self.overflowed_in.take_if(|it| *it + 1 < age);
+        }
+    }
+
+    pub fn on_failed(&mut self, place: Place, sequence: Sequence) {
+        if self.firsts.len() >= MAX_HOLES {
+            self.overflowed_in = Some(self.age);
+        } else if !self.has_one_below(place, sequence) {
+            self.firsts.insert((place, sequence.producer), (sequence, self.age));
+        }
+    }
+
+    /// The slot knows the producer, and judges its batches by itself. A later one may have failed already, though.
+    pub fn on_stored(&mut self, place: Place, sequence: Sequence) {
+        let key = (place, sequence.producer);
+        let is_later = |hole: &Sequence| (hole.epoch, hole.is_past(sequence.first)) > (sequence.epoch, false);
+        if self.firsts.get(&key).is_some_and(|(hole, _)| !is_later(hole)) {
+            self.firsts.remove(&key);
+        }
+    }
+
+    pub fn may_be_below(&self, place: Place, sequence: Sequence) -> bool {
+        sequence.is_issued() && (self.overflowed_in.is_some() || self.has_one_below(place, sequence))
+    }
+
+    fn has_one_below(&self, place: Place, sequence: Sequence) -> bool {
+        let hole = self.firsts.get(&(place, sequence.producer));
+        hole.is_some_and(|(hole, _)| hole.epoch == sequence.epoch && sequence.is_past(hole.first))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(epoch: u16, first: u32) -> Sequence {
+        Sequence { producer: 7, epoch, first }
+    }
+
+    #[test]
+    fn a_hole_lasts_until_it_is_filled_or_the_epoch_rises_or_long_after() {
+        let (mut holes, place) = (Holes::default(), Place::new("readings", 3));
+        [10, 20].into_iter().for_each(|first| holes.on_failed(place, at(0, first)));
+        let follow =
+            |holes: &Holes| [at(0, 10), at(0, 20), at(1, 20)].map(|it| holes.may_be_below(place, it));
+        holes.set_time(Instant(0) + LIFE);
+        assert_eq!(follow(&holes), [false, true, false]);
+        holes.on_stored(place, at(0, 10));
+        assert_eq!(follow(&holes), [false; 3]);
+        holes.on_failed(place, at(0, 10));
+        holes.set_time(Instant(0) + 3 * LIFE);
+        assert_eq!(follow(&holes), [false; 3]);
+    }
+}

@@ -1,0 +1,87 @@
+//! One Kafka group, and who may use it.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::wire::kafka_group::Rights;
+
+use super::membership::Membership;
+use super::offsets::GroupOffsets;
+use super::{ITEM_BYTES, Tenant, tenant_of};
+use crate::shard::Rules;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Group {
+    pub maker: Tenant,
+    pub members: Membership,
+    pub offsets: GroupOffsets,
+    /// The streams that its maker could read, if those were few, and it was made by a join under the safeguards.
+    pub makers_streams: Option<Vec<String>>,
+}
+
+impl Group {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.offsets.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let rights: usize =
+            self.makers_streams.iter().flatten().map(|it| size_of::<String>() + it.len()).sum();
+        if self.is_empty() { 0 } else { ITEM_BYTES + rights + self.members.bytes() + self.offsets.bytes() }
+    }
+
+    /// Until it has offsets, nothing says which topics it reads but its maker's rights. Whoever else got in could expel
+    /// its members, and shut them out with an offset of a topic that they may not read.
+    pub fn is_open_to(&self, rights: &Rights, rules: Rules) -> bool {
+        let covers_maker = || {
+            self.maker == tenant_of(rights)
+                || self.makers_streams.as_ref().is_some_and(|all| all.iter().all(|it| rights.cover(it)))
+        };
+        match rights {
+            Rights::All => true,
+            _ if self.offsets.is_empty() && rules == Rules::Safeguards => covers_maker(),
+            _ => self.offsets.topics().all(|(topic, _)| rights.cover(topic)),
+        }
+    }
+}
+
+/// In a snapshot, this in place of the maker says that the maker's streams follow. Any other group is just as it was
+/// before those were kept.
+const HAS_STREAMS: Tenant = Some(u32::MAX);
+
+impl Serialize for Group {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { maker, members, offsets, makers_streams } = self;
+        match makers_streams {
+            None if *maker != HAS_STREAMS => (maker, members, offsets).serialize(serializer),
+            _ => (HAS_STREAMS, members, offsets, (maker, makers_streams)).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Group {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_struct("Group", &["maker", "members", "offsets", "rights"], Fields)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Group;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a Kafka group")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Group, A::Error> {
+        let (maker, members, offsets) = (take(&mut fields)?, take(&mut fields)?, take(&mut fields)?);
+        let (maker, makers_streams) = if maker == HAS_STREAMS { take(&mut fields)? } else { (maker, None) };
+        Ok(Group { maker, members, offsets, makers_streams })
+    }
+}
+
+fn take<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a group ends early"))
+}

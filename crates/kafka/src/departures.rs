@@ -1,0 +1,70 @@
+//! Telling a client that one of its entry nodes is lost.
+//!
+//! A frozen node closes no connection, so its clients would wait until their requests time out. The protocol has no
+//! way to tell them. But a client that hears `NOT_LEADER_OR_FOLLOWER` from a healthy node asks again who leads, and
+//! librdkafka then drops a broker that is no longer listed. So for a moment after a loss, a few requests are refused.
+//!
+//! Only fetches and idempotent batches are. Any other producer would store what it had in flight a second time.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
+use tidelog_protocol::{Address, Brokers};
+
+use crate::brokers::Cluster;
+use crate::context::Context;
+use crate::lock;
+
+/// A client may well put its question to the frozen node, so it is prompted more than once.
+const NEWS_FOR: Duration = Duration::from_secs(4);
+
+/// What a node has lately seen of the brokers.
+#[derive(Default)]
+pub(crate) struct Departures(Mutex<Seen>);
+
+#[derive(Default)]
+struct Seen {
+    looked_at: Option<Instant>,
+    brokers: Option<Arc<Brokers>>,
+    lost: Vec<(Address, Instant)>,
+}
+
+/// When one connection's client last asked who leads, and when it was last looked at for a prompt.
+#[derive(Default)]
+pub(crate) struct Prompts {
+    pub informed_at: Option<Instant>,
+    checked_at: Option<Instant>,
+}
+
+impl Seen {
+    fn update(&mut self, brokers: Brokers) {
+        let was_usable = |address: &Address| {
+            self.brokers.iter().flat_map(|it| &it.all).any(|it| it.is_usable && it.address == *address)
+        };
+        let lost = brokers.all.iter().filter(|it| !it.is_usable && was_usable(&it.address));
+        let lost: Vec<_> = lost.map(|it| (it.address.clone(), Instant::now())).collect();
+        self.lost.extend(lost);
+        self.brokers = Some(brokers.into());
+    }
+}
+
+/// Whether this request should be refused, so that its client asks again who leads.
+pub(crate) fn should_prompt(cx: &Context) -> bool {
+    let mut seen = lock(&cx.session.departures.0);
+    if seen.looked_at.is_none_or(|at| at.elapsed() >= ACK_TIMEOUT) {
+        seen.looked_at = Some(Instant::now());
+        let (looking, session) = ((cx.connection.find_brokers)(), cx.session.clone());
+        tokio::spawn(async move { looking.await.map(|brokers| lock(&session.departures.0).update(brokers)) });
+    }
+    seen.lost.retain(|(_, at)| at.elapsed() < NEWS_FOR);
+    let mut prompts = lock(&cx.connection.prompts);
+    let news = seen.lost.iter().filter(|(_, at)| prompts.informed_at < Some(*at));
+    let news: Vec<_> = news.map(|(address, _)| address.clone()).collect();
+    let is_due = !news.is_empty() && prompts.checked_at.is_none_or(|at| at.elapsed() >= BACKOFF);
+    let Some(brokers) = seen.brokers.clone().filter(|_| is_due) else { return false };
+    prompts.checked_at = Some(Instant::now());
+    drop((prompts, seen));
+    let cluster = Cluster::new(Brokers::clone(&brokers), cx.connection.peer, &cx.client_id);
+    cluster.passed_over.iter().any(|address| news.contains(address))
+}

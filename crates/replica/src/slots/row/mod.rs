@@ -1,0 +1,213 @@
+//! What a slot remembers of one producer, and the rules by which a batch is new, a repeat, or refused.
+
+mod stored;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::marks;
+use tidelog_protocol::wire::{AckStatus, REMEMBERED_BATCHES, Sequence};
+
+use super::checks::{Check, Checks, Contents, Displaced, Reuse};
+
+/// A slot, a producer id, and the owner of the row.
+pub(super) type RowKey = (u16, u64, u32);
+
+/// A batch that has been given its place.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Placed {
+    /// Its slot and its producer id.
+    pub key: (u16, u64),
+    pub epoch: u16,
+    pub first: u32,
+    pub next: u32,
+    pub slot_offset: u64,
+}
+
+/// A producer's last few batches, which follow each other without a gap. A fleet has millions of rows, so it is kept
+/// small.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Row {
+    slot: u16,
+    producer: u64,
+    epoch: u16,
+    /// The number that comes next.
+    next: u32,
+    /// The first number of each batch, the latest first.
+    firsts: [u32; REMEMBERED_BATCHES],
+    /// The slot offset of the latest.
+    slot_offset: u64,
+    /// How far each of the others is below the one after it. They end at the first zero.
+    steps: [u32; REMEMBERED_BATCHES - 1],
+    /// It had no batch after this second. It is zero until a sweep has dated it, and cannot expire meanwhile.
+    pub idle_since: u32,
+    pub checks: Checks,
+}
+
+const _: () = assert!(size_of::<Row>() == 104);
+
+/// What to do with a batch that is not refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    Append,
+    /// It is stored, from this slot offset on.
+    Repeat(u64),
+    /// The same, but under other numbers. These are now its own.
+    Renumber(u64),
+    /// It is stored, too long ago to say where.
+    OldRepeat,
+}
+
+/// A batch, as far as the rules need it.
+#[derive(Clone, Copy)]
+pub(super) struct Claim {
+    pub sequence: Sequence,
+    pub count: u32,
+    /// Its sender has an earlier batch of this producer that is not known to be stored.
+    pub follows: bool,
+    pub contents: Contents,
+    pub second: u32,
+}
+
+impl Row {
+    /// The row once `batch` is stored.
+    pub fn with(known: Option<&Self>, batch: Placed, check: Option<Check>) -> Self {
+        let Placed { key: (slot, producer), epoch, first, next, slot_offset } = batch;
+        let mut row = Self { slot, producer, epoch, next, slot_offset, ..Self::default() };
+        row.firsts[0] = first;
+        let previous = known.filter(|known| (known.epoch, known.next) == (epoch, first));
+        if let Some(known) = previous {
+            row.firsts[1..].copy_from_slice(&known.firsts[..REMEMBERED_BATCHES - 1]);
+            row.steps[1..].copy_from_slice(&known.steps[..REMEMBERED_BATCHES - 2]);
+            // A repeat from four billion records ago is not given its offset.
+            row.steps[0] = slot_offset.saturating_sub(known.slot_offset).try_into().unwrap_or(0);
+        }
+        if let Some(check) = check {
+            let before = previous.map(|known| &known.checks);
+            let (run, [a, b, c, d, _]) = before.map_or(Default::default(), |it| (it.run, it.sums));
+            row.checks = Checks {
+                owner: check.owner,
+                run: run.saturating_add(Sequence::between(first, next)),
+                sums: [check.contents.all, a, b, c, d],
+                first_record: check.contents.first_record,
+                reuse: known.filter(|it| it.epoch == epoch).and_then(|it| it.reuse_after(batch, check)),
+            };
+        }
+        row
+    }
+
+    fn reuse_after(&self, batch: Placed, check: Check) -> Option<Box<Reuse>> {
+        let was_acked = |it: &Displaced| batch.first != self.next && self.is_rival(it, batch.first);
+        let is_settled = |it: &Displaced| it.slot_offset == batch.slot_offset || was_acked(it);
+        let mut displaced: Vec<_> =
+            self.checks.displaced(check.second).filter(|it| !is_settled(it)).copied().collect();
+        if batch.first == self.firsts[0] || self.checks.displaced(check.second).any(was_acked) {
+            let (first, next, sum) = (self.firsts[0], self.next, self.checks.sums[0]);
+            displaced.push(Displaced {
+                first,
+                next,
+                sum,
+                slot_offset: self.slot_offset,
+                second: check.second,
+            });
+        }
+        let rank = (self.rank().0, self.rank().1 + 1);
+        (check.is_renumbered || !displaced.is_empty()).then(|| Box::new(Reuse { rank, displaced }))
+    }
+
+    /// Whether `other` began at the same number as the latest batch, and ends just below `first`. If the producer goes
+    /// on from there, the latest was a request that it had given up, and that arrived late.
+    fn is_rival(&self, other: &Displaced, first: u32) -> bool {
+        (other.first, other.next) == (self.firsts[0], first)
+    }
+
+    pub fn key(&self) -> RowKey {
+        (self.slot, self.producer, self.checks.owner)
+    }
+
+    /// Of two copies of a row, the higher is kept.
+    pub fn rank(&self) -> (u64, u32) {
+        self.checks.reuse.as_ref().map_or((0, 0), |reuse| reuse.rank).max((self.slot_offset, 0))
+    }
+
+    /// Where the batch with just these numbers and records is.
+    fn find(&self, first: u32, next: u32, sum: u32) -> Option<u64> {
+        let nexts = std::iter::once(self.next).chain(self.firsts);
+        let place = self.firsts.into_iter().zip(nexts).position(|batch| batch == (first, next))?;
+        [0, sum].contains(&self.checks.sums[place]).then_some(())?;
+        let mut steps = self.steps[..place].iter();
+        steps.try_fold(self.slot_offset, |later, step| (*step > 0).then(|| later - u64::from(*step)))
+    }
+
+    /// Whether these numbers are stored, and are below those of every batch that it remembers.
+    fn has_long_had(&self, first: u32, next: u32) -> bool {
+        let oldest = self.firsts[self.steps.iter().take_while(|step| **step > 0).count()];
+        let age = |number| Sequence::between(number, self.next);
+        age(first) <= self.checks.run && (age(oldest)..age(first)).contains(&age(next))
+    }
+}
+
+impl Claim {
+    /// Judges the batch by its producer's row. Ids up to `forgotten` may have had one that is gone.
+    pub fn judge(self, known: Option<&Row>, forgotten: u64) -> Result<Decision, AckStatus> {
+        let Self { sequence, count, follows, contents, .. } = self;
+        let expected = match known {
+            Some(row) if sequence.epoch < row.epoch => return Err(AckStatus::StaleEpoch),
+            Some(row) if sequence.epoch > row.epoch => 0,
+            Some(row) => {
+                let next = sequence.after(count).first;
+                if let Some(slot_offset) = row.find(sequence.first, next, contents.all) {
+                    marks::reached("slot recognised a repeated batch");
+                    return Ok(Decision::Repeat(slot_offset));
+                }
+                if sequence.first == row.next || self.reuses_numbers(row) {
+                    return Ok(self.among_displaced(row).map_or(Decision::Append, Decision::Renumber));
+                }
+                if !sequence.is_past(row.next) {
+                    let is_stored = row.has_long_had(sequence.first, next);
+                    return if is_stored { Ok(Decision::OldRepeat) } else { Err(AckStatus::Behind) };
+                }
+                row.next
+            }
+            // To accept any number here would let a second batch overtake a first that was refused.
+            None if sequence.is_issued() && sequence.producer > forgotten => 0,
+            // To insist on zero here would refuse the producer for ever.
+            None if !follows => {
+                if sequence.is_issued() && sequence.first > 0 {
+                    marks::reached("slot took up a forgotten producer");
+                }
+                sequence.first
+            }
+            None => 0,
+        };
+        // Whoever chose its own id may give batches up, and says so by having none in flight.
+        if sequence.first == expected || !sequence.is_issued() && !follows {
+            Ok(Decision::Append)
+        } else {
+            marks::reached("batch left a gap in a slot");
+            Err(AckStatus::Gap { expected_seq: expected.into() })
+        }
+    }
+
+    /// Whether its producer has taken the numbers of the row's latest batch back.
+    fn reuses_numbers(self, row: &Row) -> bool {
+        let (first, Checks { sums, first_record, .. }) = (self.sequence.first, &row.checks);
+        // Sarama may cut its records into other batches when it retries, and some of these are then stored already.
+        let is_cut_anew =
+            self.contents.first_record == *first_record && self.sequence.after(self.count).first != row.next;
+        let has_other_records = first == row.firsts[0] && sums[0] != 0 && !is_cut_anew;
+        has_other_records || row.checks.displaced(self.second).any(|it| row.is_rival(it, first))
+    }
+
+    /// Where it is, if it was stored and then lost its numbers.
+    fn among_displaced(self, row: &Row) -> Option<u64> {
+        let first = self.sequence.first;
+        let is_same = |it: &&Displaced| {
+            (it.sum, Sequence::between(it.first, it.next)) == (self.contents.all, self.count)
+                && (first == row.next || !row.is_rival(it, first))
+        };
+        let found = row.checks.displaced(self.second).find(is_same)?;
+        marks::reached("slot recognised a batch under other numbers");
+        Some(found.slot_offset)
+    }
+}

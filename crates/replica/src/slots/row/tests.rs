@@ -1,0 +1,128 @@
+use tidelog_protocol::{KeyHash, Record, codec};
+
+use super::*;
+
+const APPEND: Result<Decision, AckStatus> = Ok(Decision::Append);
+
+fn claim(epoch: u16, first: u32, count: u32) -> Claim {
+    let (contents, second) = Default::default();
+    Claim { sequence: Sequence { producer: 7, epoch, first }, count, follows: false, contents, second }
+}
+
+fn gap(expected_seq: u64) -> Result<Decision, AckStatus> {
+    Err(AckStatus::Gap { expected_seq })
+}
+
+/// Batches of ten in epoch 1, each stored at a thousand times its place in the list.
+fn after(firsts: &[u32]) -> Option<Row> {
+    (0..).zip(firsts).fold(None, |row, (place, &first)| {
+        let next = claim(1, first, 0).sequence.after(10).first;
+        Some(Row::with(
+            row.as_ref(),
+            Placed { key: (0, 7), epoch: 1, first, next, slot_offset: 1000 * place },
+            None,
+        ))
+    })
+}
+
+#[test]
+fn only_the_last_five_batches_are_called_stored() {
+    let row = after(&[0, 10, 20, 30, 40, 50]);
+    let judge = |first, count| claim(1, first, count).judge(row.as_ref(), 0);
+    assert_eq!([judge(10, 10), judge(50, 10)], [Ok(Decision::Repeat(1000)), Ok(Decision::Repeat(5000))]);
+    assert_eq!([judge(0, 10), judge(50, 11)], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
+    assert_eq!([judge(60, 1), judge(61, 1)], [APPEND, gap(60)]);
+}
+
+#[test]
+fn a_batch_from_before_the_row_began_is_not_called_stored() {
+    assert_eq!(claim(1, 0, 10).judge(after(&[10]).as_ref(), 7), Err(AckStatus::Behind));
+}
+
+#[test]
+fn a_new_epoch_begins_at_zero_and_fences_the_old() {
+    let row = after(&[0]);
+    let judge = |epoch, first| claim(epoch, first, 10).judge(row.as_ref(), u64::MAX);
+    assert_eq!([judge(2, 0), judge(2, 10), judge(0, 10)], [APPEND, gap(0), Err(AckStatus::StaleEpoch)]);
+}
+
+#[test]
+fn numbers_wrap() {
+    let row = after(&[(1 << 31) - 4]);
+    let judge = |first| claim(1, first, 10).judge(row.as_ref(), 0);
+    assert_eq!([judge((1 << 31) - 4), judge(6), judge(16)], [Ok(Decision::Repeat(0)), APPEND, gap(6)]);
+}
+
+#[test]
+fn only_a_producer_that_may_have_been_forgotten_starts_above_zero() {
+    assert_eq!([claim(0, 5, 1).judge(None, 6), claim(0, 5, 1).judge(None, 7)], [gap(0), APPEND]);
+    assert_eq!(Claim { follows: true, ..claim(0, 5, 1) }.judge(None, 7), gap(0));
+}
+
+/// A slot that keeps checks, and takes batches of one producer whose records are each a letter.
+#[derive(Default)]
+struct Slot {
+    row: Option<Row>,
+    log: String,
+    second: u32,
+}
+
+impl Slot {
+    fn send(&mut self, first: u32, letters: &str) -> Result<Decision, AckStatus> {
+        let (mut claim, second) = (claim(0, first, letters.len() as u32), self.second);
+        letters.bytes().for_each(|it| claim.contents.add(&Record::new(KeyHash(0), b"van", &[it])));
+        let decision = Claim { second, ..claim }.judge(self.row.as_ref(), 7)?;
+        let (slot_offset, is_renumbered) = match decision {
+            Decision::Append => (self.log.len() as u64, false),
+            Decision::Renumber(slot_offset) => (slot_offset, true),
+            Decision::Repeat(_) | Decision::OldRepeat => return Ok(decision),
+        };
+        self.log += if is_renumbered { "" } else { letters };
+        let placed = Placed { key: (0, 7), epoch: 0, first, next: first + claim.count, slot_offset };
+        let check = Check { owner: 1, contents: claim.contents, second, is_renumbered };
+        let row = Row::with(self.row.as_ref(), placed, Some(check));
+        assert!(self.row.as_ref().is_none_or(|before| before.rank() < row.rank()));
+        self.row = Some(codec::decode(&codec::encode(&row)).unwrap());
+        assert_eq!(self.row, Some(row));
+        Ok(decision)
+    }
+}
+
+#[test]
+fn other_records_under_the_same_numbers_are_stored_and_the_first_are_not_stored_again() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "cd")], [APPEND; 3]);
+    assert_eq!([slot.send(2, "b"), slot.send(2, "b")], [Ok(Decision::Renumber(1)), Ok(Decision::Repeat(1))]);
+    assert_eq!([slot.send(3, "a"), slot.send(4, "a")], [Ok(Decision::Renumber(0)), APPEND]);
+    assert_eq!((slot.log.as_str(), slot.row.unwrap().checks.reuse), ("abcda", None));
+}
+
+#[test]
+fn a_displaced_batch_is_not_taken_for_the_same_records_much_later() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
+    slot.second = 600;
+    assert_eq!(slot.send(1, "a"), APPEND);
+}
+
+#[test]
+fn a_request_that_was_given_up_and_arrives_late_does_not_stop_its_producer() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "b")], [APPEND; 3]);
+    assert_eq!(slot.send(2, "xyz"), Ok(Decision::Renumber(1)));
+}
+
+#[test]
+fn numbers_alone_never_make_a_remembered_batch_a_repeat() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(1, "bc")], [APPEND; 2]);
+    assert_eq!([slot.send(0, "x"), slot.send(1, "bcd")], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
+}
+
+#[test]
+fn a_batch_from_before_the_last_five_is_called_stored_only_if_it_is() {
+    let mut slot = Slot::default();
+    (1..9).for_each(|first| assert_eq!(slot.send(first, "a"), APPEND));
+    assert_eq!([slot.send(1, "a"), slot.send(3, "a")], [Ok(Decision::OldRepeat), Ok(Decision::OldRepeat)]);
+    assert_eq!([slot.send(0, "a"), slot.send(3, "aa")], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
+}

@@ -1,0 +1,70 @@
+//! What Kafka's real producers do that Kafka's rules do not ask of them.
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::{Habits, Sending};
+
+use crate::script::*;
+
+const STEADY: Sending =
+    Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.0, padding_bytes: 0, habits: Habits::Java };
+
+impl Stage {
+    fn issue_producer_id(&mut self) -> Option<(u64, u32)> {
+        let call = self.change(AdminChange::IssueProducerIds(1));
+        self.until("an id is issued", |world| world.producer_id(call).is_some());
+        self.producer_id(call).map(|id| (id, 0))
+    }
+}
+
+/// Its first batches time out one by one, so whenever the partition comes back, a later one is still waiting.
+#[test]
+fn a_producer_that_may_have_been_forgotten_does_not_start_behind_a_batch_that_timed_out() {
+    let scenario = Scenario::of(3, 1).with_slots(16).with_stream(|it| it.key_expiry = Some(secs(20)));
+    scenario.play(|s| {
+        s.let_keys_expire(secs(20));
+        let (old, young) = (s.issue_producer_id(), s.issue_producer_id());
+        s.add_slot_producer(Sending { id: young, ..STEADY });
+        s.save_in_every_slot();
+        s.settle_slots();
+        s.wait(secs(30));
+        let nodes = s.members::<3>(P1);
+        nodes.into_iter().for_each(|node| s.kill(node));
+        let habits = Habits::Librdkafka;
+        s.add_slot_producer(Sending { id: old, pause: ms(150), timeout: secs(3), habits, ..STEADY });
+        s.wait(secs(4));
+        nodes.into_iter().for_each(|node| s.start(node));
+        s.wait(secs(5));
+    });
+}
+
+#[test]
+fn a_batch_that_takes_the_numbers_of_a_stored_one_is_stored_too_and_neither_twice() {
+    let scenario = Scenario::of(3, 1).with_slots(2).with_nodes(|node| node.tuning.piece_bytes = 512);
+    scenario.reaches("slot recognised a batch under other numbers").play(|s| {
+        let id = s.issue_producer_id();
+        s.add_slot_producer(Sending { id, loss: 0.3, timeout: secs(8), habits: Habits::KafkaJs, ..STEADY });
+        s.save_in_every_slot();
+        let last = (0..3).fold(P1, |parent, _| s.rolled(parent));
+        let leader = s.leader(last);
+        s.kill(leader);
+        s.save_in_every_slot();
+    });
+}
+
+#[test]
+fn a_slot_remembers_a_producer_for_longer_than_its_topics_keys() {
+    let scenario = Scenario::of(3, 1).with_slots(1).with_stream(|it| it.key_expiry = Some(secs(2)));
+    let scenario = scenario.with_nodes(|node| node.tuning.least_producer_life = secs(3600));
+    scenario.play(|s| {
+        s.let_keys_expire(secs(2));
+        // Most answers are lost, so it sends stored batches again when it wakes, as a paused node would.
+        let id = s.issue_producer_id();
+        let producer = s.add_slot_producer(Sending { id, loss: 0.7, ..STEADY });
+        for _ in 0..4 {
+            s.save_in_every_slot();
+            s.pause(producer);
+            s.wait(secs(6));
+            s.resume(producer);
+        }
+    });
+}

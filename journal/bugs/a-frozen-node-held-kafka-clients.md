@@ -1,0 +1,13 @@
+# A frozen node held Kafka's clients for a minute
+
+**Found by** the audit, and at first written down as the protocol's limit. A review showed that librdkafka leaves such a node as soon as it asks another who leads.
+
+**Fix.** For four seconds after it loses a peer, a node [refuses one batch or slot](../../crates/kafka/src/departures.rs) each half second with `NOT_LEADER_OR_FOLLOWER`,
+to clients that had the peer as an entry node, until they ask. Producers without an id are not prompted: they would send again what the frozen node may have stored.
+
+**Test.** `test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_time_out`.
+
+**Cost.** A prompted batch waits for its client's backoff, which is 100 ms by default.
+
+**What is left.** Java waits out the request that it has in flight. A client that is using no other node cannot be reached. And librdkafka's own pause before it redials a node
+that keeps resetting its connections still grows to 10 s.

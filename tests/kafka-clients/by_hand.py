@@ -1,0 +1,99 @@
+"""A few of Kafka's requests, in their oldest versions, for what no client would send when it is told to."""
+
+import socket
+import ssl
+import struct
+import time
+
+
+def pack(form, *values):
+    return struct.pack(f">{form}", *values)
+
+
+def text(value):
+    return pack("h", len(value)) + value.encode()
+
+
+def blob(value):
+    return pack("i", len(value)) + value
+
+
+def array(items):
+    return pack("i", len(items)) + b"".join(items)
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def batch(value, producer=-1, first=-1, epoch=0, timestamp=None):
+    """One short record, with no key."""
+    record = b"\0\0\0\x01" + bytes([2 * len(value)]) + value.encode() + b"\0"
+    at = timestamp or int(time.time() * 1000)
+    checked = pack("hiqqqhii", 0, 0, at, at, producer, epoch, first, 1) + bytes([2 * len(record)]) + record
+    return pack("qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
+
+
+class Connection:
+    def __init__(self, nodes, node=0, credential=None, source="127.0.0.1"):
+        host, port = nodes.nodes[node]["kafka"].split(":")
+        self.socket = socket.create_connection((host, port), 60, (source, 0))
+        if nodes.authority:
+            context = ssl.create_default_context(cafile=nodes.authority)
+            context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+            self.socket = context.wrap_socket(self.socket, server_hostname=host)
+        self.answers = self.socket.makefile("rb")
+        if nodes.authority:
+            user, password = credential or nodes.admin
+            self.ask(17, 1, text("PLAIN"))
+            self.ask(36, 0, blob(f"\0{user}\0{password}".encode()))
+
+    def send(self, key, version, body):
+        self.socket.sendall(blob(pack("hhi", key, version, 1) + text("by-hand") + body))
+
+    def receive(self):
+        if len(length := self.answers.read(4)) < 4:
+            raise ConnectionError("the node has hung up")
+        return self.answers.read(int.from_bytes(length))[4:]
+
+    def ask(self, key, version, body):
+        self.send(key, version, body)
+        return self.receive()
+
+    def producer_id(self):
+        return struct.unpack(">ihqh", self.ask(22, 0, pack("hi", -1, 60000)))[2]
+
+    def begin_produce(self, topic, records, slot=0):
+        slots = array([pack("i", slot) + blob(records)])
+        self.send(0, 3, pack("hhi", -1, -1, 30000) + array([text(topic) + slots]))
+
+    def produced(self):
+        """The error code and the offset."""
+        return struct.unpack(">hq", self.receive()[-22:-12])
+
+    def produce(self, topic, records, slot=0):
+        self.begin_produce(topic, records, slot)
+        return self.produced()
+
+    def fetch(self, topic, offset, wait_ms):
+        """The first slot's error code, its high watermark, and whether it gave any records."""
+        slots = array([pack("iqi", 0, offset, 1 << 20)])
+        answer = self.ask(1, 4, pack("iiiib", -1, wait_ms, 1, 1 << 20, 0) + array([text(topic) + slots]))
+        error, end, _, _, size = struct.unpack_from(">hqqii", answer, 18 + len(topic))
+        return error, end, size > 0
+
+    def offsets(self, topic, slots, mark):
+        """Each slot's error code and offset."""
+        wanted = array([pack("iq", slot, mark) for slot in slots])
+        answer = self.ask(2, 1, pack("i", -1) + array([text(topic) + wanted]))
+        return [
+            (error, offset) for _, error, _, offset in struct.iter_unpack(">ihqq", answer[10 + len(topic) :])
+        ]
+
+    def count_groups(self):
+        return struct.unpack_from(">hi", self.ask(16, 0, b""))[1]

@@ -1,0 +1,130 @@
+"""Answers that no client would question, and that must therefore be true."""
+
+import itertools
+import json
+import subprocess
+
+from by_hand import Connection, batch
+from confluent_kafka import Consumer, Producer, TopicPartition
+from programs import wait_for
+
+INVALID_TIMESTAMP, DUPLICATE_SEQUENCE_NUMBER, NOT_ENOUGH_REPLICAS = 32, 46, 19
+VANS = [f"van-{n}" for n in range(20)]
+
+
+def values(site, topic, *flags):
+    return [it["value"] for it in site.nodes.json("consume", topic, "--until-end", *flags) if "key" in it]
+
+
+def test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_number(site):
+    """Its first send fails in one slot, so it takes back the numbers of both."""
+    script = """
+        const kafka = new (require("kafkajs").Kafka)({ brokers: [process.argv[1]], logLevel: 0 });
+        const producer = kafka.producer({ idempotent: true });
+        const send = (...messages) => producer.send({ topic: "reused", messages });
+        const [first, second] = ["first", "second"].map((value) => ({ partition: 0, value }));
+        producer.connect()
+          .then(() => send(first, { partition: 1, key: "k".repeat(1025), value: "" }).catch(() => {}))
+          .then(() => send(second))
+          .then(() => send(first))
+          .then(() => process.exit());"""
+    topic = site.create("reused", 2)
+    site.start("kafkajs", "node", "-e", script, site.nodes.nodes[0]["kafka"]).finish()
+    assert values(site, topic) == ["first", "second"]
+
+
+def test_a_repeat_from_before_the_last_five_batches_is_called_saved(site):
+    topic, connection = site.create("old-repeat", 1), Connection(site.nodes)
+    producer = connection.producer_id()
+    assert [connection.produce(topic, batch(str(n), producer, n)) for n in range(8)] == [
+        (0, n) for n in range(8)
+    ]
+    assert connection.produce(topic, batch("1", producer, 1))[0] == DUPLICATE_SEQUENCE_NUMBER
+    assert len(values(site, topic)) == 8
+
+
+def test_a_batch_does_not_take_the_place_of_one_that_found_no_topic(site):
+    """After a deletion, a new topic takes any first number from an older producer."""
+    connection = Connection(site.nodes)
+    producer = connection.producer_id()
+    site.nodes.tidelog("stream", "delete", site.create("scratch", 1))
+    assert connection.produce("late", batch("first", producer, 0))[0] != 0
+    topic = site.create("late", 1)
+    assert connection.produce(topic, batch("second", producer, 1))[0] == NOT_ENOUGH_REPLICAS
+    assert connection.produce(topic, batch("first", producer, 0)) == (0, 0)
+
+
+def test_one_credential_cannot_use_up_the_numbers_of_anothers_producer(secured_site):
+    nodes, topic = secured_site.nodes, secured_site.create("forged", 1)
+    forger, honest = (
+        Connection(nodes, 0, nodes.issue(it, "--produce", topic)) for it in ["forger", "honest"]
+    )
+    producer = honest.producer_id()
+    for n in range(8):
+        assert forger.produce(topic, batch("forged", producer, n)) == (0, n)
+    assert honest.produce(topic, batch("honest", producer, 0)) == (0, 8)
+    assert forger.produce(topic, batch("forged", producer, 0, epoch=1)) == (0, 9)
+    assert honest.produce(topic, batch("honest", producer, 1)) == (0, 10)
+
+
+def write_by_crc32(site, topic):
+    """The errors."""
+    producer, errors = Producer(site.settings() | {"enable.idempotence": True}), []
+    for van in VANS:
+        producer.produce(
+            topic, "kafka", van, on_delivery=lambda error, _: errors.append(error and error.name())
+        )
+    assert producer.flush(120) == 0
+    return errors
+
+
+def test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot(site):
+    topic = site.create("theirs", 64)
+    assert write_by_crc32(site, topic) == [None] * len(VANS)
+    partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"]
+    site.nodes.tidelog("partition", "split", topic, partition)
+    for van in VANS[:4]:
+        try:
+            said = site.nodes.json("produce", topic, input=json.dumps({"key": van, "value": "native"}))
+        except subprocess.CalledProcessError as error:
+            said = error.stdout
+        assert "--partitioner" in str(said)
+        assert values(site, topic, "--key", van) == ["kafka"]
+
+
+def test_librdkafka_is_refused_where_it_would_put_a_native_producers_key_in_a_second_slot(site):
+    topic = site.create("ours", 1024)
+    site.nodes.produce(topic, [(van, "native") for van in VANS])
+    assert write_by_crc32(site, topic) == ["INVALID_RECORD"] * len(VANS)
+    site.nodes.produce(topic, [(van, "native") for van in VANS])
+
+
+def test_a_time_before_1970_is_refused(site):
+    topic, connection = site.create("ancient", 1), Connection(site.nodes)
+    assert connection.produce(topic, batch("old", timestamp=-5000))[0] == INVALID_TIMESTAMP
+    assert connection.produce(topic, batch("none", timestamp=-1)) == (0, 0)
+
+
+def test_a_fetch_that_does_not_wait_is_told_the_true_end(site):
+    topic, writer, reader = site.create("ends", 1), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    unknown = 0
+    for offset in range(100):
+        assert writer.produce(topic, batch("reading")) == (0, offset)
+        for connection in [reader, Connection(site.nodes, 2)]:
+            error, end, _ = connection.fetch(topic, offset, 0)
+            assert (error, end) in [(0, offset + 1), (0, -1)]
+            unknown += end == -1
+    # It is unknown only if the leader takes half a second to say.
+    assert unknown < 10
+
+
+def test_a_group_is_listed_once_whichever_addresses_a_client_comes_from(site):
+    consumer = Consumer(site.settings() | {"group.id": "listed"})
+    consumer.commit(offsets=[TopicPartition(site.create("listed", 1), 0, 0)], asynchronous=False)
+
+    def counts():
+        for sources in itertools.product(["127.0.0.1", "127.0.0.2", "127.0.0.3"], repeat=3):
+            yield sum(Connection(site.nodes, n, source=it).count_groups() for n, it in enumerate(sources))
+
+    # Nodes that take each other for slow disagree for a moment.
+    wait_for(lambda: set(counts()) == {1}, lambda: list(counts()), 30)
