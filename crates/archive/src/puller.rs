@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidelog_protocol::timing::{RECENT, RETRY};
-use tidelog_protocol::{Ending, Instant, NodeId, Partition, PartitionId, Random, RateLimit, marks};
+use tidelog_protocol::{Ending, Instant, LogId, NodeId, Partition, PartitionId, Random, RateLimit, marks};
 use tidelog_storage::{Part, Progress, Repair, Store};
 
 use crate::message::Outbox;
@@ -197,7 +197,8 @@ impl Puller {
                 continue;
             };
             // If every replica's log is damaged, none can make the sealed file until its segment is repaired.
-            let repairs_first = self.damaged.contains(&id) && !store.has_sealed(id) && wish.failures % 2 == 1;
+            let repairs_first =
+                self.damaged.contains(&id) && store.has_log(LogId::Partition(id)) && wish.failures % 2 == 1;
             let ending = wish.ending.filter(|_| !repairs_first);
             let is_copy = ending.is_some() && !store.has_sealed(id);
             if is_copy && store.is_full() {

@@ -305,3 +305,25 @@ fn compaction_leaves_a_full_disk_its_reserve() {
     settle(&mut node.store);
     assert!(node.store.is_full() && node.store.counters().file_bytes - before <= room / 2);
 }
+
+#[test]
+fn the_write_ahead_log_goes_round_in_the_room_that_is_left() {
+    let (disk, entries) = (Arc::new(MemoryDisk::new()), entries(8, 20, 200, &mut seeded(0)));
+    let mut store = open(&disk, Options { reserve_bytes: 64 << 20, ..OPTIONS }, &mut seeded(1));
+    for entry in &entries {
+        for id in 1..=64 {
+            store.log(LogId::Partition(PartitionId(id))).append(vec![entry.clone()]);
+            settle(&mut store);
+        }
+    }
+    let carried_bytes = 64 * entries.iter().map(Entry::bytes).sum::<usize>() as u64;
+    let recycled = disk.list().unwrap().into_iter().filter(|file| matches!(file, FileName::Wal(_)));
+    let recycled_bytes: u64 = recycled.map(|file| disk.size(file).unwrap()).sum();
+    disk.set_capacity(Some(disk.used_bytes() + carried_bytes * 2 - recycled_bytes));
+    for change in 0..10_000u64 {
+        store.tick();
+        store.set_note("change", change.to_le_bytes().to_vec().into());
+        settle(&mut store);
+        assert_eq!(store.durable(), store.written(), "change {change} finds no room");
+    }
+}

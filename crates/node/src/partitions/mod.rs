@@ -143,6 +143,7 @@ impl Partitions {
                     self.unhost(id, cx);
                     self.reconcile(id, map, cx);
                 }
+                Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),
                 Event::Upkeep(upkeep) => self.files.archive.on_upkeep(cx.now.instant, upkeep),
             }

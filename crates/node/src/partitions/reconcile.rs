@@ -44,11 +44,17 @@ impl Partitions {
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {
                 self.host(id, map, cx)
             }
+            // A file is made only once the map shows the seal. Unless this map has gone back, it is another cluster's.
+            Standing::Open(_) | Standing::Reserved(..) if has_file => match registered_at(map, &cx.store) {
+                Some(_) => cx.store.disown(id),
+                None => self.spared.push(id),
+            },
             Standing::Open(_) | Standing::Reserved(..) => {}
-            Standing::Sealed(_) if is_placed_here => {
+            Standing::Sealed(partition) if is_placed_here => {
                 cx.router.forget(LogId::Partition(id));
-                if !has_file {
-                    self.begin_finalizing(id, map, cx);
+                match partition.ending.filter(|_| has_file) {
+                    Some(ending) => cx.store.expect_ending(id, ending),
+                    None => self.begin_finalizing(id, map, cx),
                 }
             }
             // A map that has gone back may not have got to where this node was given the file.
@@ -60,6 +66,16 @@ impl Partitions {
         if self.files.archive.is_damaged(id) {
             self.files.fetch(id, map);
         }
+    }
+
+    /// A start takes a sealed file to have replaced its partition's log. So if that was not ours, a log may be lost.
+    pub(super) fn on_disowned(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        if map.should_hold(cx.me, id)
+            && matches!(map.standing(id), Standing::Open(_) | Standing::Reserved(..))
+        {
+            cx.store.log(LogId::Partition(id)).set_demoted(true);
+        }
+        self.reconcile(id, map, cx);
     }
 
     /// Makes sure that the replica exists, and has it look at the map.

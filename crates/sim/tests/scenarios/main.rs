@@ -17,6 +17,7 @@ mod cuts;
 mod damage;
 mod far_zones;
 mod floods;
+mod foreign_files;
 mod forks;
 mod full_disks;
 mod groups;

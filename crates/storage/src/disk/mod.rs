@@ -49,6 +49,9 @@ pub trait Disk: Send + Sync {
     /// Marks a file in a way that any change to it undoes. So may a crash, and it may not work at all.
     fn stamp(&self, file: FileName);
 
+    /// Undoes that, so that a file which is known to be damaged is read again at the next start.
+    fn unstamp(&self, file: FileName);
+
     /// Whether a file is certainly as it was when it was stamped, as far as the file system knows.
     fn is_stamped(&self, file: FileName) -> bool;
 

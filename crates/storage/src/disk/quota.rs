@@ -4,9 +4,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
-use super::Space;
+use tidelog_protocol::FastMap;
+
 use super::trash::is_trash;
 use super::unless_missing;
+use super::{FileName, Space};
 
 pub const FILE: &str = "quota";
 
@@ -20,6 +22,10 @@ pub fn used_by(file: &fs::Metadata) -> u64 {
 pub struct Quota {
     limit_bytes: Option<u64>,
     used_bytes: u64,
+    /// Each file's part in that. Several threads may change one file, and what it has grown by must be counted once.
+    counted: FastMap<FileName, u64>,
+    /// The most that the changes under way may add.
+    reserved_bytes: u64,
 }
 
 impl Quota {
@@ -29,8 +35,13 @@ impl Quota {
         let limit_bytes = text.trim().parse().ok();
         if limit_bytes.is_some() && limit_bytes != self.limit_bytes {
             let files = fs::read_dir(folder)?.flatten().filter(|file| !is_trash(file));
-            let files = files.filter_map(|file| file.metadata().ok());
-            self.used_bytes = files.map(|file| used_by(&file)).sum();
+            (self.used_bytes, self.counted) = Default::default();
+            for file in files {
+                let bytes = file.metadata().map_or(0, |file| used_by(&file));
+                self.used_bytes += bytes;
+                self.counted
+                    .extend(file.file_name().to_str().and_then(FileName::parse).map(|name| (name, bytes)));
+            }
         }
         self.limit_bytes = limit_bytes;
         Ok(())
@@ -42,16 +53,29 @@ impl Quota {
 
     /// Counts what is about to be written, unless it would pass the limit.
     pub fn reserve(&mut self, bytes: u64) -> io::Result<()> {
-        if bytes > 0 && self.limit_bytes.is_some_and(|limit| self.used_bytes + bytes > limit) {
+        if bytes > 0
+            && self.limit_bytes.is_some_and(|limit| self.used_bytes + self.reserved_bytes + bytes > limit)
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.used_bytes += bytes;
+        self.reserved_bytes += bytes;
         Ok(())
     }
 
-    /// A file was counted as taking up one amount, and takes up another.
-    pub fn correct(&mut self, counted_bytes: u64, bytes: u64) {
-        self.used_bytes = self.used_bytes.saturating_sub(counted_bytes) + bytes;
+    /// The change for which that much was reserved is over.
+    pub fn release(&mut self, bytes: u64) {
+        self.reserved_bytes -= bytes;
+    }
+
+    /// Measures a file that has changed, in place of what it was counted as.
+    pub fn count(&mut self, folder: &Path, name: FileName) -> io::Result<()> {
+        if self.is_set() {
+            let file = unless_missing(fs::metadata(folder.join(name.to_string())))?;
+            self.used_bytes -= self.counted.remove(&name).unwrap_or(0);
+            self.used_bytes += file.as_ref().map_or(0, used_by);
+            self.counted.extend(file.map(|file| (name, used_by(&file))));
+        }
+        Ok(())
     }
 
     /// What the limit leaves of `space`.

@@ -101,6 +101,7 @@ impl RealDisk {
         if metadata.is_none() {
             // A file that was deleted behind our back must not live on in the cache.
             self.forget(name);
+            lock(&self.quota).count(&self.path, name)?;
         }
         Ok(metadata)
     }
@@ -155,15 +156,13 @@ impl RealDisk {
         if !lock(&self.quota).is_set() {
             return change();
         }
-        let sizes = || {
-            io::Result::Ok(self.metadata(name)?.map_or((0, 0), |file| (file.len(), quota::used_by(&file))))
-        };
-        let (length, before) = sizes()?;
-        let expected = before + growth(length, before);
-        lock(&self.quota).reserve(expected - before)?;
+        let (length, used) = self.metadata(name)?.map_or((0, 0), |file| (file.len(), quota::used_by(&file)));
+        let most_bytes = growth(length, used);
+        lock(&self.quota).reserve(most_bytes)?;
         let result = change();
-        lock(&self.quota).correct(expected, sizes()?.1);
-        result
+        let mut quota = lock(&self.quota);
+        quota.release(most_bytes);
+        quota.count(&self.path, name).and(result)
     }
 
     /// Closes a file whose name has changed hands. Closing a removed file is slow, so not under the lock.
@@ -202,6 +201,10 @@ impl Disk for RealDisk {
     fn stamp(&self, name: FileName) {
         // Without its stamp a file is merely read again at the next start.
         let _ = self.file(name, false).and_then(|file| stamp::apply(&file));
+    }
+
+    fn unstamp(&self, name: FileName) {
+        let _ = self.file(name, false).and_then(|file| stamp::remove(&file));
     }
 
     fn is_stamped(&self, name: FileName) -> bool {
@@ -252,13 +255,11 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError> {
         self.change("rename", from, || {
-            // Only a file that it replaces changes what the folder holds.
-            let replaced = self.metadata(to)?.map_or(0, |file| quota::used_by(&file));
             fs::rename(self.path_of(from), self.path_of(to))?;
-            lock(&self.quota).correct(replaced, 0);
             self.forget(from);
             self.forget(to);
-            Ok(())
+            let mut quota = lock(&self.quota);
+            quota.count(&self.path, from).and_then(|()| quota.count(&self.path, to))
         })
     }
 

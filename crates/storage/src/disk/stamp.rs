@@ -18,6 +18,10 @@ pub fn apply(file: &File) -> io::Result<()> {
     file.set_modified(UNIX_EPOCH + Duration::new(now_s, NANOSECONDS))
 }
 
+pub fn remove(file: &File) -> io::Result<()> {
+    file.set_modified(UNIX_EPOCH + Duration::from_secs(file.metadata()?.mtime().unsigned_abs()))
+}
+
 pub fn is_on(file: &Metadata) -> bool {
     file.mtime_nsec() == i64::from(NANOSECONDS) && file.ctime().abs_diff(file.mtime()) <= 1
 }

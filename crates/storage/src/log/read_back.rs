@@ -31,7 +31,7 @@ impl Fetch {
         marks::reached("storage: entries read back from a chunk");
         let mut entries = Vec::new();
         for chunk in &self.chunks {
-            let Some(more) = if_intact(chunk.read_entries(file))? else { break };
+            let Some(more) = if_intact(chunk.recover_entries(file))? else { break };
             entries.extend(more);
         }
         Ok(entries)

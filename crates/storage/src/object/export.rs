@@ -27,7 +27,7 @@ impl Export {
         footer.keys.clear();
         let tables = file.clone();
         let read_chunk = move |chunk: Chunk| {
-            let entries = chunk.read_entries(&file).or(Err(Unavailable));
+            let entries = chunk.recover_entries(&file).or(Err(Unavailable));
             file.disk.evict(file.name, chunk.region.at..chunk.region.end());
             entries
         };
@@ -46,7 +46,7 @@ impl Export {
         (file, chunks, tail): (SegmentFile, Vec<Chunk>, Vec<Entry>),
         chunk_bytes: usize,
     ) -> Self {
-        let settled = chunks.into_iter().map(move |chunk| chunk.read_entries(&file).or(Err(Unavailable)));
+        let settled = chunks.into_iter().map(move |chunk| chunk.recover_entries(&file).or(Err(Unavailable)));
         let up_to_the_end = move |mut entries: Vec<Entry>| {
             entries.retain(|entry| entry.index <= ending.position.index);
             entries

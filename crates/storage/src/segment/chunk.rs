@@ -18,7 +18,7 @@ use super::order::{Stored, by_hash, by_offset};
 use super::splice::splice;
 use super::stub::{self, Effort};
 use super::{Pieces, Region, SegmentFile};
-use crate::error::ReadError;
+use crate::error::{ReadError, if_intact};
 use crate::{Entry, piece};
 
 /// About what a bucket adds to the index.
@@ -76,6 +76,17 @@ impl Chunk {
         alignment: u64,
         out: &mut Vec<u8>,
     ) -> Self {
+        Self::encode_padded(file, previous, entries, |end| end.next_multiple_of(alignment), out)
+    }
+
+    /// The same. `padded` is given where the chunk would end, and says where it does.
+    pub fn encode_padded(
+        file: &impl Pieces,
+        previous: Option<&Self>,
+        entries: &[Entry],
+        padded: impl FnOnce(u64) -> u64,
+        out: &mut Vec<u8>,
+    ) -> Self {
         let (at, mut end_offset) = previous.map_or((0, 0), |chunk| (chunk.region.end(), chunk.end_offset));
         let first_block = entries.iter().find_map(|entry| Block::parse(&entry.block).ok());
         let base = first_block.map(|block| (block.first_offset, block.saved_at)).unwrap_or_default();
@@ -101,13 +112,22 @@ impl Chunk {
         let start = out.len();
         codec::encode_into(&rows, out);
         let end = at + (out.len() + piece::CHECKSUM_BYTES) as u64;
-        out.resize(out.len() + (end.next_multiple_of(alignment) - end) as usize, 0);
+        out.resize(out.len() + (padded(end) - end) as usize, 0);
         piece::close(out, start, file.seed(at + start as u64));
         let last_index = entries.last().map_or(0, |entry| entry.index);
         Self { region: Region::of(at, out), index_bytes, last_index, end_offset }
     }
 
-    /// The entries that the chunk was made of.
+    /// The entries that the chunk was made of, with all that this folder can put right by itself.
+    pub fn recover_entries(&self, file: &SegmentFile) -> Result<Vec<Entry>, ReadError> {
+        if let Some(entries) = if_intact(self.read_entries(file))? {
+            return Ok(entries);
+        }
+        let rebuilt = stub::rebuild(file, self.region, Effort::Recover)?.ok_or(ReadError::Damaged)?;
+        Ok(self.decode(file, &rebuilt.bytes)?)
+    }
+
+    /// The entries that the chunk was made of, if nothing is wrong with it.
     pub fn read_entries(&self, file: &SegmentFile) -> Result<Vec<Entry>, ReadError> {
         // In this order, a stub that is being replaced is found as the one or the other.
         if let Some(rebuilt) = stub::rebuild(file, self.region, Effort::Read)? {

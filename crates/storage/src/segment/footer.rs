@@ -4,10 +4,13 @@
 //! footer: a piece | trailer: the footer's size: 4 | format version: 4 | "tidelog\n"
 //! ```
 
+use std::hash::Hasher;
+
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Ending, HashRange, Offset, PartitionId, ProducerId, StreamId};
+use twox_hash::XxHash3_64;
 
 use super::{Chunk, Pieces, Region, SegmentFile};
 use crate::error::{ReadError, if_intact};
@@ -77,7 +80,20 @@ impl Footer {
         let trailer_at = size.checked_sub(TRAILER_BYTES as u64).ok_or(ReadError::Damaged)?;
         let bytes = Self::size_in(&file.read(trailer_at, TRAILER_BYTES)?)?;
         let at = trailer_at.checked_sub(bytes.into()).ok_or(ReadError::Damaged)?;
+        if u64::from(bytes) > USUAL_MAX_BYTES && !Self::lies_between(file, at, trailer_at)? {
+            return Err(ReadError::Damaged);
+        }
         Ok((at, file.read(at, (size - at) as usize)?))
+    }
+
+    /// Checks a footer without holding it. The trailer has no checksum, so the size that it gives may be gigabytes.
+    fn lies_between(file: &SegmentFile, start: u64, end: u64) -> Result<bool, Fatal> {
+        let checksum_at = end - piece::CHECKSUM_BYTES as u64;
+        let mut hasher = XxHash3_64::with_seed(file.seed(ANYWHERE));
+        for at in (start..checksum_at).step_by(USUAL_MAX_BYTES as usize) {
+            hasher.write(&file.read(at, USUAL_MAX_BYTES.min(checksum_at - at) as usize)?);
+        }
+        Ok(file.read(checksum_at, piece::CHECKSUM_BYTES)? == (hasher.finish() as u32).to_le_bytes())
     }
 
     fn size_in(mut trailer: &[u8]) -> Result<u32, Malformed> {

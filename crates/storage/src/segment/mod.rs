@@ -13,6 +13,7 @@ mod file;
 mod footer;
 mod majority;
 mod order;
+mod patchwork;
 mod records;
 mod repair;
 mod rewrite;
@@ -26,6 +27,8 @@ pub use chunk::{Chunk, Index};
 pub use file::{Pieces, Region, SegmentFile};
 pub use footer::{Footer, ProducerCounts};
 pub use order::by_offset;
+#[cfg(test)]
+pub use patchwork::Remaining;
 pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
 pub use repair::{Part, Progress, Repair};
 pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};

@@ -7,11 +7,12 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Digest, Ending, PartitionId, marks};
+use tidelog_protocol::{Digest, Ending, PartitionId, Version, codec, marks};
 
 use super::majority::DamagedCopies;
+use super::patchwork::{Patchwork, remaining_entries};
 use super::splice::splice;
-use super::stub::{self, Effort};
+use super::stub::{self, Effort, Stub};
 use super::{Chunk, Footer, Region, SegmentFile};
 use crate::error::{WriteError, if_intact};
 use crate::{Fatal, FileName, Options};
@@ -34,6 +35,11 @@ pub enum Part {
         at: u64,
         /// Its length.
         bytes: u32,
+    },
+    /// Those that are left of the entries of one chunk. It is asked for from [`Version::SAFEGUARDS`] on.
+    Entries {
+        /// Where the chunk starts.
+        at: u64,
     },
 }
 
@@ -66,6 +72,10 @@ pub struct Repair {
     draft: Vec<u8>,
     /// Of the first of those, or of the footer.
     copies: DamagedCopies,
+    /// Of the first of those, if it is a stub that has lost some entries.
+    patchwork: Option<Patchwork>,
+    /// The cluster's, which says what may be asked for.
+    pub(crate) version: Version,
     digest: Digest,
     unsynced_bytes: usize,
     checked_bytes: u64,
@@ -80,15 +90,50 @@ impl std::fmt::Debug for Repair {
 impl Part {
     /// Those of `chunks` that lie wholly in it.
     pub(crate) fn chunks_in(self, chunks: &[Chunk]) -> Vec<Chunk> {
-        let Self::Bytes { at, bytes } = self else { return Vec::new() };
+        let (at, bytes) = match self {
+            Self::Footer => return Vec::new(),
+            Self::Bytes { at, bytes } => (at, bytes),
+            Self::Entries { at } => {
+                return Vec::from_iter(
+                    chunks.binary_search_by_key(&at, |it| it.region.at).map(|found| chunks[found]),
+                );
+            }
+        };
         let end = at.saturating_add(MAX_PART_BYTES.min(bytes as usize) as u64);
         let rest = &chunks[chunks.partition_point(|chunk| chunk.region.at < at)..];
         rest[..rest.partition_point(|chunk| chunk.region.end() <= end)].to_vec()
     }
 
+    /// Where the first of `chunks` is that is damaged, given what was [read](Self::read).
+    pub(crate) fn first_damaged(
+        self,
+        file: &SegmentFile,
+        chunks: &[Chunk],
+        read: &[u8],
+    ) -> Result<Option<u64>, Fatal> {
+        for Chunk { region, .. } in chunks {
+            let is_intact = match self {
+                Self::Bytes { at, .. } => {
+                    let within = (region.at - at) as usize..(region.end() - at) as usize;
+                    read.get(within).is_some_and(|bytes| region.holds(bytes))
+                }
+                Self::Footer | Self::Entries { .. } => if_intact(file.read_region(*region))?.is_some(),
+            };
+            if !is_intact {
+                return Ok(Some(region.at));
+            }
+        }
+        Ok(None)
+    }
+
     /// The bytes as they are here, damaged or not. Those of its `chunks` that are stubs are rebuilt.
     pub(crate) fn read(self, file: &SegmentFile, chunks: &[Chunk]) -> Result<Vec<u8>, Fatal> {
-        let Self::Bytes { at, bytes } = self else { return Footer::read_end(file) };
+        let (at, bytes) = match (self, chunks) {
+            (Self::Footer, _) => return Footer::read_end(file),
+            (Self::Bytes { at, bytes }, _) => (at, bytes),
+            (Self::Entries { .. }, [chunk]) => return Ok(codec::encode(&remaining_entries(file, chunk)?)),
+            (Self::Entries { .. }, _) => return Ok(Vec::new()),
+        };
         let mut read = file.read(at, MAX_PART_BYTES.min(bytes as usize))?;
         stub::fill_in(file, chunks, at, &mut read, Effort::Recover)?;
         Ok(read)
@@ -107,6 +152,8 @@ impl Repair {
             unchecked,
             draft,
             copies,
+            patchwork: None,
+            version: Version::NONE,
             digest,
             unsynced_bytes,
             checked_bytes,
@@ -144,6 +191,7 @@ impl Repair {
         if self.unchecked.is_none() {
             let is_theirs = answer.is_some();
             let Some(footer) = self.find_footer(answer.take())? else {
+                self.file.disk.unstamp(self.file.name);
                 return Ok(Progress::Needs(Part::Footer));
             };
             if is_theirs && !self.write_footer(&footer, options)? {
@@ -211,6 +259,14 @@ impl Repair {
         unchecked: &mut VecDeque<(Region, Option<Chunk>)>,
         answer: Option<&[u8]>,
     ) -> Result<Progress, WriteError> {
+        if let Some(patchwork) = &mut self.patchwork {
+            let Some(whole) = answer.and_then(|theirs| patchwork.add(&self.file, theirs)) else {
+                return Ok(Progress::Needs(Part::Entries { at: patchwork.region.at }));
+            };
+            stub::replace(&self.file, &[(patchwork.region, whole)])?;
+            self.patchwork = None;
+            return Ok(Progress::Paused);
+        }
         if let Some((first, _)) = unchecked.front().filter(|_| self.draft.is_empty()) {
             let mut end = first.end();
             for (next, _) in unchecked.iter().skip(1) {
@@ -228,6 +284,14 @@ impl Repair {
             let within = done..done + region.bytes as usize;
             let Some(ours) = draft.get_mut(within.clone()) else { return Ok(Progress::Failed) };
             if !self.make_good(region, chunk, ours, answer.and_then(|theirs| theirs.get(within.clone())))? {
+                self.file.disk.unstamp(self.file.name);
+                if let Some(stub) = Stub::read(&self.file, region, Effort::Read)? {
+                    stub.files().into_iter().for_each(|it| self.file.disk.unstamp(FileName::Shared(it)));
+                    if self.version >= Version::SAFEGUARDS {
+                        self.patchwork = Some(Patchwork::new(&self.file, region, stub)?);
+                        return Ok(Progress::Needs(Part::Entries { at: region.at }));
+                    }
+                }
                 self.draft = draft.split_off(done);
                 return Ok(Progress::Needs(Part::Bytes { at: region.at, bytes: self.draft.len() as u32 }));
             }

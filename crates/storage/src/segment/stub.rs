@@ -105,6 +105,16 @@ impl Stub {
         let read =
             |entry: &Location| if effort == Effort::Read { entry.read(disk) } else { entry.recover(disk) };
         let entries = self.entries.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        self.assemble(file, entries).ok_or(ReadError::Damaged)
+    }
+
+    /// Each of its entries that can be read or put right.
+    pub fn remaining_entries(&self, disk: &dyn Disk) -> Result<Vec<Option<Entry>>, Fatal> {
+        self.entries.iter().map(|entry| if_intact(entry.recover(disk))).collect()
+    }
+
+    /// The chunk, if these are its entries.
+    pub fn assemble(&self, file: &SegmentFile, entries: Vec<Entry>) -> Option<Rebuilt> {
         let region = Region { at: 0, bytes: 0, checksum: 0 };
         let previous = Chunk {
             region: Region { at: self.region.at, ..region },
@@ -113,9 +123,15 @@ impl Stub {
             end_offset: self.end_offset_before,
         };
         let mut bytes = Vec::with_capacity(self.region.bytes as usize);
-        let chunk = Chunk::encode(file, Some(&previous), &entries, self.region.end().max(1), &mut bytes);
+        let chunk = Chunk::encode_padded(
+            file,
+            Some(&previous),
+            &entries,
+            |end| end.max(self.region.end()),
+            &mut bytes,
+        );
         marks::reached("storage: chunk rebuilt from shared files");
-        if chunk.region == self.region { Ok(Rebuilt { entries, bytes }) } else { Err(ReadError::Damaged) }
+        (chunk.region == self.region).then_some(Rebuilt { entries, bytes })
     }
 
     /// Its entries lie far apart, so all are asked for before any is waited for.

@@ -6,7 +6,7 @@ use super::Store;
 use crate::Lane;
 use crate::error::WriteError;
 use crate::log::State;
-use crate::wal::{Op, Subject, Written};
+use crate::wal::{Op, Subject, WalFile, Written};
 
 /// The log is allowed to grow to this many times what it would cost to checkpoint everything in it.
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
@@ -91,9 +91,11 @@ impl Store {
         let Some(change) = self.writer.as_mut().and_then(|writer| writer.tend(may_share, grows_ahead)) else {
             return;
         };
-        let disk = self.shared.disk.clone();
-        let work =
-            move || change().inspect(|retired| retired.iter().for_each(|file| disk.stamp(file.name())));
+        let (disk, first_known) = (self.shared.disk.clone(), self.sharing.first_known_intact);
+        let stamp = move |retired: &Vec<WalFile>| {
+            retired.iter().filter(|file| file.number >= first_known).for_each(|file| disk.stamp(file.name()))
+        };
+        let work = move || change().inspect(stamp);
         self.spawn(Lane::Chunks, work, |store, result| {
             match result {
                 Ok(retired) => store.sharing.on_retired(&retired),
@@ -111,8 +113,8 @@ impl Store {
         if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
             return;
         }
-        let overdue: Vec<_> =
-            self.shared.wal.borrow().overdue(self.span_bytes() * 5 / 4).take(1024).collect();
+        let span_bytes = (self.span_bytes() * 5 / 4).min(self.bytes_since_a_file_was_lost());
+        let overdue: Vec<_> = self.shared.wal.borrow().overdue(span_bytes).take(1024).collect();
         let (before, mut syncs) = (self.unsynced_bytes(), 0);
         // A busy node's writes are large, and checkpointing must keep up with them.
         let budget = CHECKPOINTED_BYTES_A_WRITE.max(before / 2);
@@ -149,6 +151,8 @@ impl Store {
             true => self.wal_capacity_bytes / 4,
             false => (carried * SPAN_FOR_EACH_BYTE_CARRIED).clamp(most / 32, most),
         };
-        span.max(2 * carried)
+        // Checkpointing must begin while there is still room to do it in.
+        let room_bytes = self.wal_capacity_bytes.saturating_add(self.last_bytes());
+        span.max((2 * carried).min(room_bytes / 2).max(carried))
     }
 }

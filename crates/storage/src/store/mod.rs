@@ -1,10 +1,12 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
 mod compaction;
+mod endings;
 mod exports;
 mod fetches;
 mod flush;
 mod job;
+mod missing;
 mod open;
 mod placing;
 mod reads;
@@ -27,8 +29,10 @@ use bytes::Bytes;
 use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId, Version};
 
 use self::compaction::Compaction;
+use self::endings::Endings;
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
+use self::missing::Watch;
 use self::reads::Shelf;
 pub(crate) use self::reads::count_in;
 use self::recent::Recent;
@@ -63,6 +67,8 @@ pub enum Event {
     Fetched(PartitionId),
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
     Sealed(PartitionId),
+    /// The partition's sealed file was not this cluster's, and is now an orphan.
+    Disowned(PartitionId),
     /// Part of the partition's file cannot be read, and should be repaired from another replica.
     Damaged(PartitionId),
     /// For whoever repairs and scrubs files.
@@ -102,6 +108,10 @@ pub struct Store {
     /// after that was deleted.
     held_removals: BTreeMap<u64, Hold>,
     sealed: BTreeSet<PartitionId>,
+    /// The partitions with a step of a copy under way.
+    copying: BTreeSet<PartitionId>,
+    endings: Endings,
+    watch: Watch,
     shelf: Shelf,
     recent: Recent,
     room: Room,

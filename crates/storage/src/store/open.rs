@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidelog_protocol::{BootId, LogId, NodeId, Random};
 
 use super::Store;
+use super::missing::Watch;
 use super::reads::Shelf;
 use super::room::with_spare_room;
 use super::salvage::Salvage;
@@ -41,6 +42,9 @@ impl Store {
             logs: logs.collect(),
             held_removals: Default::default(),
             sealed: salvage.sealed,
+            copying: Default::default(),
+            endings: Default::default(),
+            watch: Watch::new(writer.files.growth()),
             version: salvage.manifest.version,
             shelf: Shelf::new(&options),
             recent: Default::default(),

@@ -91,7 +91,8 @@ impl Store {
             Ok((if_intact(segment::read_page(&file, &footer.chunks, footer.ending.offset, query))?, footer))
         };
         self.spawn(Lane::Read, work, move |store, result| {
-            let result = if_intact(result)?.ok_or(0).and_then(|(scanned, footer)| {
+            let ours = if_intact(result)?.filter(|(_, footer)| store.is_ours(footer));
+            let result = ours.ok_or(0).and_then(|(scanned, footer)| {
                 let suspect = start_of(query.remaining(&footer.chunks));
                 store.shelf.keep_footer(footer);
                 scanned.ok_or(suspect)
@@ -128,11 +129,11 @@ impl Store {
         if !self.has_sealed(partition) {
             return self.events.push_back(Event::Counted { ticket, result: Err(Unavailable) });
         }
-        let known =
-            self.shelf.footers.get(partition).and_then(|footer| match footer.producer_piece(producer) {
-                Some(piece) => Some(count_in(&*self.shelf.counts.get((partition, piece.at))?, producer)),
-                None => Some(0),
-            });
+        let footer = self.shelf.footers.get(partition).filter(|footer| self.is_ours(footer));
+        let known = footer.and_then(|footer| match footer.producer_piece(producer) {
+            Some(piece) => Some(count_in(&*self.shelf.counts.get((partition, piece.at))?, producer)),
+            None => Some(0),
+        });
         match known {
             Some(count) => self.events.push_back(Event::Counted { ticket, result: Ok(count) }),
             None => self.shelf.uncounted.entry(partition).or_default().push((ticket, producer)),
@@ -148,7 +149,8 @@ impl Store {
                 (asked, read)
             };
             self.spawn(Lane::Read, work, move |store, (asked, read)| {
-                store.on_counts(partition, &asked, if_intact(read)?.ok_or(Unavailable));
+                let ours = if_intact(read)?.filter(|(_, footer)| store.is_ours(footer));
+                store.on_counts(partition, &asked, ours.ok_or(Unavailable));
                 Ok(())
             });
         }

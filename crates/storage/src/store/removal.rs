@@ -13,6 +13,7 @@ impl Store {
         self.drop_log(id);
         if let LogId::Partition(partition) = id {
             self.shelf.forget(partition);
+            self.endings.forget(partition);
             self.shared.damage.borrow_mut().forget(partition);
             if self.sealed.remove(&partition) || was_sealing {
                 self.delete(FileName::Sealed(partition));

@@ -9,7 +9,7 @@ use tidelog_protocol::{Ending, LogId, PartitionId};
 use super::{Event, Glance, Scrubbed, Store};
 use crate::error::if_intact;
 use crate::segment::{Part, Progress, Repair, SegmentFile};
-use crate::{FileName, Lane, Unavailable};
+use crate::{Fatal, FileName, Lane, Unavailable};
 
 /// A step of a repair or a scrub covers about this many chunks.
 const WINDOW_CHUNKS: usize = 2;
@@ -38,15 +38,23 @@ impl Store {
         let file = self.file_of(partition).filter(|_| part != Part::Footer || self.has_sealed(partition));
         let open_chunks = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
         let open_chunks = open_chunks.map(|log| part.chunks_in(&log.state().content.outline.chunks));
-        let may_have_stubs = open_chunks.is_none() && self.references(partition).is_some();
-        let footer = file.as_ref().filter(|_| may_have_stubs).map(|file| self.shelf.footer_of(file));
+        let wants_chunks = matches!(part, Part::Entries { .. }) || self.references(partition).is_some();
+        let footer = file
+            .as_ref()
+            .filter(|_| open_chunks.is_none() && wants_chunks)
+            .map(|file| self.shelf.footer_of(file));
         let work = move || {
             let footer = footer.map(|footer| if_intact(footer())).transpose()?.flatten();
             let chunks = open_chunks.or(footer.map(|footer| part.chunks_in(&footer.chunks)));
-            file.map(|file| part.read(&file, &chunks.unwrap_or_default())).transpose()
+            let (Some(file), chunks) = (file, chunks.unwrap_or_default()) else { return Ok((None, None)) };
+            let read = part.read(&file, &chunks)?;
+            // The asker may depend on this replica's being repaired first.
+            Ok::<_, Fatal>((part.first_damaged(&file, &chunks, &read)?, Some(read)))
         };
-        self.spawn(Lane::Read, work, move |store, read| {
-            let result = read?.filter(|bytes| !bytes.is_empty()).map(Bytes::from).ok_or(Unavailable);
+        self.spawn(Lane::Read, work, move |store, lent| {
+            let (damaged_at, read) = lent?;
+            damaged_at.map(|at| store.on_damage(partition, at));
+            let result = read.filter(|bytes| !bytes.is_empty()).map(Bytes::from).ok_or(Unavailable);
             store.events.push_back(Event::Upkeep(Upkeep::Lent { ticket, result }));
             Ok(())
         });
@@ -73,20 +81,25 @@ impl Store {
     /// Takes a repair one step on, with the answer to its last need if it had one.
     pub fn advance(&mut self, mut repair: Box<Repair>, answer: Option<Bytes>) {
         let partition = repair.partition();
-        let is_current = match repair.is_copy() {
-            true => !self.has_sealed(partition),
-            false => self.file_of(partition).is_some_and(|file| file.name == repair.file.name),
-        };
-        if !is_current {
+        if !self.is_current(&repair) {
             return self.events.push_back(Event::Upkeep(Upkeep::Advanced(repair, Progress::Failed)));
         }
         self.counters.file_bytes += answer.as_ref().map_or(0, |answer| answer.len() as u64);
         let options = self.shared.options;
+        repair.version = self.version;
+        self.copying.extend(repair.is_copy().then_some(partition));
         let work = move || (repair.step(answer.as_deref(), &options), repair);
         self.spawn(Lane::Write, work, move |store, (result, mut repair)| {
-            let progress = store.unless_full(result)?.unwrap_or(Progress::NoRoom);
+            let mut progress = store.unless_full(result)?.unwrap_or(Progress::NoRoom);
+            if store.copying.remove(&partition) {
+                let log = store.logs.get(&LogId::Partition(partition));
+                log.inspect(|log| log.state().ask_for_attention(&store.shared));
+            } else if !store.is_current(&repair) {
+                // It ran behind a seal, so whatever it put right is not in the sealed file.
+                progress = Progress::Failed;
+            }
             match progress {
-                Progress::Needs(Part::Bytes { at, .. }) => {
+                Progress::Needs(Part::Bytes { at, .. } | Part::Entries { at }) => {
                     store.shared.damage.borrow_mut().resume_at(partition, at)
                 }
                 Progress::Finished => store.shared.damage.borrow_mut().forget(partition),
@@ -100,6 +113,13 @@ impl Store {
             store.events.push_back(Event::Upkeep(Upkeep::Advanced(repair, progress)));
             Ok(())
         });
+    }
+
+    fn is_current(&self, repair: &Repair) -> bool {
+        match repair.is_copy() {
+            true => !self.has_sealed(repair.partition()),
+            false => self.file_of(repair.partition()).is_some_and(|file| file.name == repair.file.name),
+        }
     }
 
     /// Deletes what has been copied of a sealed file so far. Otherwise the next repair goes on from it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidelog_protocol::{LogId, LogPosition, marks};
+use tidelog_protocol::{LogId, LogPosition, NodeId, marks};
 
 use crate::basics::Basics;
 use crate::content::{Content, Image};
@@ -18,6 +18,8 @@ pub struct Replay {
     /// For each subject, the write that last checkpointed it and how far into the replay that was.
     pub pins: BTreeMap<Subject, (u64, u64)>,
     pub travelled_bytes: u64,
+    /// Each node that some basics have named, and the last write that did.
+    pub owners: BTreeMap<NodeId, u64>,
     /// The last write that was needed and could not be read.
     pub last_lost: Option<u64>,
     /// Notes that outlived the basics that they belong with.
@@ -56,6 +58,7 @@ impl Replay {
         match op {
             Op::Basics(basics) => {
                 self.pins.insert(Subject::Basics, (write, self.travelled_bytes));
+                self.owners.insert(basics.node, write);
                 self.basics = Some(basics);
             }
             Op::Note(key, value) => {

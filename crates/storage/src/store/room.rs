@@ -81,18 +81,21 @@ impl Store {
         !self.room.wal_refused && (self.backlog_bytes() + bytes) as u64 <= room_bytes
     }
 
-    /// Call this about once a second. It looks at the free space, and retries writes that found none.
+    /// Call this about once a second. It looks at the free space and for missing files, and retries writes that found none.
     pub fn tick(&mut self) {
         if self.room.measuring {
             return;
         }
-        self.measure(|store| {
+        let search = self.plan_search();
+        self.measure(search, |store, found| {
+            store.on_searched(found?);
             (store.room.refused, store.room.wal_refused) = (false, false);
             store.compaction.is_stuck = false;
             let waiting = store.logs.values().map(|log| log.state());
             waiting.filter(|state| state.has_work()).for_each(|state| {
                 state.ask_for_attention(&store.shared);
             });
+            Ok(())
         });
     }
 
@@ -107,7 +110,7 @@ impl Store {
 
     pub(super) fn watch_room(&mut self) {
         if !self.room.measuring && self.written_bytes() >= self.room.measure_at_bytes {
-            self.measure(|_| {});
+            self.measure(|| (), |_, ()| Ok(()));
         }
     }
 
@@ -149,15 +152,18 @@ impl Store {
         self.counters.wal_bytes + self.counters.file_bytes
     }
 
-    fn measure(&mut self, then: fn(&mut Self)) {
+    fn measure<T: Send + 'static>(
+        &mut self,
+        beside: impl FnOnce() -> T + Send + 'static,
+        then: fn(&mut Self, T) -> Result<(), Fatal>,
+    ) {
         self.room.measuring = true;
         let disk = self.shared.disk.clone();
-        let work = move || disk.space();
-        self.spawn(Lane::Read, work, move |store, space| {
+        let work = move || (beside(), disk.space());
+        self.spawn(Lane::Read, work, move |store, (result, space)| {
             store.room.measuring = false;
             store.on_space(space?);
-            then(store);
-            Ok(())
+            then(store, result)
         });
     }
 }

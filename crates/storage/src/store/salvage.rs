@@ -36,14 +36,13 @@ pub struct Salvage {
 impl Salvage {
     pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
         let files = disk.list()?;
-        let loaded = Manifest::load(&**disk, options.versions)?;
-        let wal_files = match &loaded {
+        let mut loaded = Manifest::load(&**disk, options.versions)?;
+        let mut wal_files = match &loaded {
             Some((manifest, _)) => manifest.files.clone(),
             None => Scan::unlisted(&**disk, &files, options)?,
         };
         make_durable(&**disk, &files, &wal_files)?;
-        let scan = Scan::new(disk.clone(), &wal_files)?;
-        let mut replay = Replay::run(&scan, options)?;
+        let (scan, mut replay) = replay_own(disk, options, &mut wal_files, &mut loaded)?;
         let mut sealed: BTreeSet<_> = files.iter().filter_map(sealed_partition).collect();
 
         let mut shared: Vec<_> = files.iter().filter_map(shared_number).collect();
@@ -94,6 +93,33 @@ impl Salvage {
             for partition in partitions {
                 basics.references.entry(partition).and_modify(|known| *known = known.and(any)).or_insert(any);
             }
+        }
+    }
+}
+
+/// Replays the write-ahead log, less any file in which it meets another node's id than the manifest's. A manifest that
+/// knows none of the files by their fingerprints may be the stranger itself, and is dropped instead.
+fn replay_own(
+    disk: &Arc<dyn Disk>,
+    options: &Options,
+    files: &mut Vec<WalFile>,
+    loaded: &mut Option<(Manifest, bool)>,
+) -> Result<(Scan, Replay), Fatal> {
+    let mut strangers = Vec::new();
+    loop {
+        let scan = Scan::without(disk.clone(), files, &strangers)?;
+        let replay = Replay::run(&scan, options)?;
+        let is_other = |node: &NodeId| loaded.as_ref().is_some_and(|(manifest, _)| manifest.node != *node);
+        let write =
+            replay.owners.iter().find(|(node, _)| is_other(node)).map(|(_, write)| scan.file_of(*write));
+        let Some(stranger) = write.transpose()?.flatten() else { return Ok((scan, replay)) };
+        let is_known = |file: &WalFile| Ok(disk.fingerprint(file.name())? == file.fingerprint);
+        if files.iter().map(is_known).collect::<Result<Vec<_>, Fatal>>()?.contains(&true) {
+            marks::reached("storage: another node's write-ahead file");
+            tracing::warn!(file = %stranger.name(), "a write-ahead file is another node's, and is taken for lost");
+            strangers.push(stranger);
+        } else {
+            (*loaded, *files) = (None, Scan::unlisted(&**disk, &disk.list()?, options)?);
         }
     }
 }

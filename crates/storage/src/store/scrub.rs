@@ -76,7 +76,11 @@ impl Store {
     /// Stamps the shared files, unless damage is known. Call it once all files that lacked a stamp have been read.
     pub fn stamp_shared(&mut self) {
         let (disk, files): (_, Vec<_>) = (self.shared.disk.clone(), self.sharing.retired().collect());
-        if !files.is_empty() && self.shared.damage.borrow().is_empty() {
+        if !self.shared.damage.borrow().is_empty() {
+            return;
+        }
+        self.sharing.first_known_intact = 0;
+        if !files.is_empty() {
             let work =
                 move || files.into_iter().filter(|it| !disk.is_stamped(*it)).for_each(|it| disk.stamp(it));
             self.spawn(Lane::Read, work, |_, ()| Ok(()));
@@ -133,6 +137,10 @@ impl Store {
     }
 
     fn on_scrubbed(&mut self, partition: PartitionId, from: u64, checked: Checked) {
+        let checked = checked.and_then(|(window, footer)| match footer {
+            Some(footer) if !self.is_ours(&footer) => Err(0),
+            footer => Ok((window, footer)),
+        });
         let mut step = Scrubbed { from, is_damaged: checked.is_err(), ..Scrubbed::default() };
         match checked {
             Ok((window, footer)) => {

@@ -35,7 +35,8 @@ impl Store {
 
     /// Says whether the seal could start.
     pub(super) fn start_seal(&mut self, partition: PartitionId, state: &mut State, shared: &Shared) -> bool {
-        if take_back_chunks(state, shared).is_err() {
+        // The step may be the copy's last, and the seal would put a file with stubs in place of the copy.
+        if self.copying.contains(&partition) || take_back_chunks(state, shared).is_err() {
             return false;
         }
         let Some(closing) = state.sealing.as_deref().filter(|_| state.may_write_file(shared)) else {

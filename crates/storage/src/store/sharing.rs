@@ -28,8 +28,12 @@ pub(super) struct Sharing {
     pub live_bytes: u64,
     /// No new stub may refer to a lower number, as that file may be gone.
     pub first_unretired: u64,
-    /// Later files are stamped as they are retired, whatever was done to them while the node was down.
+    /// The check after a start reads later files, stamped or not.
     pub first_unretired_at_start: u64,
+    /// Earlier files may have been touched while the node was down, and have yet to be read. They retire with no stamp.
+    pub first_known_intact: u64,
+    /// No new stub may refer to a lower number either, as a file has gone missing.
+    pub first_present: u64,
     /// The last write went to a shared file.
     pub is_on: bool,
     may_have_garbage: bool,
@@ -54,6 +58,7 @@ impl Sharing {
             }
         }
         sharing.first_unretired_at_start = sharing.first_unretired;
+        sharing.first_known_intact = manifest.next_shared;
         sharing.retired_bytes = sharing.retired.values().sum();
         sharing.live_bytes = basics.references.values().map(|references| references.bytes).sum();
         Ok(sharing)
@@ -72,6 +77,16 @@ impl Sharing {
     pub fn live_bytes_in(&self, file: u64) -> u64 {
         let percent = (self.live_bytes * 100).div_ceil(self.retired_bytes.max(1)).min(100);
         self.retired.get(&file).map_or(0, |bytes| bytes * percent / 100)
+    }
+
+    /// The file is gone from the folder.
+    pub fn on_missing(&mut self, number: u64) {
+        self.retired_bytes -= self.retired.remove(&number).unwrap_or(0);
+        self.first_present = self.first_present.max(number + 1);
+    }
+
+    pub fn is_retired(&self, number: u64) -> bool {
+        self.retired.contains_key(&number)
     }
 
     pub fn retired(&self) -> impl Iterator<Item = FileName> {
@@ -100,9 +115,8 @@ impl Store {
         appending: &mut Appending,
     ) {
         let least_bytes = LEAST_ENTRIES_A_STUB * self.shared.options.shared_entry_bytes;
-        let usable = |entry: &Entry| {
-            state.content.tail.location(entry.index).filter(|it| it.file() >= self.sharing.first_unretired)
-        };
+        let first = self.sharing.first_unretired.max(self.sharing.first_present);
+        let usable = |entry: &Entry| state.content.tail.location(entry.index).filter(|it| it.file() >= first);
         let locate = |entries: &Vec<Entry>| {
             let is_worthwhile = entries.iter().map(Entry::bytes).sum::<usize>() >= least_bytes;
             entries.iter().map(usable).collect::<Option<Vec<_>>>().filter(|_| is_worthwhile)

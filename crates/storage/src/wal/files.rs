@@ -71,6 +71,10 @@ impl Files {
         self.files.iter().filter(|file| !file.is_shared).map(|file| file.bytes).sum()
     }
 
+    pub fn growth(&self) -> Growth {
+        self.growth.clone()
+    }
+
     pub fn has(&self, name: FileName) -> bool {
         self.files.iter().any(|file| file.name() == name)
     }
@@ -91,6 +95,9 @@ impl Files {
 
     /// Moves the head to where a write of this size fits.
     pub fn make_room(&mut self, bytes: u64, is_shared: bool) -> Result<(), WriteError> {
+        if self.growth.is_lost(&self.head.file) {
+            self.head.at = self.head.file.bytes;
+        }
         while self.head.at + bytes > self.head.file.bytes {
             // One that was added ahead of this write may be too small for it.
             let Some(file) = self.free_file(bytes) else {
@@ -112,6 +119,12 @@ impl Files {
         self.head.at += bytes;
         self.newest_writes.insert(self.head.file.name(), write);
         self.oldest_needed = oldest_needed;
+        let is_finished = |file: &&WalFile| self.growth.is_lost(file) && self.is_free(file);
+        for file in Vec::from_iter(self.files.iter().filter(is_finished).copied()) {
+            self.files.retain(|other| *other != file);
+            self.newest_writes.remove(&file.name());
+            self.growth.finish_with(&file);
+        }
     }
 
     /// The work of making the next file ready, if that is wanted, and of retiring shared files. It is given at most
@@ -153,7 +166,8 @@ impl Files {
         let ready = self.growth.take_ready();
         self.known += ready.len();
         self.files.extend(ready);
-        let large = || self.files.iter().filter(|file| file.bytes >= needed_bytes);
+        let large =
+            || self.files.iter().filter(|file| file.bytes >= needed_bytes && !self.growth.is_lost(file));
         let shared = large().find(|file| file.is_shared && file.number >= self.next_shared);
         let recycled = large().filter(|file| !file.is_shared && self.is_free(file));
         shared.or_else(|| recycled.min_by_key(|file| self.newest_write(file))).copied()

@@ -35,6 +35,8 @@ pub struct Growth {
     listing: Arc<Mutex<Listing>>,
     /// New files that both copies list, for the writer to take. It has a lock of its own that is never held for long.
     ready: Arc<Mutex<Vec<WalFile>>>,
+    /// Listed files that have been deleted, cut or replaced under the node, and whether the log has finished with each.
+    lost: Arc<Mutex<Vec<(WalFile, bool)>>>,
 }
 
 struct Listing {
@@ -48,12 +50,50 @@ struct Listing {
 impl Growth {
     pub fn new(disk: Arc<dyn Disk>, wal_bytes: u64, manifest: Manifest) -> Self {
         let listing = Listing { manifest, added: 0, retiring: Vec::new() };
-        Self { disk, wal_bytes, listing: Arc::new(Mutex::new(listing)), ready: Arc::default() }
+        Self {
+            disk,
+            wal_bytes,
+            listing: Arc::new(Mutex::new(listing)),
+            ready: Arc::default(),
+            lost: Arc::default(),
+        }
     }
 
     /// The files that have been added since the last call.
     pub fn take_ready(&self) -> Vec<WalFile> {
         std::mem::take(&mut lock(&self.ready))
+    }
+
+    pub fn is_lost(&self, file: &WalFile) -> bool {
+        lock(&self.lost).iter().any(|(lost, _)| lost == file)
+    }
+
+    /// The log has no more need of a file that is lost.
+    pub fn finish_with(&self, file: &WalFile) {
+        lock(&self.lost).iter_mut().for_each(|(lost, is_finished)| *is_finished |= lost == file);
+    }
+
+    /// Looks at the listed files, and names those that are lost. It strikes off those that the log has finished with,
+    /// and makes the manifest again if a copy has gone. It blocks.
+    pub fn find_lost(&self) -> Result<Vec<FileName>, WriteError> {
+        let manifest = &mut lock(&self.listing).manifest;
+        for file in manifest.files.iter().filter(|file| !self.is_lost(file)) {
+            let name = file.name();
+            if self.disk.fingerprint(name)? != file.fingerprint || self.disk.size(name)? < file.bytes {
+                tracing::warn!(file = %name, "a write-ahead file has gone; the log moves on to others");
+                lock(&self.lost).push((*file, false));
+            }
+        }
+        let lost = lock(&self.lost).clone();
+        manifest.files.retain(|file| !lost.contains(&(*file, true)));
+        let is_stale = lost.iter().any(|(_, is_finished)| *is_finished);
+        if is_stale || self.disk.size(FileName::Manifest(0))?.min(self.disk.size(FileName::Manifest(1))?) == 0
+        {
+            manifest.revision += 1;
+            manifest.save(&*self.disk)?;
+        }
+        lock(&self.lost).retain(|(file, _)| manifest.files.contains(file));
+        Ok(lost.iter().map(|(file, _)| file.name()).collect())
     }
 
     /// Makes the change, and gives the shared files that are now out of the log. It blocks, so only a job may call it.
@@ -92,6 +132,8 @@ impl Growth {
             false => (FileName::Wal(manifest.next_recycled()), self.wal_bytes / 8),
         };
         let least = least_file_bytes(self.wal_bytes).max(wanted.least_bytes);
+        // The log frees only whole files, so it goes round in little room only if they are small.
+        let most = most.min(self.disk.space()?.free_bytes / 16);
         let file = match create(&*self.disk, name, capacity.min(most).max(least)) {
             Err(WriteError::Full) => create(&*self.disk, name, least),
             result => result,

@@ -38,10 +38,11 @@ impl Location {
         (FileName::Shared(self.file()), start..end)
     }
 
-    /// The entry, which the caller must check.
+    /// The entry, if its sectors are intact. The caller must check that it is the one that was meant.
     pub fn read(self, disk: &dyn Disk) -> Result<Entry, ReadError> {
         let (name, span) = self.span();
-        let bodies = sectors::bodies(&disk.read(name, span.start, (span.end - span.start) as usize)?);
+        let read = disk.read(name, span.start, (span.end - span.start) as usize)?;
+        let bodies = sectors::bodies(&read).ok_or(ReadError::Damaged)?;
         Ok(codec::take(&mut bodies.get(self.bodies().start % BODY_BYTES..).unwrap_or_default())?)
     }
 

@@ -55,6 +55,10 @@ impl Manifest {
     pub fn load(disk: &dyn Disk, versions: Versions) -> Result<Option<(Self, bool)>, OpenError> {
         let [first, second] = COPIES.map(|copy| Self::decode(&disk.read(copy, 0, MAX_BYTES)?, versions));
         let (first, second) = (first?, second?);
+        // One is another node's. The write-ahead log can say whose folder this is.
+        if first.as_ref().zip(second.as_ref()).is_some_and(|(first, second)| first.node != second.node) {
+            return Ok(None);
+        }
         let agree = first == second;
         Ok(first.into_iter().chain(second).max_by_key(|copy| copy.revision).map(|newest| (newest, agree)))
     }

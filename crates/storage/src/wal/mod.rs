@@ -18,6 +18,7 @@ mod scan;
 pub mod sectors;
 mod writer;
 
+pub use growth::Growth;
 pub use location::Location;
 pub use manifest::{Manifest, WalFile};
 pub use op::{Batch, Op};

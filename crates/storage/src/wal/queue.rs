@@ -150,6 +150,11 @@ impl Queue {
         self.pins.get(&subject).map_or(0, |pin| self.travelled_bytes - pin.travelled_bytes)
     }
 
+    /// How much has been written since the start, or replayed at it.
+    pub fn travelled_bytes(&self) -> u64 {
+        self.travelled_bytes
+    }
+
     /// The subjects that hold on to more than `span_bytes` of the log, the greediest first.
     pub fn overdue(&self, span_bytes: u64) -> impl Iterator<Item = Subject> {
         let is_overdue = move |pin: &Pin| self.travelled_bytes - pin.travelled_bytes > span_bytes;

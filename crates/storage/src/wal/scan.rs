@@ -71,6 +71,18 @@ impl Scan {
         Ok(files)
     }
 
+    /// The same, with `strangers` taken for lost.
+    pub fn without(disk: Arc<dyn Disk>, files: &[WalFile], strangers: &[WalFile]) -> Result<Self, Fatal> {
+        let own: Vec<_> = files.iter().copied().filter(|file| !strangers.contains(file)).collect();
+        let scan = Self::new(disk, &own)?;
+        Ok(Self { suspect: scan.suspect || !strangers.is_empty(), ..scan })
+    }
+
+    /// The file that a whole write is in.
+    pub fn file_of(&self, write: u64) -> Result<Option<WalFile>, Fatal> {
+        Ok(self.find(write)?.map(|(_, extent)| extent.file))
+    }
+
     /// Whether writes after the last whole one may have been durable.
     pub fn is_suspect(&self) -> bool {
         self.suspect

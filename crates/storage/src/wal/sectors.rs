@@ -87,11 +87,17 @@ pub fn classify(sector: &[u8; SECTOR_BYTES]) -> Sector {
     if label.place < label.sectors { Sector::Written(label) } else { Sector::Garbled }
 }
 
-/// The bodies of some sectors, end to end and unchecked.
-pub fn bodies(read: &[u8]) -> Vec<u8> {
-    let mut bodies = Vec::with_capacity(read.len());
-    read.chunks_exact(SECTOR_BYTES).for_each(|it| bodies.extend_from_slice(&it[LABEL_BYTES..][..BODY_BYTES]));
-    bodies
+/// The bodies of some sectors, end to end, if they are intact and follow each other in one write.
+pub fn bodies(read: &[u8]) -> Option<Vec<u8>> {
+    let (mut bodies, mut next) = (Vec::with_capacity(read.len()), None);
+    for sector in read.as_chunks().0 {
+        let Sector::Written(label) = classify(sector) else { return None };
+        if next.replace(Label { place: label.place + 1, ..label }).is_some_and(|next| next != label) {
+            return None;
+        }
+        bodies.extend_from_slice(&sector[LABEL_BYTES..][..BODY_BYTES]);
+    }
+    Some(bodies)
 }
 
 /// The payload of a write, if what was read of its sectors is whole or can be made so.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_node::Config;
-use tidelog_storage::{FileName, MemoryDisk};
+use tidelog_storage::{Disk, FileName, MemoryDisk};
 
 use crate::Host;
 use crate::dice::Dice;
@@ -123,6 +123,14 @@ impl World {
         self.servers.push(Server::new(config));
         self.restore(clone, backup, how);
         clone
+    }
+
+    /// Gives a node a file from a backup of another folder.
+    pub fn plant(&mut self, node: usize, file: FileName, backup: &MemoryDisk) {
+        tracing::info!("n{node} is given another folder's {file}");
+        let (disk, bytes) = (&self.servers[node].disk, backup.read(file, 0, usize::MAX).unwrap_or_default());
+        let planted = disk.resize(file, bytes.len() as u64).and_then(|()| disk.write(file, 0, &bytes));
+        assert!(planted.is_ok() && disk.sync(file).and_then(|()| disk.sync_folder()).is_ok());
     }
 
     /// Damages `file`, or any one file, whether or not the node is running.

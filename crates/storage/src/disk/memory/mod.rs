@@ -174,6 +174,12 @@ impl Disk for MemoryDisk {
         }
     }
 
+    fn unstamp(&self, name: FileName) {
+        if let Some(file) = self.folder().file(name) {
+            file.is_stamped = false;
+        }
+    }
+
     fn is_stamped(&self, name: FileName) -> bool {
         self.folder().file(name).is_some_and(|file| file.is_stamped)
     }

@@ -1,0 +1,40 @@
+//! A node is given a sealed file of another cluster, whose partitions have the same numbers.
+
+use std::cell::OnceCell;
+
+use tidelog_storage::{Disk, FileName, MemoryDisk};
+
+use crate::script::*;
+
+/// The folder of a node of another cluster, which has sealed its first partition.
+fn another_clusters_folder() -> MemoryDisk {
+    let folder = OnceCell::new();
+    Scenario::of(3, 1).variant("another cluster".into()).play(|s| {
+        (100..140).for_each(|van| _ = s.save(Van(van)));
+        s.rolled(P1);
+        s.finalized(P1);
+        folder.get_or_init(|| s.back_up(0));
+    });
+    folder.into_inner().unwrap()
+}
+
+#[test]
+fn another_clusters_sealed_file_is_neither_served_nor_deleted() {
+    let theirs = another_clusters_folder();
+    for is_sealed in [true, false] {
+        Scenario::of(3, 1).reaches("storage: foreign sealed file disowned").play(|s| {
+            (0..20).for_each(|van| _ = s.save(Van(van)));
+            if is_sealed {
+                s.rolled(P1);
+                s.finalized(P1);
+            }
+            s.kill(0);
+            s.plant(0, FileName::Sealed(P1), &theirs);
+            s.start(0);
+            (0..6).for_each(|_| _ = s.read_to_end_through(0, HashRange::ALL));
+            s.until_healthy();
+            let is_kept = s.back_up(0).list().unwrap().contains(&FileName::Orphan(P1));
+            s.expect(Promise::Saved, is_kept, "the other cluster's file is not an orphan");
+        });
+    }
+}

@@ -1,0 +1,80 @@
+//! Holding each sealed file to the ending that the cluster has for its partition.
+//!
+//! Every cluster numbers its partitions from 1, so another's file passes all of its own checks. An ending has the digest of
+//! all the records. A file with another is not repaired: none of it is ours, and it may be somebody's last copy.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{Ending, PartitionId, marks};
+
+use super::{Event, Store};
+use crate::error::if_intact;
+use crate::segment::{Footer, SegmentFile};
+use crate::{FileName, Lane, WriteError};
+
+#[derive(Default)]
+pub(super) struct Endings {
+    expected: BTreeMap<PartitionId, Ending>,
+    /// Those of files that were read before anything was expected of them.
+    found: BTreeMap<PartitionId, Ending>,
+}
+
+impl Endings {
+    pub fn forget(&mut self, partition: PartitionId) {
+        self.expected.remove(&partition);
+        self.found.remove(&partition);
+    }
+}
+
+impl Store {
+    /// Says how the partition ended. A sealed file that says otherwise gives no answers, and is [disowned](Self::disown).
+    pub fn expect_ending(&mut self, partition: PartitionId, ending: Ending) {
+        let expected = self.endings.expected.insert(partition, ending);
+        if self.endings.found.remove(&partition).or(expected).is_some_and(|known| known != ending) {
+            self.disown(partition);
+        }
+    }
+
+    /// Makes an orphan of the sealed file, unless it has the expected ending. [`Event::Disowned`] says if it has.
+    pub fn disown(&mut self, partition: PartitionId) {
+        let file = SegmentFile::sealed(&self.shared.disk, partition);
+        let expected = self.endings.expected.get(&partition).copied();
+        self.on_damage(partition, 0);
+        let work = move || -> Result<bool, WriteError> {
+            let is_foreign = match expected {
+                Some(ending) => if_intact(Footer::read(&file))?.is_some_and(|footer| footer.ending != ending),
+                None => file.disk.size(file.name)? > 0,
+            };
+            if is_foreign {
+                file.disk.rename(file.name, FileName::Orphan(partition))?;
+                file.disk.sync_folder()?;
+            }
+            Ok(is_foreign)
+        };
+        self.spawn(Lane::Write, work, move |store, result| {
+            if store.unless_full(result)? == Some(true) && store.sealed.remove(&partition) {
+                marks::reached("storage: foreign sealed file disowned");
+                tracing::warn!(%partition, "its sealed file is not the one in the map, and is kept as an orphan");
+                store.shelf.forget(partition);
+                store.endings.found.remove(&partition);
+                store.shared.damage.borrow_mut().forget(partition);
+                store.release_references(partition);
+                store.events.push_back(Event::Disowned(partition));
+            }
+            Ok(())
+        });
+    }
+
+    /// Whether what was read by way of this footer may be used.
+    pub(super) fn is_ours(&mut self, footer: &Footer) -> bool {
+        let Some(expected) = self.endings.expected.get(&footer.id) else {
+            self.endings.found.extend(self.has_sealed(footer.id).then_some((footer.id, footer.ending)));
+            return true;
+        };
+        let is_ours = footer.ending == *expected;
+        if !is_ours {
+            self.disown(footer.id);
+        }
+        is_ours
+    }
+}

@@ -1,0 +1,108 @@
+//! Noticing files that have been deleted under a running node. Reads and writes would not, as they use descriptors that
+//! are kept open.
+//!
+//! A partition that has lost a file is damaged, and is repaired like any other. All that a write-ahead file holds is still
+//! in memory or in segments, so it is checkpointed into other files.
+
+use tidelog_protocol::{LogId, PartitionId, marks};
+
+use super::Store;
+use crate::wal::{Growth, Op};
+use crate::{Fatal, FileName, WriteError};
+
+/// A folder may have a great many files. Those of the write-ahead log are looked at in every tick.
+const TICKS_BETWEEN_LISTINGS: u32 = 5;
+
+pub(super) struct Watch {
+    wal_files: Growth,
+    ticks: u32,
+    /// How far the write-ahead log had got when one of its files was last seen to be lost.
+    lost_at_bytes: Option<u64>,
+}
+
+pub(super) struct Missing {
+    of_wal: Vec<FileName>,
+    others: Vec<FileName>,
+}
+
+impl Watch {
+    pub fn new(wal_files: Growth) -> Self {
+        Self { wal_files, ticks: 0, lost_at_bytes: None }
+    }
+}
+
+impl Store {
+    /// A job's way to find what is missing.
+    pub(super) fn plan_search(&mut self) -> impl FnOnce() -> Result<Missing, Fatal> + use<> {
+        self.watch.ticks = (self.watch.ticks + 1) % TICKS_BETWEEN_LISTINGS;
+        let mut expected = Vec::new();
+        if self.watch.ticks == 0 {
+            expected.extend(self.files().filter_map(|partition| self.needed_file(partition)));
+            expected.extend(self.sharing.retired());
+        }
+        let (disk, wal_files) = (self.shared.disk.clone(), self.watch.wal_files.clone());
+        move || {
+            let of_wal = match wal_files.find_lost() {
+                Err(WriteError::Fatal(fatal)) => return Err(fatal),
+                result => result.unwrap_or_default(),
+            };
+            let (listed, mut others) =
+                (if expected.is_empty() { Vec::new() } else { disk.list()? }, Vec::new());
+            for file in expected.into_iter().filter(|file| listed.binary_search(file).is_err()) {
+                // Looking at it also closes its descriptor.
+                others.extend((disk.size(file)? == 0).then_some(file));
+            }
+            Ok(Missing { of_wal, others })
+        }
+    }
+
+    pub(super) fn on_searched(&mut self, Missing { of_wal, others }: Missing) {
+        let travelled_bytes = self.shared.wal.borrow().travelled_bytes();
+        self.watch.lost_at_bytes = (!of_wal.is_empty()).then_some(travelled_bytes);
+        if !of_wal.is_empty() && self.written() == self.durable() {
+            marks::reached("storage: write-ahead file lost under a running node");
+            self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone()));
+        }
+        for file in of_wal {
+            if let FileName::Shared(number) = file {
+                self.on_shared_file_missing(number);
+            }
+        }
+        // The store may have removed or renamed them itself since.
+        for file in others {
+            match file {
+                FileName::Shared(number) if self.sharing.is_retired(number) => {
+                    self.on_shared_file_missing(number)
+                }
+                FileName::Segment(id) | FileName::Sealed(id) if self.needed_file(id) == Some(file) => {
+                    self.on_damage(id, 0);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whatever holds on to more of the write-ahead log than this may depend on a file that is lost.
+    pub(super) fn bytes_since_a_file_was_lost(&self) -> u64 {
+        let since = |at: u64| self.shared.wal.borrow().travelled_bytes().saturating_sub(at + 1);
+        self.watch.lost_at_bytes.map_or(u64::MAX, since)
+    }
+
+    fn on_shared_file_missing(&mut self, number: u64) {
+        self.sharing.on_missing(number);
+        let holders = self.basics.references.iter().filter(|(_, it)| (it.first..=it.last).contains(&number));
+        for partition in Vec::from_iter(holders.map(|(partition, _)| *partition)) {
+            self.on_damage(partition, 0);
+        }
+    }
+
+    /// The partition's file, unless it has none yet or that is changing its name.
+    fn needed_file(&self, partition: PartitionId) -> Option<FileName> {
+        let Some(log) = self.logs.get(&LogId::Partition(partition)) else {
+            return self.has_sealed(partition).then_some(FileName::Sealed(partition));
+        };
+        let state = log.state();
+        let has_chunks = state.sealing.is_none() && !state.content.outline.chunks.is_empty();
+        has_chunks.then_some(FileName::Segment(partition))
+    }
+}

@@ -1,0 +1,247 @@
+//! Files that are deleted, touched or damaged on every replica, and repairs that race with a seal.
+
+mod common;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
+use tidelog_protocol::{HashRange, LogId, PartitionId, Version};
+use tidelog_storage::{
+    Disk, Entry, Event, FileName, MemoryDisk, Options, Part, Progress, RealDisk, Repair, Store, Upkeep,
+};
+
+const ID: PartitionId = PartitionId(1);
+const OPTIONS: Options = Options {
+    chunk_bytes: 64 << 10,
+    chunk_entries: 4096,
+    large_entry_bytes: 16 << 10,
+    shared_entry_bytes: 1 << 10,
+    least_shared_percent: 40,
+    wal_bytes: 4 << 20,
+    ..Options::TINY
+};
+
+fn log_entries() -> Vec<Entry> {
+    entries(500, 20, 200, &mut seeded(0))
+}
+
+fn fill(store: &mut Store, id: PartitionId, entries: &[Entry]) {
+    let log = store.log(LogId::Partition(id));
+    for entry in entries {
+        log.append(vec![entry.clone()]);
+        log.commit_to(entry.index);
+        settle(store);
+    }
+}
+
+/// A store with one sealed partition, which is mostly in shared files.
+fn sealed(disk: &Arc<impl Disk + 'static>) -> Store {
+    let mut store = open(disk, OPTIONS, &mut seeded(1));
+    store.raise_version(Version::SAFEGUARDS);
+    fill(&mut store, ID, &log_entries());
+    store.seal(&ended(ID, &log_entries()), Vec::new(), Bytes::new());
+    events(&mut store);
+    store
+}
+
+fn shared_files(disk: &dyn Disk) -> Vec<FileName> {
+    disk.list().unwrap().into_iter().filter(|file| matches!(file, FileName::Shared(_))).collect()
+}
+
+fn is_whole(store: &mut Store) -> bool {
+    let read = read_all(store, ID, HashRange::ALL, 0, 1 << 20);
+    read.is_ok_and(|(seen, _)| seen == records_of(&log_entries(), HashRange::ALL, 0))
+}
+
+fn lend(store: &mut Store, part: Part) -> Option<Bytes> {
+    store.lend(0, ID, part);
+    let lent =
+        |event| if let Event::Upkeep(Upkeep::Lent { result, .. }) = event { result.ok() } else { None };
+    events(store).into_iter().find_map(lent)
+}
+
+fn advanced(store: &mut Store) -> (Box<Repair>, Progress) {
+    let step =
+        |event| if let Event::Upkeep(Upkeep::Advanced(it, how)) = event { Some((it, how)) } else { None };
+    events(store).into_iter().find_map(step).unwrap()
+}
+
+/// Says whether a few seconds of ticks report the partition as damaged.
+fn ticks(store: &mut Store) -> bool {
+    let tick = |_| {
+        store.tick();
+        events(store)
+    };
+    (0..6).flat_map(tick).filter(|event| matches!(event, Event::Damaged(ID))).count() > 0
+}
+
+/// Blanks two sectors in the middle of an entry, which is more than parity makes up for.
+fn lose_entry(disk: &MemoryDisk, entry: &Entry) {
+    for name in shared_files(disk) {
+        disk.tamper(name, |file| {
+            let find = |skip: usize| file.windows(32).position(|bytes| *bytes == entry.block[skip..][..32]);
+            if let Some(at) = find(1500).or(find(1600)) {
+                file[at / 512 * 512..][..1024].fill(0);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_chunk_is_made_whole_from_stubs_that_have_each_lost_another_entry() {
+    let mut stores = [300, 301, 302].map(|first| {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = sealed(&disk);
+        log_entries()[first..320].iter().step_by(3).for_each(|entry| lose_entry(&disk, entry));
+        assert!(!is_whole(&mut store));
+        store
+    });
+    let (mut repair, mut answer) = (stores[0].plan_repair(ID, None).unwrap(), None);
+    for step in 0..200 {
+        stores[0].advance(repair, answer.take());
+        let (next, progress) = advanced(&mut stores[0]);
+        repair = next;
+        match progress {
+            Progress::Needs(part) => answer = lend(&mut stores[1 + step % 2], part),
+            Progress::Paused => {}
+            _ => break,
+        }
+    }
+    assert!(is_whole(&mut stores[0]));
+}
+
+#[test]
+fn a_seal_does_not_replace_a_copy_that_has_just_finished() {
+    let (lenders_disk, partition) = (Arc::new(MemoryDisk::new()), ended(ID, &log_entries()));
+    let (mut lender, size) = (sealed(&lenders_disk), lenders_disk.size(FileName::Sealed(ID)).unwrap());
+    let mut store = open(&Arc::new(MemoryDisk::new()), OPTIONS, &mut seeded(1));
+    fill(&mut store, ID, &log_entries());
+
+    let (mut repair, mut answer, mut is_last) =
+        (store.plan_repair(ID, partition.ending).unwrap(), None, false);
+    loop {
+        store.advance(repair, answer.take());
+        if is_last {
+            assert!(store.seal(&partition, Vec::new(), Bytes::new()));
+        }
+        let (next, progress) = advanced(&mut store);
+        repair = next;
+        match progress {
+            Progress::Needs(part) => {
+                is_last = matches!(part, Part::Bytes { at, bytes } if at + u64::from(bytes) + 4096 > size);
+                answer = lend(&mut lender, part);
+            }
+            Progress::Paused => {}
+            other => break assert!(other == Progress::Finished && is_last),
+        }
+    }
+    // The write-ahead log moves on, and shared files that nothing is known to need are deleted.
+    (2..6).for_each(|id| fill(&mut store, PartitionId(id), &log_entries()));
+    assert!(is_whole(&mut store));
+}
+
+#[test]
+fn a_repair_that_runs_behind_a_seal_does_not_call_the_sealed_file_whole() {
+    let (mut store, entries) =
+        (open(&Arc::new(MemoryDisk::new()), OPTIONS, &mut seeded(1)), &log_entries()[..20]);
+    fill(&mut store, ID, entries);
+    let (repair, mut jobs) = (store.plan_repair(ID, None).unwrap(), Vec::new());
+    store.seal(&ended(ID, entries), Vec::new(), Bytes::new());
+    store.take_jobs(&mut jobs).unwrap();
+    store.advance(repair, None);
+    jobs.into_iter().for_each(|job| store.finish(job.run()).unwrap());
+    assert_eq!(advanced(&mut store).1, Progress::Failed);
+}
+
+#[test]
+fn a_file_that_is_deleted_under_a_running_node_is_missed() {
+    for is_shared in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+        let mut store = sealed(&disk);
+        assert!(is_whole(&mut store) && !ticks(&mut store));
+        let file = if is_shared { shared_files(&*disk)[1] } else { FileName::Sealed(ID) };
+        std::fs::remove_file(folder.path().join(file.to_string())).unwrap();
+        assert!(ticks(&mut store), "{file}");
+    }
+}
+
+#[test]
+fn what_deleted_write_ahead_files_held_is_written_again() {
+    let (folder, entries) = (tempfile::tempdir().unwrap(), &log_entries()[..3]);
+    let start = || open(&Arc::new(RealDisk::open(folder.path()).unwrap()), OPTIONS, &mut seeded(1));
+    let mut store = start();
+    fill(&mut store, ID, entries);
+    for file in ["wal-0", "wal-1", "manifest-0", "manifest-1"] {
+        std::fs::remove_file(folder.path().join(file)).unwrap();
+    }
+    ticks(&mut store);
+    drop(store);
+    let mut store = start();
+    assert!(!store.was_damaged());
+    assert_eq!(store.log(LogId::Partition(ID)).entries(1, u64::MAX, u64::MAX).unwrap(), entries);
+}
+
+#[test]
+fn a_shared_file_that_was_there_at_the_start_is_not_stamped_before_it_is_read() {
+    let disk = Arc::new(MemoryDisk::new());
+    drop(sealed(&disk));
+    let touched = Vec::from_iter(shared_files(&*disk).into_iter().filter(|file| !disk.is_stamped(*file)));
+    let mut store = open(&disk, OPTIONS, &mut seeded(2));
+    (2..6).for_each(|id| fill(&mut store, PartitionId(id), &log_entries()));
+    assert!(!touched.is_empty() && !touched.iter().any(|file| disk.is_stamped(*file)));
+    store.stamp_shared();
+    settle(&mut store);
+    assert!(disk.is_stamped(touched[0]));
+}
+
+#[test]
+fn a_file_that_is_known_to_be_damaged_loses_its_stamp() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = sealed(&disk);
+    lose_entry(&disk, &log_entries()[300]);
+    disk.list().unwrap().into_iter().for_each(|file| disk.stamp(file));
+    assert!(!is_whole(&mut store));
+    let mut step = (store.plan_repair(ID, None).unwrap(), Progress::Paused);
+    while step.1 == Progress::Paused {
+        store.advance(step.0, None);
+        step = advanced(&mut store);
+    }
+    assert!(!disk.is_stamped(FileName::Sealed(ID)));
+    assert!(!shared_files(&*disk).into_iter().all(|file| disk.is_stamped(file)));
+}
+
+#[test]
+fn another_nodes_file_does_not_change_whose_folder_it_is() {
+    for stray in [FileName::Wal(0), FileName::Manifest(0)] {
+        let [ours, theirs] = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
+        let node = open(&ours, OPTIONS, &mut seeded(1)).node();
+        for seed in 2..5 {
+            open(&theirs, OPTIONS, &mut seeded(seed));
+        }
+        let mut other = open(&theirs, OPTIONS, &mut seeded(5));
+        other.raise_version(Version::SAFEGUARDS);
+        fill(&mut other, ID, &log_entries()[..1]);
+        ours.tamper(stray, |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
+        for seed in 6..8 {
+            let store = open(&ours, OPTIONS, &mut seeded(seed));
+            assert!(store.node() == node && store.was_damaged() && store.logs().is_empty(), "{stray}");
+        }
+    }
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "the bug takes two threads")]
+fn a_quota_counts_once_what_two_threads_add_to_one_file() {
+    let (folder, pages, limit) = (tempfile::tempdir().unwrap(), 4000, 1 << 25);
+    std::fs::write(folder.path().join("quota"), format!("{limit}")).unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    let free_bytes = disk.space().unwrap().free_bytes;
+    let write = |page: u64| disk.write(FileName::Sealed(ID), page * 4096, &[1; 4096]).unwrap();
+    std::thread::scope(|threads| {
+        threads.spawn(|| (0..pages).for_each(write));
+        (0..pages).for_each(|_| write(0));
+    });
+    assert_eq!(disk.space().unwrap().free_bytes, free_bytes - pages * 4096);
+}
