@@ -75,6 +75,8 @@ pub enum Change {
         /// What the controller went by.
         retention: tidelog_protocol::Retention,
     },
+    /// These sealed partitions are to keep so many of their holders. Since [`Version::SAFEGUARDS`].
+    Recount(Vec<(PartitionId, u8)>),
 }
 
 /// A step of archiving.

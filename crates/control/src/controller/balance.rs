@@ -80,13 +80,13 @@ fn move_replica(
     let swapped = |from, to| -> Vec<_> {
         partition.replicas.iter().map(|&node| if node == from { to } else { node }).collect()
     };
+    let crowding = survey.sites().crowding(&partition.replicas);
     let heavy = partition.replicas.iter().copied().filter(|from| load(*from) > mean);
     let (from, to) = heavy
         .flat_map(|from| light.iter().map(move |to| (from, *to)))
         .filter(|&(from, to)| load(to) < FILLED * mean && load(from) - load(to) > WORTHWHILE_GAP * weight)
         .filter(|(_, to)| !partition.replicas.contains(to))
-        .filter(|&(from, to)| !survey.shares_machine(to, &swapped(from, to)))
-        .filter(|&(from, to)| survey.spread(&swapped(from, to)) >= survey.spread(&partition.replicas))
+        .filter(|&(from, to)| survey.sites().crowding(&swapped(from, to)).is_within(crowding))
         .max_by(|a, b| (load(a.0) - load(a.1)).total_cmp(&(load(b.0) - load(b.1))))?;
 
     let reason =

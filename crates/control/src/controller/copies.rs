@@ -1,4 +1,4 @@
-//! Moving sealed files off nodes that are dead or draining.
+//! Keeping each sealed file at its stream's count of copies, spread out, and off nodes that are dead or draining.
 //!
 //! A move is two changes: a holder is added, and the old one is dropped only once the full count of
 //! others have reported the file. So a copy that fails costs nothing, and a dead node that comes back in
@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_protocol::{NodeId, PartitionId};
 
 use super::archiving;
+use super::census::Census;
 use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::map::Entry;
-use crate::{Change, NodeInfo};
+use crate::{Change, NodeInfo, Report};
 
 /// The most files that one tick looks at for one node, or finishes moving.
 const FILES_PER_TICK: usize = 1024;
@@ -23,71 +24,102 @@ const TARGETS_PER_TICK: usize = 32;
 pub(super) struct Copier {
     /// For each node that is being emptied, the partition to look at next.
     cursors: BTreeMap<NodeId, PartitionId>,
+    /// The same among the census's misfits.
+    next_misfit: PartitionId,
 }
 
 /// The files on their way to each node.
 #[derive(Default)]
 struct Inbound(BTreeMap<NodeId, (usize, u64)>);
 
+/// The copies that one tick begins.
+struct Moves<'s, 'a> {
+    survey: &'s Survey<'a>,
+    fit: Vec<&'a NodeInfo>,
+    inbound: Inbound,
+    add: BTreeMap<PartitionId, NodeId>,
+    targets: BTreeSet<NodeId>,
+}
+
 impl Copier {
-    /// The moves to begin and to finish, if there are any.
-    pub fn change(&mut self, survey: &Survey) -> Option<Change> {
-        if survey.agenda.proposals().any(|change| matches!(change, Change::MoveFiles { .. })) {
-            return None;
+    /// The moves to begin and to finish, and the counts to correct.
+    pub fn changes(&mut self, survey: &Survey, census: &mut Census) -> Vec<Change> {
+        if survey.agenda.proposals().any(|it| matches!(it, Change::MoveFiles { .. } | Change::Recount(_))) {
+            return Vec::new();
         }
-        let (mut inbound, mut drop) = (Inbound::default(), Vec::new());
+        let fit = survey.map.nodes().filter(|it| survey.fitness(it.member.id) <= Fitness::Slow).collect();
+        let (inbound, add, targets, mut drop, mut recount): (_, _, _, Vec<_>, BTreeMap<_, _>) =
+            Default::default();
+        let mut moves = Moves { survey, fit, inbound, add, targets };
         for entry in survey.map.moving() {
+            let (id, wanted) = (entry.partition.id, wanted_copies(survey, entry));
             let (proven, awaited): (Vec<_>, Vec<_>) =
                 stayers(survey, entry).into_iter().partition(|node| has_file(survey, *node, entry));
-            match apart(survey, proven, entry).get(..entry.copies.into()) {
-                Some(kept) if drop.len() < FILES_PER_TICK => {
-                    let spare = entry.partition.replicas.iter().filter(|node| !kept.contains(node));
-                    drop.extend(spare.map(|node| (entry.partition.id, *node)));
-                }
+            let kept = keepers(survey, &[&proven[..], &awaited].concat(), wanted);
+            let is_done = kept.len() == wanted && kept.iter().all(|node| proven.contains(node));
+            if is_done && are_apart(survey, &kept) && drop.len().max(recount.len()) < FILES_PER_TICK {
+                let spare = entry.partition.replicas.iter().filter(|node| !kept.contains(node));
+                drop.extend(spare.map(|node| (id, *node)));
+                let is_miscounted = usize::from(entry.copies) != wanted && survey.map.has_safeguards();
+                recount.extend(is_miscounted.then_some((id, wanted as u8)));
+            } else {
                 // The earlier holders have the file, even if they have yet to say so again.
-                _ => awaited.last().into_iter().for_each(|node| inbound.count(*node, entry)),
+                awaited.last().into_iter().for_each(|node| moves.inbound.count(*node, entry));
             }
         }
-        let add = self.begin_moves(survey, &mut inbound);
-        if add.is_empty() && drop.is_empty() {
-            return None;
+        self.empty_leavers(&mut moves);
+        let misfits: Vec<_> = census.misfits_from(self.next_misfit).take(FILES_PER_TICK + 1).collect();
+        self.next_misfit = moves.begin(misfits.iter().copied());
+        for entry in misfits.iter().filter_map(|id| survey.map.entry(*id)) {
+            let (id, wanted) = (entry.partition.id, wanted_copies(survey, entry));
+            recount.extend((usize::from(entry.copies) > wanted).then_some((id, wanted as u8)));
+            // The map touches no partition when the store takes it.
+            census.look_at(survey, id);
         }
-        tracing::info!(begun = add.len(), finished = drop.len(), "moving sealed files");
-        Some(Change::MoveFiles { add, drop })
+
+        let (add, mut changes) = (moves.add.into_iter().collect::<Vec<_>>(), Vec::new());
+        if !recount.is_empty() {
+            changes.push(Change::Recount(recount.into_iter().collect()));
+        }
+        if !add.is_empty() || !drop.is_empty() {
+            tracing::info!(begun = add.len(), finished = drop.len(), "moving sealed files");
+            changes.push(Change::MoveFiles { add, drop });
+        }
+        changes
     }
 
-    fn begin_moves(&mut self, survey: &Survey, inbound: &mut Inbound) -> Vec<(PartitionId, NodeId)> {
+    fn empty_leavers(&mut self, moves: &mut Moves) {
+        let survey = moves.survey;
         let leavers: Vec<_> = survey.map.nodes().filter(|node| survey.is_leaving(node)).collect();
         self.cursors.retain(|id, _| leavers.iter().any(|node| node.member.id == *id));
-        let fit: Vec<_> =
-            survey.map.nodes().filter(|it| survey.fitness(it.member.id) <= Fitness::Slow).collect();
-        let (mut add, mut targets) = (BTreeMap::new(), BTreeSet::new());
         for node in leavers {
             let cursor = self.cursors.entry(node.member.id).or_default();
-            // It comes to rest on the first file that had to wait for room.
-            let mut ahead = node.placed.range(*cursor..).copied();
-            let mut waiting = None;
-            for entry in ahead.by_ref().take(FILES_PER_TICK).filter_map(|id| survey.map.entry(id)) {
-                let id = entry.partition.id;
-                if add.len() >= FILES_PER_TICK || targets.len() >= TARGETS_PER_TICK {
-                    waiting = Some(id);
-                    break;
-                }
-                let Some(target) = target(survey, entry, &fit, inbound).filter(|_| !add.contains_key(&id))
-                else {
-                    continue;
-                };
-                if inbound.is_full(survey, target) {
-                    waiting = Some(id);
-                    break;
-                }
-                inbound.count(target, entry);
-                add.insert(id, target);
-                targets.insert(target);
-            }
-            *cursor = waiting.or(ahead.next()).unwrap_or_default();
+            *cursor = moves.begin(node.placed.range(*cursor..).copied());
         }
-        add.into_iter().collect()
+    }
+}
+
+impl Moves<'_, '_> {
+    /// Finds a new holder for each of the first `files` that needs one. Says where to go on in the next tick, which is
+    /// at the first that had to wait for room.
+    fn begin(&mut self, mut files: impl Iterator<Item = PartitionId>) -> PartitionId {
+        let Self { survey, fit, inbound, add, targets } = self;
+        for entry in files.by_ref().take(FILES_PER_TICK).filter_map(|id| survey.map.entry(id)) {
+            let id = entry.partition.id;
+            if add.len() >= FILES_PER_TICK || targets.len() >= TARGETS_PER_TICK {
+                return id;
+            }
+            let Some(target) = target(survey, entry, fit, inbound).filter(|_| !add.contains_key(&id)) else {
+                continue;
+            };
+            if inbound.is_full(survey, target) {
+                return id;
+            }
+            inbound.count(target, entry);
+            add.insert(id, target);
+            targets.insert(target);
+        }
+        files.next().unwrap_or_default()
     }
 }
 
@@ -110,43 +142,60 @@ impl Inbound {
     }
 }
 
-/// Where the next copy of a partition should go, if it is sealed, is short of one, and has a source.
+/// How many copies a sealed file should have. Until the map can be told of a lower count, it keeps the one that it has.
+pub(super) fn wanted_copies(survey: &Survey, entry: &Entry) -> usize {
+    let replicas = survey.map.stream(entry.partition.stream).map_or(entry.copies, |it| it.settings.replicas);
+    if survey.map.has_safeguards() { replicas } else { replicas.max(entry.copies) }.into()
+}
+
+/// The first `wanted` of `holders`, unless later ones spread them further.
+pub(super) fn keepers(survey: &Survey, holders: &[NodeId], wanted: usize) -> Vec<NodeId> {
+    let (first, later) = holders.split_at(wanted.min(holders.len()));
+    let mut kept = first.to_vec();
+    survey.sites().spread_out(&mut kept, later);
+    kept
+}
+
+/// Where the next copy of a partition should go, if it is sealed, is short of one or crowded, and has a source.
 fn target(survey: &Survey, entry: &Entry, fit: &[&NodeInfo], inbound: &Inbound) -> Option<NodeId> {
-    let (holders, stayers) = (&entry.partition.replicas, stayers(survey, entry));
-    let is_short = entry.partition.ending.is_some() && stayers.len() < entry.copies.into();
+    let (holders, wanted) = (&entry.partition.replicas, wanted_copies(survey, entry));
     // A forced seal that found no log at all leaves an empty file, which any node can make.
-    let needs_source = entry.partition.ending.is_some_and(|ending| ending.position.index > 0);
-    if !is_short || needs_source && !holders.iter().any(|node| survey.is_up(*node)) {
+    let needs_source = entry.partition.ending?.position.index > 0;
+    if needs_source && !holders.iter().any(|node| survey.is_up(*node)) {
         return None;
     }
     if archiving::spares_a_copy(survey, entry) {
         return None;
     }
-    let taken: Vec<_> = stayers.iter().map(|node| survey.zone(*node)).collect();
-    let rank = |node: &&&NodeInfo| {
-        let (id, crowding) = (node.member.id, taken.iter().filter(|zone| **zone == node.zone).count());
-        let (is_cramped, files) =
-            (!no_room_for(survey, id).is_empty(), node.placed.len() + inbound.files(id));
-        (is_cramped, crowding, survey.fitness(id), inbound.is_full(survey, id), files)
+    let kept = keepers(survey, &stayers(survey, entry), wanted);
+    let rank = |id: &NodeId| {
+        let files = survey.map.node(*id).map_or(0, |node| node.placed.len()) + inbound.files(*id);
+        let (is_cramped, crowding) =
+            (!no_room_for(survey, *id).is_empty(), survey.sites().pairs_with(*id, kept.iter()));
+        (is_cramped, crowding, survey.fitness(*id), inbound.is_full(survey, *id), files)
     };
-    // A machine's nodes come back one by one, so the first must not be given the files of the next.
-    let may_hold = |id| {
-        let rivals =
-            if survey.liveness.uptime(survey.now, id) < survey.policy.rest { holders } else { &stayers };
-        !holders.contains(&id) && survey.may_join(id, rivals, entry.copies.into())
+    let has_settled = |id| survey.liveness.uptime(survey.now, id) >= survey.policy.rest;
+    let may_hold = |id: &NodeId| match kept.len() < wanted {
+        // A machine's nodes come back one by one, so the first must not be given the files of the next.
+        true => survey.may_join(*id, if has_settled(*id) { &kept } else { holders }, wanted),
+        false => {
+            survey.sites().gives_way(&kept, *id).is_some() && has_settled(*id) && has_room(survey, *id, entry)
+        }
     };
-    fit.iter().filter(|node| may_hold(node.member.id)).min_by_key(rank).map(|node| node.member.id)
+    fit.iter().map(|node| node.member.id).filter(|id| !holders.contains(id)).filter(may_hold).min_by_key(rank)
 }
 
-/// The first of `holders` on each machine. There are two if a node has come back in the middle of a move.
-fn apart(survey: &Survey, holders: Vec<NodeId>, entry: &Entry) -> Vec<NodeId> {
-    let mut kept = Vec::new();
-    for holder in holders {
-        if survey.may_join(holder, &kept, entry.copies.into()) {
-            kept.push(holder);
-        }
-    }
-    kept
+/// Whether each has a machine, if there are that many. Two share one if a node has come back in the middle of a move.
+fn are_apart(survey: &Survey, holders: &[NodeId]) -> bool {
+    (1..holders.len()).all(|n| survey.may_join(holders[n], &holders[..n], holders.len()))
+}
+
+/// A copy that only spreads a file further must not fill a disk.
+fn has_room(survey: &Survey, node: NodeId, entry: &Entry) -> bool {
+    survey.liveness.latest(survey.now, survey.map, node).is_some_and(|heard| {
+        let Report { disk_filling, no_room_for, capacity, .. } = &heard.report;
+        !disk_filling && no_room_for.is_empty() && capacity.free_bytes / 2 > entry.bytes()
+    })
 }
 
 /// The holders that are to keep a file, the earliest first. One that has no room for it is passed over.

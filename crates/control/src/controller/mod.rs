@@ -12,7 +12,7 @@
 //! | [`rolls`] | open partitions off bad nodes, and capped in size and age |
 //! | [`autoscale`] | as many partitions as the load asks for |
 //! | [`balance`] | replicas and leaders spread evenly |
-//! | [`copies`] | every sealed file at its full count |
+//! | [`copies`] | every sealed file at its full count and [`spread`] out, by the [`census`] |
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
 //! | [`archiving`] | sealed files in the object store, and in time only there |
 //! | [`retention`] | old history deleted |
@@ -23,6 +23,7 @@ mod agenda;
 mod archiving;
 mod autoscale;
 mod balance;
+mod census;
 mod clock;
 mod copies;
 mod edits;
@@ -38,6 +39,7 @@ mod retention;
 mod rolls;
 mod sizing;
 mod soundness;
+mod spread;
 mod status;
 mod stopping;
 mod survey;
@@ -52,6 +54,7 @@ use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
 use agenda::Agenda;
 use autoscale::Autoscaler;
 use balance::Balancer;
+use census::Census;
 use copies::Copier;
 use liveness::Liveness;
 use loads::Loads;
@@ -92,6 +95,7 @@ pub struct Controller {
     requests: Requests,
     autoscaler: Autoscaler,
     balancer: Balancer,
+    census: Census,
     copier: Copier,
     sizer: Sizer,
     /// Kept for a tick, so that a burst of requests pays for one.
@@ -109,6 +113,7 @@ impl Controller {
             requests: Requests::default(),
             autoscaler: Autoscaler::default(),
             balancer: Balancer::default(),
+            census: Census::default(),
             copier: Copier::default(),
             sizer: Sizer::default(),
             placer: None,
@@ -181,6 +186,7 @@ impl Controller {
         self.agenda.on_applied(now.instant, map, change, applied);
         self.loads.on_applied(now.instant, map, applied);
         self.liveness.on_applied(map, change);
+        self.census.on_applied(applied);
         self.requests.answer(map, &applied.answered, orders);
         if applied.begun.is_none() && !matches!(change, Change::Publish { .. }) {
             self.placer = None;
@@ -212,8 +218,8 @@ impl Controller {
 
     /// How many things keep the cluster from being healthy, by the reports that it has.
     pub fn count_problems(&self, now: Now, map: &Map) -> usize {
-        status::problems(&Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda))
-            .len()
+        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        status::problems(&survey, &self.census).len()
     }
 
     fn publish_health(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
@@ -259,7 +265,8 @@ impl Controller {
     fn keep_house(&mut self, now: Now, map: &Map, elapsed: Duration, orders: &mut Vec<Order>) {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         let mut changes = voters::changes(&survey);
-        changes.extend(self.copier.change(&survey));
+        self.census.update(&survey);
+        changes.extend(self.copier.changes(&survey, &mut self.census));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
             changes.extend(force_seal::changes(&survey, placer));

@@ -8,13 +8,14 @@
 //! In a large cluster, nodes that already share a partition are put together again where their load
 //! allows. A node then replicates with a few others, its *copyset*, however many partitions it has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rand::seq::SliceRandom;
 use tidelog_protocol::wire::{Refusal, Reshard};
 use tidelog_protocol::{FastMap, FastSet, NodeId, Partition, PartitionId, Random, StreamId};
 
 use super::liveness::Fitness;
+use super::spread::{Candidates, Site};
 use super::survey::{Survey, Wish, parents};
 use crate::{Change, Edit, Plan};
 
@@ -36,6 +37,7 @@ pub(super) struct Placer {
     hosts: Vec<Host>,
     places: FastMap<NodeId, usize>,
     mean_work: f64,
+    fit: Candidates,
 }
 
 #[derive(Debug)]
@@ -53,12 +55,10 @@ pub(super) struct Host {
 
 impl Placer {
     pub fn new(survey: &Survey, random: &mut Random) -> Self {
-        let (mut zones, mut machines) = (BTreeMap::new(), BTreeMap::new());
         let mut hosts = Vec::new();
         for node in survey.map.nodes().filter(|node| !node.superseded) {
-            let (id, unused) = (node.member.id, zones.len());
-            let zone = *zones.entry(&node.zone).or_insert(unused);
-            let machine = *machines.entry(node.member.address.host()).or_insert(hosts.len());
+            let id = node.member.id;
+            let Site { machine, zone } = survey.sites().of(id);
             let (fitness, copyset) = (survey.fitness(id), FastSet::default());
             hosts.push(Host { id, fitness, load: 0.0, leads: 0, zone, machine, copyset });
         }
@@ -66,7 +66,7 @@ impl Placer {
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
         let works: Vec<_> = survey.map.all_open().map(|open| work(survey, open.partition.id)).collect();
         let mean_work = TRICKLE_PER_S.max(works.iter().sum::<f64>() / works.len().max(1) as f64);
-        let mut placer = Self { hosts, places, mean_work };
+        let mut placer = Self { hosts, places, mean_work, fit: survey.candidates(Fitness::Fit) };
         placer.count_existing(survey);
         placer
     }
@@ -143,7 +143,13 @@ impl Placer {
             });
             chosen.extend(best.map(|(host, _)| host));
         }
-        self.settle(chosen.iter().map(|host| host.id).collect(), weight)
+        let mut replicas: Vec<_> = chosen.iter().map(|host| host.id).collect();
+        if survey.sites().needlessly_shared(&replicas, &self.fit).is_some() {
+            let mut fit: Vec<_> = self.hosts.iter().filter(|host| host.fitness == Fitness::Fit).collect();
+            fit.sort_by(|a, b| a.load.total_cmp(&b.load));
+            survey.sites().spread_out(&mut replicas, &fit.iter().map(|host| host.id).collect::<Vec<_>>());
+        }
+        self.settle(replicas, weight)
     }
 
     /// Counts a new partition on `replicas`, and puts first the one that should lead it.

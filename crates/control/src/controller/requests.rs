@@ -95,7 +95,8 @@ impl Controller {
         let deadline = held.asked_at + LONGEST_HOLD;
         let answer = match &held.request {
             AdminRequest::Status => {
-                status::cluster(&survey, deadline).map(|it| Ok(AdminResponse::Status(it)))
+                self.census.update(&survey);
+                status::cluster(&survey, &self.census, deadline).map(|it| Ok(AdminResponse::Status(it)))
             }
             AdminRequest::Describe { stream, .. }
                 if now.instant < deadline && questions::awaits_leader(&survey, stream, held.asked_at) =>

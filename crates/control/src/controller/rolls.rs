@@ -7,6 +7,7 @@ use tidelog_protocol::{NodeId, Partition, StreamSettings};
 
 use super::liveness::Fitness;
 use super::placement::Placer;
+use super::spread::Candidates;
 use super::survey::{Survey, Wish};
 use crate::map::Entry;
 
@@ -24,7 +25,7 @@ struct Supply {
     fit: usize,
     /// The fit nodes and the slow ones, which are still better than a dead one.
     usable: usize,
-    zones: usize,
+    steady: Candidates,
 }
 
 impl Supply {
@@ -36,9 +37,8 @@ impl Supply {
             true => at_least(fitness).map(|id| survey.machine(id)).collect::<BTreeSet<_>>().len(),
             false => at_least(fitness).count(),
         };
-        let zones: BTreeSet<_> =
-            at_least(Fitness::Fit).filter(|id| survey.is_steady(*id)).map(|id| survey.zone(id)).collect();
-        Self { fit: count(Fitness::Fit), usable: count(Fitness::Slow), zones: zones.len() }
+        let steady = survey.sites().candidates(at_least(Fitness::Fit).filter(|id| survey.is_steady(*id)));
+        Self { fit: count(Fitness::Fit), usable: count(Fitness::Slow), steady }
     }
 }
 
@@ -99,8 +99,8 @@ fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Sup
     } else if supply.fit >= wanted && (1..replicas.len()).any(is_doubled) {
         Some("its replicas share a machine, and another machine has room".into())
     } else {
-        let is_crowded = fit == wanted && survey.spread(replicas) < wanted.min(supply.zones);
-        is_crowded.then(|| "its replicas share a zone, and another zone has room".into())
+        let shared = survey.sites().needlessly_shared(replicas, &supply.steady).filter(|_| fit == wanted)?;
+        Some(format!("its replicas share {shared}, and another has room"))
     }
 }
 

@@ -6,23 +6,25 @@ use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
 use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
 
 use super::archiving;
+use super::census::Census;
 use super::liveness::Fitness;
 use super::sizing;
 use super::soundness::{Evidence, flaw_of_node};
 use super::survey::Survey;
+use super::voters;
 use crate::{Map, NodeInfo};
 
 /// The most problems that a status lists.
 const MAX_PROBLEMS: usize = 20;
 
 /// How the cluster is, or `None` if it is worth waiting for more reports, which it is not after `deadline`.
-pub(super) fn cluster(survey: &Survey, deadline: Instant) -> Option<ClusterStatus> {
+pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Option<ClusterStatus> {
     let Survey { now, map, liveness, .. } = *survey;
     let may_wait = now < deadline;
     if may_wait && !liveness.is_warm(now, map) {
         return None;
     }
-    let mut problems = problems(survey);
+    let mut problems = problems(survey, census);
     if problems.is_empty() {
         problems.extend(unconfirmed(survey, deadline).map(|node| format!("{node} is late with its report")));
         if may_wait && !problems.is_empty() {
@@ -103,8 +105,9 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
     }
 }
 
-/// Whatever keeps some data from having its full count of good replicas, in as many zones as it could.
-pub(super) fn problems(survey: &Survey) -> Vec<String> {
+/// Whatever keeps some data from having its full count of good replicas, on as many machines and in as many zones
+/// as it could.
+pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     let Survey { now, map, liveness, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     let mut problems: Vec<_> = needed.filter_map(|node| node_problem(survey, node)).collect();
@@ -120,12 +123,12 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
             None => problems.push(format!("{name} has no leader")),
         }
     }
-    let is_fit = |node: &NodeId| survey.fitness(*node) == Fitness::Fit;
-    let zones =
-        map.nodes().filter(|it| is_fit(&it.member.id)).map(|it| &it.zone).collect::<BTreeSet<_>>().len();
-    // It was placed while a zone was away, and rolls once that zone's nodes are steady.
-    let is_crowded = |replicas: &[NodeId]| {
-        survey.spread(replicas) < replicas.len().min(zones) && replicas.iter().all(is_fit)
+    problems.extend(voters::problems(survey));
+    // It was placed while a zone was away or slow, and rolls once that zone's nodes are steady.
+    let usable = survey.candidates(Fitness::Slow);
+    let needlessly_shared = |replicas: &[NodeId]| {
+        let are_usable = || replicas.iter().all(|node| survey.fitness(*node) <= Fitness::Slow);
+        survey.sites().needlessly_shared(replicas, &usable).filter(|_| are_usable())
     };
     for lineage in map.lineages() {
         let stream = &lineage.stream;
@@ -135,11 +138,12 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
                 problems.push(format!("partition {id} of `{name}` has no leader"));
             } else if open.replicas.len() < stream.settings.replicas.into() {
                 problems.push(format!("partition {id} of `{name}` has too few replicas"));
-            } else if is_crowded(&open.replicas) {
-                problems.push(format!("partition {id} of `{name}` has replicas that share a zone"));
+            } else if let Some(shared) = needlessly_shared(&open.replicas) {
+                problems.push(format!("partition {id} of `{name}` has replicas that share {shared}"));
             }
         }
     }
+    problems.extend(census.problems(survey));
     problems
 }
 

@@ -9,6 +9,7 @@ use tidelog_protocol::{Instant, NodeId, Now, Partition, PartitionId, StreamId, T
 use super::agenda::Agenda;
 use super::liveness::{Fitness, Liveness};
 use super::loads::{Load, Loads};
+use super::spread::{Candidates, Sites};
 use crate::{Map, NodeInfo, Policy};
 
 /// The cluster at one moment.
@@ -23,6 +24,7 @@ pub(super) struct Survey<'a> {
     /// The parents in plans that are on their way through the log.
     claimed: BTreeSet<PartitionId>,
     machines: OnceCell<usize>,
+    sites: OnceCell<Sites>,
 }
 
 /// A reshard that a policy wants, before its children are placed.
@@ -42,8 +44,8 @@ impl<'a> Survey<'a> {
         agenda: &'a Agenda,
     ) -> Self {
         let claimed = agenda.plans().flat_map(|plan| parents(plan.reshard)).collect();
-        let (time, machines) = (liveness.clock.read(now), OnceCell::new());
-        Self { now: now.instant, time, map, policy, liveness, loads, agenda, claimed, machines }
+        let (time, machines, sites) = (liveness.clock.read(now), OnceCell::new(), OnceCell::new());
+        Self { now: now.instant, time, map, policy, liveness, loads, agenda, claimed, machines, sites }
     }
 
     pub fn fitness(&self, node: NodeId) -> Fitness {
@@ -63,6 +65,16 @@ impl<'a> Survey<'a> {
     /// Whether a node is fit, and has been up for long enough that moving work onto it is no gamble.
     pub fn is_steady(&self, node: NodeId) -> bool {
         self.fitness(node) == Fitness::Fit && self.liveness.uptime(self.now, node) >= self.policy.rest
+    }
+
+    pub fn sites(&self) -> &Sites {
+        self.sites.get_or_init(|| Sites::new(self.map))
+    }
+
+    /// The nodes that are no worse than `fitness`.
+    pub fn candidates(&self, fitness: Fitness) -> Candidates {
+        let nodes = self.map.nodes().map(|node| node.member.id);
+        self.sites().candidates(nodes.filter(|id| self.fitness(*id) <= fitness))
     }
 
     /// The zone of a node in the map.
@@ -91,12 +103,6 @@ impl<'a> Survey<'a> {
         let count =
             || self.map.staying().map(|node| node.member.address.host()).collect::<BTreeSet<_>>().len();
         *self.machines.get_or_init(count) >= wanted
-    }
-
-    /// Whether `node` is on the same machine as another of `replicas`, though there are enough for one each.
-    pub fn shares_machine(&self, node: NodeId, replicas: &[NodeId]) -> bool {
-        let is_beside = |other: &NodeId| *other != node && self.machine(*other) == self.machine(node);
-        self.has_machines_for(replicas.len()) && replicas.iter().any(is_beside)
     }
 
     /// Whether `node` may join `others`, to make up `wanted` replicas.

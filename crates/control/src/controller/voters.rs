@@ -10,6 +10,7 @@ use tidelog_protocol::{LogId, NodeId};
 
 use super::exposure::Exposure;
 use super::liveness::Fitness;
+use super::status::name_of;
 use super::survey::Survey;
 use crate::Change;
 
@@ -27,13 +28,23 @@ type VoterChange = (Vec<NodeId>, &'static str);
 pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     let (exposure, mut changes) = (Exposure::new(survey), Vec::new());
     for (group, wanted) in survey.map.groups() {
-        let plan = VoterPlan { survey, exposure: &exposure, wanted, decided: &changes };
+        let plan = VoterPlan { survey, exposure: &exposure, wanted, decided: &changes, is_patient: true };
         if let Some((voters, reason)) = plan.next(group) {
             tracing::info!(?group, ?voters, reason, "changing a group's voters");
             changes.push(Change::SetVoters(group, voters));
         }
     }
     changes
+}
+
+/// The groups that will get more voters, or ones that are further apart, once their nodes have been up for a moment.
+pub(super) fn problems(survey: &Survey) -> Vec<String> {
+    let exposure = Exposure::new(survey);
+    let problem = |(group, wanted)| {
+        let plan = VoterPlan { survey, exposure: &exposure, wanted, decided: &[], is_patient: false };
+        Some(format!("{} needs other voters: {}", name_of(group), plan.improve()?.1))
+    };
+    survey.map.groups().filter_map(problem).collect()
 }
 
 /// One group, as the map wants it.
@@ -43,6 +54,8 @@ struct VoterPlan<'s, 'a> {
     wanted: &'s [NodeId],
     /// What has just been decided for other groups.
     decided: &'s [Change],
+    /// Whether a node must have been up for a while to be given a vote.
+    is_patient: bool,
 }
 
 impl VoterPlan<'_, '_> {
@@ -61,10 +74,20 @@ impl VoterPlan<'_, '_> {
             let voters = that_are(fitness).find_map(|leaver| self.replace(leaver, actual))?;
             return Some((voters, "a voter is gone or draining"));
         }
+        self.improve().filter(|_| is_settled)
+    }
+
+    fn is_steady(&self, node: NodeId) -> bool {
+        self.survey.is_steady(node) || !self.is_patient && self.survey.fitness(node) == Fitness::Fit
+    }
+
+    /// The next step towards enough voters, far enough apart.
+    fn improve(&self) -> Option<VoterChange> {
+        let Self { survey, wanted, .. } = *self;
         // A slow voter may stay slow for ever, so it does not hold up a group that one loss could stop.
         let is_exposed = self.exposure.of(wanted) > 0;
-        let is_ready = |node| survey.is_steady(node) || is_exposed && survey.fitness(node) == Fitness::Slow;
-        if !is_settled || !wanted.iter().copied().all(is_ready) {
+        let is_ready = |node| self.is_steady(node) || is_exposed && survey.fitness(node) == Fitness::Slow;
+        if !wanted.iter().copied().all(is_ready) {
             return None;
         }
         if wanted.len() < FEWEST_VOTERS { self.grow() } else { self.grow_back().or_else(|| self.spread()) }
@@ -91,7 +114,7 @@ impl VoterPlan<'_, '_> {
 
     fn grow(&self) -> Option<VoterChange> {
         // Two voters are less available than one, so growing begins only if it can finish.
-        let mut steady = self.survey.map.nodes().filter(|node| self.survey.is_steady(node.member.id));
+        let mut steady = self.survey.map.nodes().filter(|node| self.is_steady(node.member.id));
         steady.nth(FEWEST_VOTERS - 1)?;
         Some((self.with_newcomer(self.wanted)?, "it has too few"))
     }
@@ -105,7 +128,7 @@ impl VoterPlan<'_, '_> {
         while voters.len() < bootstrapped_with {
             voters = self.with_newcomer(&voters)?;
         }
-        let can_finish = voters.iter().all(|voter| survey.is_steady(*voter)) && exposure.of(&voters) == 0;
+        let can_finish = voters.iter().all(|voter| self.is_steady(*voter)) && exposure.of(&voters) == 0;
         let next = voters.get(..=wanted.len()).filter(|_| can_finish)?;
         Some((next.to_vec(), "it has fewer than it was bootstrapped with"))
     }
@@ -126,12 +149,12 @@ impl VoterPlan<'_, '_> {
         }
         let badness = |voters: &[NodeId]| (exposure.of(voters), Reverse(survey.spread(voters)));
         if let Some(voters) = self.with_newcomer(&stayers).filter(|it| badness(it) < badness(wanted)) {
-            let is_sure = voters.last().is_some_and(|newcomer| survey.is_steady(*newcomer));
+            let is_sure = voters.last().is_some_and(|newcomer| self.is_steady(*newcomer));
             return is_sure.then_some((voters, "voters share a zone or a machine"));
         }
         // It shrinks only when no better newcomer can turn up.
         let mut staying = survey.map.staying();
-        (is_exposed && wanted.len() > FEWEST_VOTERS && staying.all(|node| survey.is_steady(node.member.id)))
+        (is_exposed && wanted.len() > FEWEST_VOTERS && staying.all(|node| self.is_steady(node.member.id)))
             .then_some((stayers, "only fewer voters can be spread"))
     }
 
@@ -141,7 +164,7 @@ impl VoterPlan<'_, '_> {
 
     /// `stayers`, and then the fit node that is furthest from them and has the fewest votes.
     fn with_newcomer(&self, stayers: &[NodeId]) -> Option<Vec<NodeId>> {
-        let Self { survey, exposure, wanted, decided } = *self;
+        let Self { survey, exposure, wanted, decided, .. } = *self;
         let memberships = |id: &NodeId| {
             let promised =
                 decided.iter().filter(|it| matches!(it, Change::SetVoters(_, voters) if voters.contains(id)));

@@ -36,6 +36,9 @@ impl Map {
                 add.iter().for_each(|&(id, node)| self.add_holder(id, node, &mut applied));
                 drop.iter().for_each(|&(id, node)| self.drop_holder(id, node, &mut applied));
             }
+            Change::Recount(counts) => {
+                counts.iter().for_each(|&(id, copies)| self.recount(id, copies, &mut applied))
+            }
             Change::Expire { stream, through } => self.expire(*stream, *through, &mut applied),
             Change::ExpireUnder { stream, through, retention } => {
                 if self.stream(*stream).is_some_and(|it| it.settings.retention == *retention) {

@@ -37,6 +37,18 @@ impl Map {
         }
     }
 
+    pub(super) fn recount(&mut self, id: PartitionId, copies: u8, applied: &mut Applied) {
+        let Some(entry) = self.partitions.get_mut(&id).filter(|it| it.partition.ending.is_some()) else {
+            return;
+        };
+        let holders = entry.partition.replicas.len();
+        if (1..=holders).contains(&copies.into()) {
+            entry.copies = copies;
+            _ = if holders > copies.into() { self.moving.insert(id) } else { self.moving.remove(&id) };
+            applied.touched.push(id);
+        }
+    }
+
     pub(super) fn drop_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {
         let Some(entry) = self.partitions.get_mut(&id).filter(|_| self.moving.contains(&id)) else { return };
         entry.partition.replicas.retain(|holder| *holder != node);

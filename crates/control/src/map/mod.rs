@@ -324,6 +324,11 @@ impl Map {
         self.partitions.get(&id).map(Box::as_ref)
     }
 
+    /// The open and sealed partitions of all streams, in id order.
+    pub(crate) fn ids_from(&self, first: PartitionId) -> impl Iterator<Item = PartitionId> {
+        self.partitions.range(first..).map(|(id, _)| *id)
+    }
+
     pub(crate) fn lineages(&self) -> impl Iterator<Item = &Lineage> {
         self.streams.values()
     }

@@ -9,4 +9,5 @@ mod repair;
 mod requests;
 mod retention;
 mod sizing;
+mod spreading;
 mod traffic;

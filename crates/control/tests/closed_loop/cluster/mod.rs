@@ -71,6 +71,17 @@ struct Group {
 impl Cluster {
     /// A cluster in three zones that has just been bootstrapped. No node has reported yet.
     pub fn bootstrap(nodes: usize, seed: u64) -> Self {
+        Self::bootstrap_with(seed, |cluster| (0..nodes).for_each(|_| cluster.add_node()))
+    }
+
+    /// The same, with a node on each of these machines and in that zone.
+    pub fn bootstrap_at(sites: &[(&str, &str)]) -> Self {
+        Self::bootstrap_with(1, |cluster| {
+            sites.iter().for_each(|(machine, zone)| cluster.add_node_at(machine, zone))
+        })
+    }
+
+    fn bootstrap_with(seed: u64, add_nodes: impl FnOnce(&mut Self)) -> Self {
         let (now, random) =
             (Now { instant: Instant(0), wall: Timestamp(1 << 40) }, Random::seed_from_u64(seed));
         let controller = Controller::new(NodeId(1), Policy::default(), now, random.clone());
@@ -89,7 +100,7 @@ impl Cluster {
             replies,
             groups,
         };
-        (0..nodes).for_each(|_| cluster.add_node());
+        add_nodes(&mut cluster);
         let voters = cluster.nodes.iter().take(3).map(|node| node.member.clone()).collect();
         cluster.map.apply(
             1,
@@ -129,6 +140,13 @@ impl Cluster {
             lacking: BTreeSet::new(),
             report_at: self.now.instant + Duration::from_millis(self.random.random_range(0..500)),
         });
+    }
+
+    pub fn add_node_at(&mut self, machine: &str, zone: &str) {
+        self.add_node();
+        let node = self.nodes.last_mut().unwrap();
+        (node.member.address, node.zone) =
+            (format!("{machine}:{}", 7000 + node.member.id.0).as_str().into(), zone.into());
     }
 
     pub fn restart(&mut self, n: usize) {
