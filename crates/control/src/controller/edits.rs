@@ -1,12 +1,15 @@
 //! Checking what an administrator asks for, and turning it into an [`Edit`] of the map.
 
+use std::collections::BTreeSet;
+
 use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
-use tidelog_protocol::{Address, Autoscale, KinesisChange, Stream, StreamSettings, Version};
+use tidelog_protocol::{Address, Autoscale, KinesisChange, Member, Stream, StreamSettings, Version};
 
 use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
+use super::sizing::largest_group;
 use super::survey::Survey;
-use crate::{Edit, Map, NewStream, NodeInfo};
+use crate::{Change, Edit, Map, NewStream, NodeInfo};
 
 const MAX_PARTITIONS: u32 = 16_384;
 const MAX_REPLICAS: u8 = 9;
@@ -52,8 +55,8 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             placer.plan(survey, named(name)?.id, reshard).map(Edit::Reshard)
         }
         AdminChange::ForceSeal(name, id) => force_seal::assess(survey, &name, id).map(|_| Edit::Condemn(id)),
-        AdminChange::Drain(address) => set_draining(map, &address, true),
-        AdminChange::Undrain(address) => set_draining(map, &address, false),
+        AdminChange::Drain(address) => set_draining(survey, &address, true),
+        AdminChange::Undrain(address) => set_draining(survey, &address, false),
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),
@@ -101,16 +104,36 @@ fn upgrade(survey: &Survey, version: Version) -> Result<Edit, Refusal> {
     }
 }
 
-fn set_draining(map: &Map, address: &Address, draining: bool) -> Result<Edit, Refusal> {
-    let node = node_at(map, address)?;
+fn set_draining(survey: &Survey, address: &Address, draining: bool) -> Result<Edit, Refusal> {
+    let node = node_at(survey.map, address)?;
     if draining && !node.draining {
-        let replicas = map.streams().map(|stream| usize::from(stream.settings.replicas)).max().unwrap_or(0);
-        let needed = replicas.max(map.voters().len().min(3));
-        require(map.staying().count() > needed, || {
-            format!("the cluster needs {needed} nodes for its replicas: add a node before draining {address}")
-        })?;
+        check_drain(survey, node)?;
     }
     Ok(Edit::SetDraining(node.member.id, draining))
+}
+
+/// Drains are asked for together, so those that are on their way through the log count as made.
+fn check_drain(survey: &Survey, node: &NodeInfo) -> Result<(), Refusal> {
+    let (Member { id, address }, needed) = (&node.member, largest_group(survey.map));
+    let drained = |change: &Change| match change {
+        Change::Asked(_, Ok(Edit::SetDraining(id, true)), _) => Some(*id),
+        _ => None,
+    };
+    let leavers: BTreeSet<_> = survey.agenda.proposals().filter_map(drained).chain([*id]).collect();
+    let others: Vec<_> =
+        survey.map.staying().map(|it| &it.member).filter(|it| !leavers.contains(&it.id)).collect();
+    require(others.len() >= needed, || {
+        format!("the cluster needs {needed} nodes for its replicas: add a node before draining {address}")
+    })?;
+    // A machine that is lost can be given up, whatever is left.
+    let machines: BTreeSet<_> = others.iter().map(|it| it.address.host()).collect();
+    let is_needed = machines.len() + 1 == needed && !machines.contains(address.host());
+    require(!is_needed || survey.map.silent().contains(id), || {
+        format!(
+            "the cluster needs {needed} machines to keep its replicas apart: add one before draining {address}, \
+             or stop that node first"
+        )
+    })
 }
 
 fn check_new_stream(map: &Map, name: &str, partitions: u32) -> Result<(), Refusal> {

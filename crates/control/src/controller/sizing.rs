@@ -4,16 +4,17 @@
 //! not by processor time, since a node that batches is nearly as busy with half the load as with all of it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
-use tidelog_protocol::{Instant, NodeId};
+use tidelog_protocol::{FastMap, Instant, NodeId};
 
 use super::placement::BYTES_PER_RECORD;
+use super::spread::Site;
 use super::survey::Survey;
 use super::voters::FEWEST_VOTERS;
-use crate::{NodeInfo, Report};
+use crate::{Map, NodeInfo, Report};
 
 /// Disks and key tables are filled no further, so that two zones can hold what three did.
 const FULLEST: f64 = 2.0 / 3.0;
@@ -65,8 +66,7 @@ impl Sizer {
             (false, false) => 0,
         };
         let replicas = map.streams().map(|stream| stream.settings.replicas.into()).max().unwrap_or(0);
-        let voters = map.voters().len().min(FEWEST_VOTERS);
-        let count = by_load.max(by_trouble).max(replicas).max(voters);
+        let count = by_load.max(by_trouble).max(largest_group(map));
 
         // If every zone holds a replica of everything, the smallest zone is the limit.
         let zones = map.staying().map(|node| &node.zone).collect::<BTreeSet<_>>().len();
@@ -74,7 +74,14 @@ impl Sizer {
     }
 }
 
-/// The working nodes beyond the wanted count. Zones stay even, voters stay, and otherwise the last addresses go.
+/// How many nodes it takes to hold one of everything, and how many machines.
+pub(super) fn largest_group(map: &Map) -> usize {
+    let replicas = map.streams().map(|stream| usize::from(stream.settings.replicas));
+    replicas.fold(map.voters().len().min(FEWEST_VOTERS), usize::max)
+}
+
+/// The working nodes beyond the wanted count. Zones stay even, and then machines. Voters stay, and otherwise the last
+/// addresses go.
 pub(super) fn surplus<'a>(survey: &Survey<'a>) -> Vec<NodeId> {
     let rank = |node: &&'a NodeInfo| {
         let votes = survey.map.groups().filter(|(_, voters)| voters.contains(&node.member.id)).count();
@@ -83,13 +90,22 @@ pub(super) fn surplus<'a>(survey: &Survey<'a>) -> Vec<NodeId> {
     };
     let mut nodes: Vec<_> = working(survey).map(|(node, _)| node).collect();
     nodes.sort_by_cached_key(rank);
-    // Each zone's first, then each zone's second, and so on.
-    let mut counts = BTreeMap::new();
-    let mut place_in_zone =
-        |node: &'a NodeInfo| *counts.entry(&node.zone).and_modify(|it| *it += 1).or_insert(0);
-    let mut places: Vec<_> = nodes.into_iter().map(|node| (place_in_zone(node), node.member.id)).collect();
-    places.sort_by_key(|(place, _)| *place);
-    places.into_iter().skip(survey.map.wanted_nodes()).map(|(_, id)| id).collect()
+    let mut rest: Vec<_> =
+        nodes.iter().map(|node| (node.member.id, survey.sites().of(node.member.id))).collect();
+    let (mut in_zone, mut on_machine) = (FastMap::<_, usize>::default(), FastMap::<_, usize>::default());
+    for _ in 0..survey.map.wanted_nodes() {
+        let kept = |site: Site| {
+            [(&in_zone, site.zone), (&on_machine, site.machine)].map(|(it, n)| it.get(&n).copied())
+        };
+        let Some(next) = (0..rest.len()).min_by_key(|place| kept(rest[*place].1)) else { break };
+        let (_, site) = rest.remove(next);
+        *in_zone.entry(site.zone).or_default() += 1;
+        *on_machine.entry(site.machine).or_default() += 1;
+    }
+    // Where machines are in several zones, even zones may leave too few of them.
+    let machines = largest_group(survey.map);
+    rest.retain(|(_, site)| on_machine.len() >= machines || on_machine.insert(site.machine, 1).is_some());
+    rest.into_iter().map(|(id, _)| id).collect()
 }
 
 /// The nodes that are up and not on their way out.

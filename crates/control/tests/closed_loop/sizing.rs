@@ -1,7 +1,10 @@
 //! How many nodes the controller asks for, and which it would let go. Each is meant for 20,000 records a second.
 
-use tidelog_protocol::StreamSettings;
-use tidelog_protocol::wire::{AdminChange, AdminResponse, Refusal};
+use std::collections::BTreeSet;
+
+use tidelog_control::{Change, Order};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Nonce, Refusal};
+use tidelog_protocol::{LogId, NodeId, StreamSettings};
 
 use crate::cluster::Cluster;
 
@@ -82,4 +85,53 @@ fn the_surplus_leaves_zones_even_and_voters_in_place_and_can_be_removed() {
     cluster.nodes[10].up = false;
     assert_eq!(remove(&mut cluster), Ok(AdminResponse::Done));
     assert_eq!((cluster.status().nodes.len(), surplus(&mut cluster).len()), (10, 4));
+}
+
+fn idle_at(sites: &[(&str, &str)]) -> Cluster {
+    let mut cluster = Cluster::bootstrap_at(sites);
+    cluster.run(5);
+    cluster.create(4, StreamSettings::default()).unwrap();
+    cluster.run_until(60, |it| it.map.wanted_nodes() == 3);
+    cluster
+}
+
+/// `journal/bugs/surplus-ignored-machines.md`
+#[test]
+fn the_surplus_leaves_a_machine_for_each_replica() {
+    let no_zones = ["m0", "m0", "m1", "m1", "m2", "m2"].map(|machine| (machine, ""));
+    let straddling = [("m0", "a"), ("m0", "b"), ("m2", "c"), ("m1", "a"), ("m2", "c")];
+    for sites in [&no_zones[..], &straddling] {
+        let mut cluster = idle_at(sites);
+        // Here the voters are no help.
+        for shard in 0..4 {
+            let voters = [1, 2, 3].map(NodeId).to_vec();
+            cluster.obey(Order::Propose(Change::SetVoters(LogId::CoordinatorShard(shard), voters)));
+        }
+        let surplus = surplus(&mut cluster);
+        let left: BTreeSet<_> =
+            (0..sites.len()).filter(|n| !surplus.contains(n)).map(|n| sites[n].0).collect();
+        assert!(left.len() == 3 && !surplus.is_empty(), "{surplus:?}");
+    }
+}
+
+#[test]
+fn the_last_node_of_a_machine_that_is_needed_is_drained_only_once_it_is_down() {
+    let mut cluster = idle_at(&[("m0", ""), ("m1", ""), ("m2", ""), ("m0", "")]);
+    let drain = AdminChange::Drain(cluster.nodes[2].member.address.clone());
+    assert!(
+        matches!(cluster.change(drain.clone()), Err(Refusal::Invalid(why)) if why.contains("3 machines"))
+    );
+    cluster.nodes[2].up = false;
+    cluster.run(3);
+    assert_eq!(cluster.change(drain), Ok(AdminResponse::Done));
+}
+
+#[test]
+fn drains_that_are_asked_for_together_leave_enough_nodes() {
+    let mut cluster = carrying(4, 0.0);
+    let calls = [2, 3].map(|n| {
+        let drain = AdminChange::Drain(cluster.nodes[n].member.address.clone());
+        cluster.send(AdminRequest::Change(Nonce(n as u64), drain, None))
+    });
+    assert_eq!(calls.map(|call| cluster.receive(call).is_ok()), [true, false]);
 }

@@ -44,7 +44,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn obey(&mut self, order: Order) {
+    pub fn obey(&mut self, order: Order) {
         match order {
             Order::Propose(change) => self.commit(&change),
             Order::Reply(call, reply) => _ = self.replies.insert(call.id, reply),
