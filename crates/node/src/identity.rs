@@ -1,14 +1,17 @@
-//! Finding out whether another process is running from a copy of this node's folder.
+//! Finding out whether another process is running from a copy of this node's folder, or at the address that it advertises.
 //!
 //! A node dials the addresses at which such a process could be: at a start its own and the one that the folder
 //! last ran at, and later wherever a peer has heard from a boot that this disk knows nothing of. It does nothing
 //! else meanwhile. If its own id answers from another boot, it stops, so the process that was there first goes on.
 //!
+//! It also stops if some other node answers at its own address, or it would be taken for that node's replacement. Until it
+//! has heard itself there, it asks again now and then.
+//!
 //! No answer proves nothing, since the other may be paused or cut off. So safety does not rest on this check,
 //! but on [`suspicion`](crate::suspicion).
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::CONNECT_TIMEOUT;
+use tidelog_protocol::timing::{CONNECT_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{Address, Instant, codec, marks};
 use tidelog_storage::{Store, Watermark};
@@ -18,19 +21,31 @@ use crate::message::{Hello, Sighting};
 /// The address at which the folder last passed the check.
 const ADDRESS_NOTE: &str = "address";
 
-/// Why a node must stop: another process has its identity.
+/// Why a node must stop.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error(
-    "another process is running as this node at {0}, so one of the two data folders is a copy. To add a node, \
-     start it with an empty folder. To move this one, stop the other first"
-)]
-pub struct DuplicateNode(pub Address);
+pub enum DuplicateNode {
+    /// Another process has its identity, at this address.
+    #[error(
+        "another process is running as this node at {0}, so one of the two data folders is a copy. To add a node, \
+         start it with an empty folder. To move this one, stop the other first"
+    )]
+    Folder(Address),
+    /// Another node answers at the address that it advertises.
+    #[error(
+        "another node is running at {0}, which this one advertises. To add a node, give it an address of its own. To \
+         replace the other, stop it first"
+    )]
+    Address(Address),
+}
 
 pub(crate) struct IdentityCheck {
     own_address: Address,
     to_dial: Vec<Address>,
     probes: Vec<(ConnId, Address)>,
     deadline: Instant,
+    /// When to dial its own address again. It goes about its work meanwhile.
+    recheck_at: Instant,
+    recheck: Option<ConnId>,
     /// The furthest that a boot from another folder was known to have got when it was last looked for.
     looked_for: Option<Watermark>,
     is_address_saved: bool,
@@ -39,12 +54,22 @@ pub(crate) struct IdentityCheck {
 
 impl IdentityCheck {
     pub fn at_start(own_address: Address, store: &Store) -> Self {
-        // A new folder has no copies. A cloned machine advertises the address of its original.
-        let mut to_dial: Vec<_> =
-            last_address(store).into_iter().flat_map(|it| [it, own_address.clone()]).collect();
+        // A cloned machine advertises the address of its original.
+        let mut to_dial: Vec<_> = last_address(store).into_iter().chain([own_address.clone()]).collect();
         to_dial.dedup();
-        let (probes, deadline, looked_for, is_address_saved, duplicate) = Default::default();
-        Self { own_address, to_dial, probes, deadline, looked_for, is_address_saved, duplicate }
+        let (probes, deadline, recheck_at, recheck, looked_for, is_address_saved, duplicate) =
+            Default::default();
+        Self {
+            own_address,
+            to_dial,
+            probes,
+            deadline,
+            recheck_at,
+            recheck,
+            looked_for,
+            is_address_saved,
+            duplicate,
+        }
     }
 
     /// A peer has heard from this node's id in a state that this disk was never in.
@@ -74,12 +99,22 @@ impl IdentityCheck {
         store: &mut Store,
         net: &mut dyn Network,
     ) -> Option<Instant> {
-        for address in self.to_dial.drain(..) {
-            let conn = net.dial_urgently(&address);
+        let mut dial = |address: &Address| {
+            let conn = net.dial_urgently(address);
             net.send(conn, &Greeting::from(Role::Node));
             net.send(conn, &hello());
-            self.probes.push((conn, address));
+            conn
+        };
+        for address in self.to_dial.drain(..) {
+            self.probes.push((dial(&address), address));
             self.deadline = now + CONNECT_TIMEOUT;
+        }
+        if now >= self.recheck_at.max(self.deadline + RECENT) {
+            self.recheck_at = now + RECENT;
+            self.recheck
+                .replace(dial(&self.own_address))
+                .into_iter()
+                .for_each(|unanswered| net.close(unanswered));
         }
         if now >= self.deadline {
             for (conn, address) in self.probes.drain(..) {
@@ -98,7 +133,7 @@ impl IdentityCheck {
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
-        self.probes.iter().any(|(probe, _)| *probe == conn)
+        self.recheck == Some(conn) || self.probes.iter().any(|(probe, _)| *probe == conn)
     }
 
     /// Whoever is at a dialled address has answered.
@@ -111,12 +146,20 @@ impl IdentityCheck {
         let will_yield = theirs.is_checking_identity && theirs.boot < store.boot();
         if theirs.member.id == store.node() && theirs.boot != store.boot() && !will_yield {
             marks::reached("found another process with this identity");
-            self.duplicate = Some(DuplicateNode(address));
+            self.duplicate = Some(DuplicateNode::Folder(address));
+        } else if address == self.own_address && theirs.member.id != store.node() {
+            marks::reached("found another node at this address");
+            self.duplicate = Some(DuplicateNode::Address(address));
+        } else if address == self.own_address && theirs.boot == store.boot() {
+            self.recheck_at = Instant::NEVER;
         }
     }
 
     /// Returns the address that `conn` was dialled to, if this check dialled it.
     pub fn on_closed(&mut self, conn: ConnId) -> Option<Address> {
+        if self.recheck.take_if(|recheck| *recheck == conn).is_some() {
+            return Some(self.own_address.clone());
+        }
         let at = self.probes.iter().position(|(probe, _)| *probe == conn)?;
         Some(self.probes.swap_remove(at).1)
     }

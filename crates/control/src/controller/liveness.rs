@@ -223,14 +223,13 @@ impl Liveness {
         dead.map(|node| node.member.id).filter(move |id| self.is_idle(now, map, *id))
     }
 
-    /// Whether the node whose address `claim` would take is still reporting. If so the claim may be
-    /// a late one from before that node began, unless it has seen that node in the map.
+    /// Whether the node whose address `claim` would take may still be running. Then the claim is a late one from before
+    /// that node began, or comes from a node with copied settings.
     pub fn is_contested(&self, now: Instant, map: &Map, claim: &Registration) -> bool {
-        map.nodes().filter(|node| node.member.address == claim.member.address).any(|node| {
-            let heard = self.latest(now, map, node.member.id);
-            node.member.id != claim.member.id
-                && claim.map_index < node.boot_since
-                && heard.is_some_and(|heard| now - heard.at < map.report_interval() * 2)
+        let holder = map.node_at(&claim.member.address).map(|node| node.member.id);
+        holder.filter(|id| *id != claim.member.id).is_some_and(|id| {
+            let has_stopped = self.latest(now, map, id).is_some_and(|heard| heard.report.stopping);
+            !has_stopped && self.downtime(now, map, id).is_zero()
         })
     }
 }

@@ -37,17 +37,21 @@ impl Transport {
         matches!(self.conns.get(&conn), Some(Conn::Dialled(_)))
     }
 
-    /// Dials `node`, unless that is under way or has just failed. The map's address for it is the best, if it has one.
+    /// Dials `node`, unless that is under way or has just failed. The map cannot change while most voters have moved, so
+    /// the map's address for it and the one that it last gave take turns.
     pub fn dial(&mut self, node: NodeId, mapped: Option<&Address>, is_urgent: bool, net: &mut dyn Network) {
         let bootstrapped = || self.bootstrap.as_ref()?.voters.iter().find(|voter| voter.id == node);
-        let address =
-            mapped.or_else(|| bootstrapped().map(|it| &it.address)).or_else(|| self.address_of(node));
+        let (known, heard) = (mapped.or_else(|| bootstrapped().map(|it| &it.address)), self.address_of(node));
+        let tries_heard = self.links.get(&node).is_some_and(|link| link.tries_heard_address);
+        let address = if tries_heard { heard.or(known) } else { known.or(heard) };
         if self.links.get(&node).is_some_and(|link| link.may_dial(self.now, is_urgent))
             && let Some(address) = address.cloned()
         {
             let conn = self.open(&address, Some(node), net);
             let (dialling, shown) = (Some((conn, self.now)), self.last_boot_of(node));
-            self.links.entry(node).and_modify(|link| (link.dialling, link.shown_boot) = (dialling, shown));
+            let link = self.links.entry(node).or_default();
+            (link.dialling, link.shown_boot) = (dialling, shown);
+            (link.dialled_address, link.tries_heard_address) = (Some(address), !tries_heard);
         }
     }
 
@@ -87,7 +91,10 @@ impl Transport {
             _ => !self.peer_watermarks.contains_key(&node),
         };
         if self.is_of_our_cluster(conn, hello) && node != self.me.id {
-            self.links.entry(node).or_default().address = Some(hello.member.address.clone());
+            let link = self.links.entry(node).or_default();
+            if let Some(futile) = link.on_address_heard(&hello.member.address).filter(|dial| *dial != conn) {
+                self.close(futile, net);
+            }
             self.events.push_back(Event::Met(node));
             if is_expected {
                 return self.establish(conn, hello, net);

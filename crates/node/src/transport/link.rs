@@ -10,6 +10,9 @@ use super::outbox::Outbox;
 #[derive(Default)]
 pub(super) struct Link {
     pub address: Option<Address>,
+    /// Whether the next dial goes there, whatever the map says.
+    pub tries_heard_address: bool,
+    pub dialled_address: Option<Address>,
     pub boot: Option<BootId>,
     /// Usually one. Two, if both sides dialled at once, or if the peer gave up on the first and word of that has not
     /// arrived. So the newest is sent on.
@@ -54,6 +57,12 @@ impl Link {
         let (failed_at, failures) = self.failed_dials;
         let pause = RETRY * 2 * if is_urgent { failures.min(1) } else { failures };
         self.conns.is_empty() && self.dialling.is_none() && now - failed_at >= pause.min(REQUEST_TIMEOUT)
+    }
+
+    /// Gives the dial that is under way, if that is to somewhere else.
+    pub fn on_address_heard(&mut self, address: &Address) -> Option<ConnId> {
+        (self.address, self.tries_heard_address) = (Some(address.clone()), true);
+        self.dialling.map(|(conn, _)| conn).filter(|_| self.dialled_address != self.address)
     }
 
     pub fn take_overdue_dial(&mut self, now: Instant) -> Option<ConnId> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_node::{Config, LONG_TURN, Node, Wait};
+use tidelog_node::{Config, DuplicateNode, LONG_TURN, Node, Wait};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
 use tidelog_storage::{Fatal, Job, Lane, MemoryDisk};
@@ -237,9 +237,11 @@ impl World {
             }
         }
         if let Some(duplicate) = process.node.duplicate() {
+            let is_misaddressed =
+                matches!(duplicate, DuplicateNode::Address(it) if *it != Host::Node(index).address());
             require!(
                 Sanity,
-                self.checker.uptime.was_ever_shared(process.id),
+                is_misaddressed || self.checker.uptime.was_ever_shared(process.id),
                 "n{index} stopped: {duplicate}"
             );
             tracing::info!("stops: {duplicate}");

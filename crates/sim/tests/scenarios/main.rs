@@ -6,6 +6,7 @@
 //! To watch one: `TRACE=info cargo test -p tidelog-sim --test scenarios NAME -- --nocapture`.
 //! To play each on more seeds, set `TAKES=100`.
 
+mod addresses;
 mod bad_disks;
 mod balance;
 mod batching;

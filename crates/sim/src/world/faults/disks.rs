@@ -133,6 +133,13 @@ impl World {
         assert!(planted.is_ok() && disk.sync(file).and_then(|()| disk.sync_folder()).is_ok());
     }
 
+    /// Takes a stopped node's disk to a new machine, at a new address. That is not started.
+    pub fn move_machine(&mut self, node: usize) -> usize {
+        let moved = self.clone_machine(node, &self.back_up(node), Restoration::Blocks);
+        self.scrap(node);
+        moved
+    }
+
     /// Damages `file`, or any one file, whether or not the node is running.
     pub fn damage(&mut self, node: usize, file: Option<FileName>, damage: Damage) {
         let (disk, random) = (&self.servers[node].disk, &mut self.random);
