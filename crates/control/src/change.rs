@@ -77,6 +77,8 @@ pub enum Change {
     },
     /// These sealed partitions are to keep so many of their holders. Since [`Version::SAFEGUARDS`].
     Recount(Vec<(PartitionId, u8)>),
+    /// The [steady time](Map::steady_time) has reached this. Since [`Version::SAFEGUARDS`].
+    Elapsed(Timestamp),
 }
 
 /// A step of archiving.

@@ -65,9 +65,14 @@ impl Context {
         self.version.learn(version, &mut self.store, &mut self.peers)
     }
 
-    /// The cluster's time, run on by the monotonic clock.
-    pub fn time_of_day(&self) -> Option<TimeOfDay> {
-        self.heard_time.map(|(at, time)| time + (self.now.instant - at))
+    /// The time by which keys age, run on by the monotonic clock. The steady time stands still while there is no
+    /// controller, so ages are judged only by what the map has of it.
+    pub fn time_of_day(&self, map: &Map) -> Option<TimeOfDay> {
+        let heard = self.heard_time.map(|(at, time)| time + (self.now.instant - at))?;
+        Some(
+            map.steady_time()
+                .map_or(heard, |earliest| TimeOfDay { earliest, latest: heard.latest.max(earliest) }),
+        )
     }
 
     pub fn around(&mut self) -> Surroundings<'_> {

@@ -114,7 +114,7 @@ pub(crate) enum PeerMessage {
     NoCoordinator(u32),
     /// From the controller: hand this leadership to that node.
     TransferLeadership(LogId, NodeId),
-    /// From the controller, in answer to a report: the time by the nodes' clocks together.
+    /// From the controller, in answer to a report: the time by which keys age.
     Time(TimeOfDay),
     /// "Send me what follows this index of the map."
     WantMap(u64),

@@ -81,6 +81,8 @@ async fn restore(
             "its cluster never wrote a map there, so there is nothing to restore".into(),
         ));
     }
+    // This one clock dates the seals, and a slow one would make them look old.
+    let now = now.max(old.written_at);
     let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
     let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
     let map = newer.max_by_key(Map::index).unwrap_or(catalogued);

@@ -15,10 +15,12 @@
 //! | [`copies`] | every sealed file at its full count and [`spread`] out, by the [`census`] |
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
 //! | [`archiving`] | sealed files in the object store, and in time only there |
+//! | [`ageing`] | elapsed time counted, so that no wall clock can hurry a deletion |
 //! | [`retention`] | old history deleted |
 //! | [`sizing`] | as many nodes as the load asks for |
 //! | [`force_seal`] | forced seals finished |
 
+mod ageing;
 mod agenda;
 mod archiving;
 mod autoscale;
@@ -51,6 +53,7 @@ use tidelog_protocol::wire::{Call, Refusal, Response};
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, TimeOfDay};
 
 use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
+use ageing::SteadyClock;
 use agenda::Agenda;
 use autoscale::Autoscaler;
 use balance::Balancer;
@@ -98,6 +101,7 @@ pub struct Controller {
     census: Census,
     copier: Copier,
     sizer: Sizer,
+    steady_clock: SteadyClock,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
     last_tick: Instant,
@@ -116,6 +120,7 @@ impl Controller {
             census: Census::default(),
             copier: Copier::default(),
             sizer: Sizer::default(),
+            steady_clock: SteadyClock::default(),
             placer: None,
             last_tick: now.instant,
             policy,
@@ -195,6 +200,7 @@ impl Controller {
 
     /// Does whatever is due, and says when to come back.
     pub fn turn(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) -> Instant {
+        self.steady_clock.follow(now.instant, map);
         let elapsed = now.instant - self.last_tick;
         if elapsed >= self.policy.tick {
             self.last_tick = now.instant;
@@ -211,9 +217,13 @@ impl Controller {
         self.serve_held(now, map, orders).min(self.last_tick + self.policy.tick)
     }
 
-    /// The time by the nodes' clocks together. A new controller does not know.
-    pub fn time_of_day(&self, now: Now) -> Option<TimeOfDay> {
-        self.liveness.clock.is_set().then(|| self.liveness.clock.read(now))
+    /// The time by which keys age. That is the steady time, or below the version that has one, the nodes' clocks together.
+    /// A new controller may not know.
+    pub fn time_of_day(&self, now: Now, map: &Map) -> Option<TimeOfDay> {
+        match map.has_safeguards() {
+            true => self.steady_clock.read(now.instant, map),
+            false => self.liveness.clock.is_set().then(|| self.liveness.clock.read(now)),
+        }
     }
 
     /// How many things keep the cluster from being healthy, by the reports that it has.
@@ -265,6 +275,7 @@ impl Controller {
     fn keep_house(&mut self, now: Now, map: &Map, elapsed: Duration, orders: &mut Vec<Order>) {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         let mut changes = voters::changes(&survey);
+        changes.extend(self.steady_clock.change(&survey));
         self.census.update(&survey);
         changes.extend(self.copier.changes(&survey, &mut self.census));
         if self.liveness.clock.is_set() {

@@ -1,13 +1,16 @@
 //! Deleting old history: whole sealed partitions, in the order in which they were sealed.
 //!
-//! A partition's age counts from its seal, by the nodes' common [clock](super::clock). Records therefore live
-//! somewhat longer than was asked, and never shorter because one clock is wrong.
+//! A partition's age counts from its seal, by the nodes' common [clock](super::clock) and by the
+//! [steady time](super::ageing), whichever makes it less. Records therefore live somewhat longer than was asked, and never
+//! shorter because clocks are wrong.
+
+use std::time::Duration;
 
 use tidelog_protocol::{PartitionId, Retention};
 
 use super::survey::Survey;
-use crate::Change;
 use crate::map::Lineage;
+use crate::{Change, Map};
 
 /// The most partitions of one stream that go in one tick.
 const EXPIRIES_PER_TICK: usize = 1024;
@@ -39,7 +42,7 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
     for (id, sealed_at, size) in pages.chain(partitions).take(EXPIRIES_PER_TICK) {
         let age = survey.time.earliest - sealed_at;
         let is_too_big = max_bytes.is_some_and(|max| bytes >= max.saturating_add(size));
-        let is_surplus = max_age.is_some_and(|max| age >= max) || is_too_big;
+        let is_surplus = max_age.is_some_and(|max| age.min(steady_age(survey.map, id)) >= max) || is_too_big;
         bytes = bytes.saturating_sub(size);
         // One that a fast clock has dated goes with the next, which was sealed after it.
         let is_misdated = sealed_at > survey.time.latest;
@@ -50,4 +53,13 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
         }
     }
     newest
+}
+
+/// Below the version that counts it, the time of day has to do.
+fn steady_age(map: &Map, id: PartitionId) -> Duration {
+    match map.steady_time().zip(map.steady_date(id)) {
+        Some((now, sealed_at)) => now - sealed_at,
+        None if map.has_safeguards() => Duration::ZERO,
+        None => Duration::MAX,
+    }
 }

@@ -36,6 +36,7 @@ impl Map {
                 add.iter().for_each(|&(id, node)| self.add_holder(id, node, &mut applied));
                 drop.iter().for_each(|&(id, node)| self.drop_holder(id, node, &mut applied));
             }
+            Change::Elapsed(now) => self.elapse(*now),
             Change::Recount(counts) => {
                 counts.iter().for_each(|&(id, copies)| self.recount(id, copies, &mut applied))
             }

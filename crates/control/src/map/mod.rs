@@ -7,6 +7,7 @@
 //! - every node that a partition or a group names is in the map;
 //! - the cluster version never falls, and no node registers a build that does not speak it.
 
+mod ages;
 mod answers;
 mod apply;
 mod archive;

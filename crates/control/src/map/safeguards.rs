@@ -14,6 +14,7 @@ use super::stamps::Stamps;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Safeguards {
     pub(super) stamps: Stamps,
+    pub(super) ages: super::ages::Ages,
 }
 
 impl Map {

@@ -68,7 +68,7 @@ impl MetadataHost {
         match request {
             ControllerRequest::Report(report) => {
                 cx.peers.post(report.member.id, PeerMessage::Leader(LogId::Metadata, cx.me));
-                if let Some(time) = office.controller.time_of_day(now) {
+                if let Some(time) = office.controller.time_of_day(now, map) {
                     cx.peers.post(report.member.id, PeerMessage::Time(time));
                 }
                 office.controller.on_report(now, map, report, orders);

@@ -45,7 +45,7 @@ impl Partitions {
         }
         replicas.waiting_bytes -= replica.waiting_bytes();
         let table_bytes = replica.table_bytes();
-        let outlook = outlook(map, &self.tables, cx.time_of_day(), replica);
+        let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
         replica.advance(outlook, &mut cx.around(), &mut self.effects);
         self.tables.have_changed |= replica.table_bytes() != table_bytes;
         replicas.waiting_bytes += replica.waiting_bytes();
@@ -75,7 +75,7 @@ impl Partitions {
         }
         let mut effects = std::mem::take(&mut self.effects);
         if let Some(replica) = self.replicas.touch(id) {
-            let outlook = outlook(map, &self.tables, cx.time_of_day(), replica);
+            let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
             replica.on_signal(cx.now.instant, signal, outlook, &mut effects);
         }
         self.effects = effects;

@@ -1,11 +1,13 @@
 //! Nothing is deleted by age, and no key is forgotten, before its time has really passed.
 //!
-//! That is promised while no more than one machine's clock has been wrong, in a cluster of three or more. Nodes learn
+//! That is promised whatever the clocks do, once the cluster counts a steady time. Before that, it is promised while no more
+//! than one machine's clock has been wrong, in a cluster of three or more. Nodes learn
 //! the time from each other's messages, so it may also happen sooner by as long as one of those was held up.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tidelog_control::Map;
 use tidelog_protocol::Instant;
 
 use super::{Checked, Checker};
@@ -34,11 +36,12 @@ pub(crate) struct Clocks {
 }
 
 impl Clocks {
-    /// One clock is set wrong, while the metadata group has so many `voters`.
-    pub fn on_skew(&mut self, node: usize, skew: Duration, voters: usize) {
+    /// One clock is set wrong, while the cluster has this `map`.
+    pub fn on_skew(&mut self, node: usize, skew: Duration, map: &Map) {
         self.worst_skew = self.worst_skew.max(skew);
         self.ever_wrong.insert(node);
-        self.is_past_outvoting |= self.ever_wrong.len() > 1 || voters < 3;
+        self.is_past_outvoting |=
+            map.steady_time().is_none() && (self.ever_wrong.len() > 1 || map.voters().len() < 3);
     }
 
     /// The most that the nodes may take for the age, `at` some time, of what was sent `since`.

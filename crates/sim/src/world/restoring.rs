@@ -75,11 +75,17 @@ impl World {
     }
 
     /// A new cluster of so many nodes, restored from this one's store while this one goes on.
-    pub fn restore_beside(mut self, nodes: usize) -> Checked<Self> {
+    pub fn restore_beside(self, nodes: usize) -> Checked<Self> {
+        self.restore_beside_with(nodes, |_| {})
+    }
+
+    /// The same, on machines that `prepare` may give faults first.
+    pub fn restore_beside_with(mut self, nodes: usize, prepare: impl FnOnce(&mut Self)) -> Checked<Self> {
         let mut heir = Self::new(self.setup.clone(), self.random.random());
         heir.objects = self.objects.clone();
         heir.set_time(self.now);
         heir.predecessor = Some(Box::new(self));
+        prepare(&mut heir);
         heir.bootstrap(nodes, nodes.min(3))?;
         Ok(heir)
     }

@@ -2,12 +2,15 @@
 
 use tidelog_control::Standing;
 use tidelog_node::Gist;
-use tidelog_protocol::StreamSettings;
 use tidelog_protocol::wire::{AdminChange, Request, Response};
+use tidelog_protocol::{StreamSettings, Version, Versions};
 
 use crate::script::*;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
+/// With the steady time, and without.
+const BUILDS: [Versions; 2] =
+    [Versions::OF_THIS_BUILD, Versions { newest: Version::DIRECT_WRITES, ..Versions::OF_THIS_BUILD }];
 
 fn keep_for_a_day(stream: &mut StreamSettings) {
     stream.retention.age = Some(secs(86_400));
@@ -24,22 +27,26 @@ fn expect_it_kept(s: &mut Stage) {
 
 #[test]
 fn a_controller_whose_clock_is_slow_is_elected_in_mid_reshard() {
-    Scenario::of(5, 1).with_stream(keep_for_a_day).play(|s| {
-        let [old, slow, _] = s.members(METADATA);
-        let coordinator = s.leader(P1);
-        s.assume(coordinator != old && coordinator != slow);
-        s.skew_clock(Host::Node(slow), -YEAR_MS);
-        s.save(Van(1));
-        let outcomes = s.hold(outcomes());
-        let roll = s.roll(P1);
-        s.reach(&roll, Step::Opened);
-        s.kill(old);
-        let successor = s.successor(METADATA, old);
-        s.assume(successor == slow);
-        s.lift(outcomes);
-        s.succeeds(&roll);
-        expect_it_kept(s);
-    });
+    for build in BUILDS {
+        Scenario::of(5, 1).with_nodes(|it| it.storage.versions = build).with_stream(keep_for_a_day).play(
+            |s| {
+                let [old, slow, _] = s.members(METADATA);
+                let coordinator = s.leader(P1);
+                s.assume(coordinator != old && coordinator != slow);
+                s.skew_clock(Host::Node(slow), -YEAR_MS);
+                s.save(Van(1));
+                let outcomes = s.hold(outcomes());
+                let roll = s.roll(P1);
+                s.reach(&roll, Step::Opened);
+                s.kill(old);
+                let successor = s.successor(METADATA, old);
+                s.assume(successor == slow);
+                s.lift(outcomes);
+                s.succeeds(&roll);
+                expect_it_kept(s);
+            },
+        );
+    }
 }
 
 /// Seals `P1` while one node of three is down, and one of the other two has this skew.
@@ -55,10 +62,14 @@ fn seal_between_two_clocks(s: &mut Stage, skew_ms: i64) {
 
 #[test]
 fn one_of_only_two_clocks_is_slow_at_a_seal() {
-    Scenario::of(3, 1).with_stream(keep_for_a_day).play(|s| {
-        seal_between_two_clocks(s, -YEAR_MS);
-        expect_it_kept(s);
-    });
+    for build in BUILDS {
+        Scenario::of(3, 1).with_nodes(|it| it.storage.versions = build).with_stream(keep_for_a_day).play(
+            |s| {
+                seal_between_two_clocks(s, -YEAR_MS);
+                expect_it_kept(s);
+            },
+        );
+    }
 }
 
 #[test]
@@ -160,14 +171,19 @@ fn a_leader_whose_clock_is_slow_is_one_of_only_two_nodes() {
 
 #[test]
 fn a_leader_whose_clock_is_fast_is_one_of_only_two_nodes() {
-    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3))).play(|s| {
-        save_between_two_clocks(s, YEAR_MS);
-        s.let_keys_expire(secs(3));
-        s.wait(secs(10));
-        let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
-        let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
-        s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
-    });
+    for build in BUILDS {
+        Scenario::of(3, 1)
+            .with_nodes(|it| it.storage.versions = build)
+            .with_stream(|stream| stream.key_expiry = Some(secs(3)))
+            .play(|s| {
+                save_between_two_clocks(s, YEAR_MS);
+                s.let_keys_expire(secs(3));
+                s.wait(secs(10));
+                let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
+                let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
+                s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
+            });
+    }
 }
 
 #[test]
@@ -215,4 +231,65 @@ fn a_key_that_has_really_been_silent_for_too_long_is_forgotten() {
             resend_after_a_sweep(s);
         },
     );
+}
+
+fn skew_every_clock(s: &mut Stage, skew_ms: i64) {
+    s.nodes().for_each(|node| s.skew_clock(Host::Node(node), skew_ms));
+    s.wait(secs(3));
+}
+
+/// `journal/bugs/wrong-clocks-together-deleted-records.md`
+#[test]
+fn every_clock_jumps_a_year_after_a_seal() {
+    for before_ms in [0, -YEAR_MS] {
+        Scenario::of(3, 1).with_stream(keep_for_a_day).play(|s| {
+            skew_every_clock(s, before_ms);
+            s.save(Van(1));
+            s.rolled(P1);
+            skew_every_clock(s, before_ms + YEAR_MS);
+            s.nodes().for_each(|node| s.kill(node));
+            s.nodes().for_each(|node| s.start(node));
+            expect_it_kept(s);
+        });
+    }
+}
+
+#[test]
+fn every_clock_jumps_a_year_after_a_numbered_reading() {
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(40))).play(|s| {
+        s.save(numbered());
+        s.wait(secs(6));
+        skew_every_clock(s, YEAR_MS);
+        s.wait(secs(6));
+        resend_after_a_sweep(s);
+    });
+}
+
+#[test]
+fn history_still_expires_through_elections_and_restarts() {
+    Scenario::of(3, 1).with_stream(|stream| stream.retention.age = Some(secs(30))).play(|s| {
+        s.save(Van(1));
+        s.rolled(P1);
+        for _ in 0..6 {
+            let controller = s.leader(METADATA);
+            s.kill(controller);
+            s.start(controller);
+            s.wait(secs(10));
+        }
+        s.expect(Promise::Recovery, has_expired(s), "each election starts its age again");
+    });
+}
+
+#[test]
+fn the_node_that_restores_a_cluster_has_a_slow_clock() {
+    for build in BUILDS {
+        let scenario = Scenario::of(3, 1).with_nodes(|it| it.storage.versions = build).with_store();
+        scenario.with_stream(keep_for_a_day).losing_records().play(|s| {
+            s.save(Van(1));
+            s.wait(secs(6));
+            s.nodes().for_each(|node| s.salvage(node).expect("its folder is sound"));
+            s.restore_beside_with(3, |heir| heir.skew_clock(Host::Node(0), -YEAR_MS));
+            expect_it_kept(s);
+        });
+    }
 }

@@ -115,7 +115,7 @@ impl World {
             self.checker.clocks.on_skew(
                 node,
                 Duration::from_millis(skew_ms.unsigned_abs()),
-                self.map().voters().len(),
+                &self.checker.lineage.map,
             );
         }
     }

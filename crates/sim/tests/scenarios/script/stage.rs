@@ -126,8 +126,14 @@ impl Stage {
     /// From now on the script plays on a cluster that is restored from this one, which goes on running.
     #[track_caller]
     pub fn restore_beside(&mut self, nodes: usize) {
+        self.restore_beside_with(nodes, |_| {});
+    }
+
+    /// The same, on machines that `prepare` may give faults first.
+    #[track_caller]
+    pub fn restore_beside_with(&mut self, nodes: usize, prepare: impl FnOnce(&mut World)) {
         let old = std::mem::replace(&mut self.world, World::new(Default::default(), 0));
-        (self.world, self.traffic) = (check(old.restore_beside(nodes)), None);
+        (self.world, self.traffic) = (check(old.restore_beside_with(nodes, prepare)), None);
     }
 
     /// From now on the script plays on a copy of the cluster, from these backups. The real one goes on running.
