@@ -73,7 +73,9 @@ pub enum Error {
         why: String,
     },
     /// The checkpoint is not a place in the stream of this name.
-    #[error("the checkpoint is not of stream `{0}`, but of another, or of a deleted one that had its name")]
+    #[error(
+        "the checkpoint is not of stream `{0}`, but of another, or of one that had its name here or in another cluster"
+    )]
     OtherStream(String),
     /// The checkpoint speaks for other hashes than are to be read.
     #[error(

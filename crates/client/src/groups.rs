@@ -61,7 +61,7 @@ impl Admin {
     pub async fn describe_group(&self, stream: &str, group: &str) -> Result<GroupDescription, Error> {
         let open = self.describe(stream, false).await?;
         let state = self.group_state(open.stream.id, group).await?;
-        let committed = Checkpoint { stream: open.stream.id, range: HashRange::ALL, next: state.committed };
+        let committed = Checkpoint::in_stream(&open.stream, HashRange::ALL, &state.committed);
         let ranges: Vec<_> =
             state.members.iter().map(|member| member.share).chain([HashRange::ALL]).collect();
         let mut lags = self.lags(&open, &committed, &ranges).await?;
@@ -73,7 +73,7 @@ impl Admin {
     /// metadata group nothing, so it suits a monitor.
     pub async fn group_lag(&self, open: &Description, group: &str) -> Result<u64, Error> {
         let state = self.group_state(open.stream.id, group).await?;
-        let from = Checkpoint { stream: open.stream.id, range: HashRange::ALL, next: state.committed };
+        let from = Checkpoint::in_stream(&open.stream, HashRange::ALL, &state.committed);
         Ok(self.lags(open, &from, &[HashRange::ALL]).await?[0])
     }
 

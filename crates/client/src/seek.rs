@@ -24,7 +24,7 @@ impl Admin {
         let waited = self.client.options().call_timeout;
         let timed_out = |_| Error::TimedOut { waited, trouble: "a partition is not being served".into() };
         let found = tokio::time::timeout(waited, driver.poll(|seeker, _| seeker.found(), |_, _| false));
-        Ok(Checkpoint::of(stream.id, range, &found.await.map_err(timed_out)??))
+        Ok(Checkpoint::in_stream(&stream, range, &found.await.map_err(timed_out)??))
     }
 
     /// For each hash, the first partition that may have records from `time` on.

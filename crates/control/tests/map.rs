@@ -212,7 +212,7 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset, pages
     assert_eq!(listings.max_by_key(Vec::len).unwrap_or_default(), paged);
 
     let range = HashRange::ALL.slices(5).nth(1).unwrap();
-    let from = Checkpoint { stream, range, next: RangeMap::filled(offset) };
+    let from = Checkpoint::of(stream, range, &RangeMap::filled(offset));
     let unread =
         all.iter().filter(|it| it.range.overlaps(range) && it.ending.is_none_or(|end| end.offset > offset));
     let mut paged = vec![PartitionId(0)];

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidelog_client::machine::Endpoints;
 use tidelog_client::{Client, Driver};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Subscription, SubscriptionId};
+use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Request, Subscription, SubscriptionId};
 use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, Partition};
 use tokio::sync::oneshot;
 
@@ -90,7 +90,9 @@ struct Fetch {
 }
 
 impl Fetcher {
-    fn new(endpoints: Endpoints) -> Self {
+    fn new(mut endpoints: Endpoints) -> Self {
+        // So that it learns its cluster from its own node, and not from the first holder.
+        endpoints.call(Request::Identify);
         Self { endpoints, fetches: BTreeMap::new(), unsubscribes: Vec::new(), last_id: 0 }
     }
 
@@ -164,6 +166,14 @@ impl Endpoint for Fetcher {
             due = due.min(fetch.deadline);
         }
         for fetch in self.fetches.values_mut().filter(|fetch| fetch.is_over) {
+            match fetch.conn.filter(|conn| !self.endpoints.is_at_home(*conn)) {
+                Some(conn) if self.endpoints.is_open(conn) && now < fetch.deadline => {
+                    due = due.min(fetch.deadline);
+                    continue;
+                }
+                Some(_) => fetch.pages.clear(),
+                None => {}
+            }
             if let Some(waiter) = fetch.waiter.take() {
                 // An error means only that its request has been cancelled.
                 let _ = waiter.send(std::mem::take(&mut fetch.pages));

@@ -7,10 +7,12 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{HashRange, KeyHash, Offset, RangeMap, StreamId, codec};
+use crate::{HashRange, KeyHash, Offset, RangeMap, Stream, StreamId, Timestamp, codec};
 
 /// Names the format, and keeps a token from starting with `-` and being taken for a flag.
-const TOKEN_PREFIX: &str = "tl1_";
+const TOKEN_PREFIX: &str = "tl2_";
+/// That of a token which does not say when its stream was made.
+const UNDATED_PREFIX: &str = "tl1_";
 
 /// For every hash, the offset below which its records have been read.
 ///
@@ -24,12 +26,15 @@ pub struct Checkpoint {
     pub range: HashRange,
     /// The next offset to read. It means nothing outside `range`.
     pub next: RangeMap<Offset>,
+    /// When the stream was made, which tells it from another cluster's of the same id. Only tokens carry it.
+    #[serde(skip)]
+    pub stream_created_at: Option<Timestamp>,
 }
 
 impl Checkpoint {
     /// The place before the first record there ever was.
     pub fn origin(stream: StreamId, range: HashRange) -> Self {
-        Self { stream, range, next: RangeMap::default() }
+        Self { stream, range, next: RangeMap::default(), stream_created_at: None }
     }
 
     /// The part of `next` that speaks for `range`.
@@ -37,6 +42,16 @@ impl Checkpoint {
         let mut checkpoint = Self::origin(stream, range);
         checkpoint.next.copy(range, next);
         checkpoint
+    }
+
+    /// The part of `next` that speaks for `range`, as an application is given it.
+    pub fn in_stream(stream: &Stream, range: HashRange, next: &RangeMap<Offset>) -> Self {
+        Self { stream_created_at: Some(stream.created_at), ..Self::of(stream.id, range, next) }
+    }
+
+    /// Whether it is a place in this very stream, as far as it says.
+    pub fn is_of(&self, stream: &Stream) -> bool {
+        self.stream == stream.id && self.stream_created_at.is_none_or(|at| at == stream.created_at)
     }
 
     /// The place between this and `later` where the record at `offset` comes next. All the records between
@@ -61,9 +76,12 @@ pub struct DamagedCheckpoint;
 
 impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = codec::encode(self);
+        let (prefix, mut bytes) = match self.stream_created_at {
+            Some(at) => (TOKEN_PREFIX, codec::encode(&(at, self))),
+            None => (UNDATED_PREFIX, codec::encode(self)),
+        };
         bytes.extend(codec::checksum(&bytes).to_le_bytes());
-        write!(f, "{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+        write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
 }
 
@@ -71,13 +89,16 @@ impl FromStr for Checkpoint {
     type Err = DamagedCheckpoint;
 
     fn from_str(token: &str) -> Result<Self, DamagedCheckpoint> {
-        let text = token.strip_prefix(TOKEN_PREFIX).ok_or(DamagedCheckpoint)?;
+        let (prefix, text) = token.split_at_checked(TOKEN_PREFIX.len()).ok_or(DamagedCheckpoint)?;
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| DamagedCheckpoint)?;
-        match bytes.split_last_chunk() {
-            Some((body, sum)) if codec::checksum(body) == u32::from_le_bytes(*sum) => {
-                codec::decode(body).map_err(|_| DamagedCheckpoint)
-            }
-            _ => Err(DamagedCheckpoint),
+        let (body, sum) = bytes.split_last_chunk().ok_or(DamagedCheckpoint)?;
+        let dated = |(at, place)| Self { stream_created_at: Some(at), ..place };
+        match prefix {
+            _ if codec::checksum(body) != u32::from_le_bytes(*sum) => None,
+            TOKEN_PREFIX => codec::decode(body).map(dated).ok(),
+            UNDATED_PREFIX => codec::decode(body).ok(),
+            _ => None,
         }
+        .ok_or(DamagedCheckpoint)
     }
 }

@@ -3,4 +3,5 @@
 mod model;
 mod scenarios;
 mod storms;
+mod strangers;
 mod world;

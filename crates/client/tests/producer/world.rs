@@ -11,10 +11,12 @@ use tidelog_client::machine::{Endpoints, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, Batches, ClientFrame, Contact, Greeting, Members, NodeFrame, Request,
-    Response, Tag,
+    Ack, AckStatus, Acks, Batch, Batches, Bootstrap, ClientFrame, Contact, Greeting, Identity, Members,
+    NodeFrame, Request, Response, Tag,
 };
-use tidelog_protocol::{Address, Instant, Member, NodeId, Now, PartitionId, Random, codec, frame};
+use tidelog_protocol::{
+    Address, ClusterId, Instant, Member, NodeId, Now, PartitionId, Random, Versions, codec, frame,
+};
 
 use crate::model::Model;
 
@@ -54,6 +56,9 @@ pub struct World {
     pub paused: BTreeSet<Address>,
     /// Nodes that talk to clients but reach no leader.
     pub cut_off: BTreeSet<Address>,
+    /// Nodes that say that they are of another cluster.
+    pub strangers: BTreeSet<Address>,
+    pub strangers_are_restored: bool,
     /// Partitions that nothing reaches.
     pub unreachable: BTreeSet<PartitionId>,
     pub outcomes: BTreeMap<u64, Outcome>,
@@ -81,6 +86,8 @@ impl World {
             net,
             paused,
             cut_off,
+            strangers: BTreeSet::new(),
+            strangers_are_restored: false,
             unreachable,
             outcomes,
             heard,
@@ -175,6 +182,17 @@ impl World {
                             contacts: (0..NODES.len()).map(contact).collect(),
                         }))
                     }
+                    Request::Identify => Ok(Response::Identify(Identity {
+                        member: member(0),
+                        zone: String::new(),
+                        versions: Versions::OF_THIS_BUILD,
+                        bootstrap: Some(Bootstrap {
+                            cluster: ClusterId(1 + u64::from(self.strangers.contains(node))),
+                            voters: Vec::new(),
+                            restore_from: self.strangers_are_restored.then(String::new),
+                            version: Versions::OF_THIS_BUILD.newest,
+                        }),
+                    })),
                     Request::Resolve(name) => self.model.resolve(&name),
                     other => panic!("a pool has no business with {other:?}"),
                 },

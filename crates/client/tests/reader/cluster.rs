@@ -7,10 +7,12 @@ use rand::{Rng, SeedableRng};
 use tidelog_groups::{Command, Coordinator, CoordinatorShard, MemberConnections, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    Call, CallId, Caller, ClientFrame, Contact, GroupRequest, GroupResponse, Members, NodeFrame, Push,
-    Refusal, Request, Response, Shards, Subscription, SubscriptionId,
+    Bootstrap, Call, CallId, Caller, ClientFrame, Contact, GroupRequest, GroupResponse, Identity, Members,
+    NodeFrame, Push, Refusal, Request, Response, Shards, Subscription, SubscriptionId,
 };
-use tidelog_protocol::{BootId, Instant, NodeId, PageWriter, Random, Record, Stream, Timestamp};
+use tidelog_protocol::{
+    BootId, ClusterId, Instant, NodeId, PageWriter, Random, Record, Stream, Timestamp, Versions,
+};
 
 use crate::lineage::{Lineage, NODES, STREAM, member};
 
@@ -37,6 +39,8 @@ struct Served {
 pub struct Cluster {
     pub lineage: Lineage,
     pub ailing: BTreeMap<NodeId, Ailment>,
+    /// A node that says that it is of another cluster.
+    pub stranger: Option<NodeId>,
     /// How many reshards a node's map may be behind.
     pub staleness: u64,
     /// The chance that a call to the coordinator is lost, and the chance that it comes again late.
@@ -50,6 +54,8 @@ pub struct Cluster {
     pub lookups: u64,
     pub sent_bytes: usize,
     pub outgoing: Vec<(ConnId, NodeFrame)>,
+    /// As on a real node, these may come after a connection's first pages.
+    identities: Vec<(ConnId, NodeFrame)>,
     served: BTreeMap<(ConnId, SubscriptionId), Served>,
     late: BTreeMap<Instant, (Call, GroupRequest)>,
     committing: VecDeque<(Instant, Command)>,
@@ -62,6 +68,7 @@ impl Cluster {
         Self {
             lineage,
             ailing: BTreeMap::new(),
+            stranger: None,
             staleness: 0,
             relay_mishaps: 0.0,
             value_bytes: 8,
@@ -73,6 +80,7 @@ impl Cluster {
             lookups: 0,
             sent_bytes: 0,
             outgoing: Vec::new(),
+            identities: Vec::new(),
             served: BTreeMap::new(),
             late: BTreeMap::new(),
             committing: VecDeque::new(),
@@ -122,6 +130,18 @@ impl Cluster {
                 self.connections.on_probe(now, conn, &key, probe);
                 self.outgoing.push((conn, NodeFrame::Reply(id, Ok(Response::Group(GroupResponse::Done)))));
             }
+            ClientFrame::Call(id, Request::Identify) => {
+                let (cluster, versions) =
+                    (ClusterId(1 + u64::from(self.stranger == Some(node))), Versions::OF_THIS_BUILD);
+                let bootstrap = Some(Bootstrap {
+                    cluster,
+                    voters: Vec::new(),
+                    restore_from: None,
+                    version: versions.newest,
+                });
+                let identity = Identity { member: member(node), zone: String::new(), bootstrap, versions };
+                self.identities.push((conn, NodeFrame::Reply(id, Ok(Response::Identify(identity)))));
+            }
             ClientFrame::Call(id, request) => {
                 let answer = self.answer(request);
                 self.outgoing.push((conn, NodeFrame::Reply(id, answer)));
@@ -161,6 +181,7 @@ impl Cluster {
             self.relay(now, call, request);
         }
         self.coordinate(now);
+        self.outgoing.append(&mut self.identities);
     }
 
     fn answer(&mut self, request: Request) -> Result<Response, Refusal> {

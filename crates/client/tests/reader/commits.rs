@@ -102,7 +102,7 @@ fn losing_hashes_makes_no_manual_commit_and_a_later_one_leaves_them_out() {
     group.member(member).commit();
 
     let Some(GroupEvent::Gained { from, .. }) = group.next(other) else { panic!("it should gain half") };
-    assert_eq!(from, Checkpoint::origin(STREAM, lost));
+    assert_eq!(from, dated(Checkpoint::origin(STREAM, lost)));
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn hashes_that_come_back_before_they_are_let_go_start_from_the_last_commit() {
     group.leave(other);
     group.0.run_ms(500);
     let Some(GroupEvent::Gained { from, .. }) = group.next(member) else { panic!("it should regain them") };
-    assert_eq!(from, Checkpoint::origin(STREAM, lost));
+    assert_eq!(from, dated(Checkpoint::origin(STREAM, lost)));
 }
 
 #[test]
@@ -164,8 +164,12 @@ fn records_that_were_only_peeked_at_come_again_and_are_not_committed() {
     group.next(member);
     let records = group.peek(member);
     assert_eq!(group.peek(member), records);
-    assert_eq!(group.member(member).checkpoints(), [Checkpoint::origin(STREAM, HashRange::ALL)]);
+    assert_eq!(group.member(member).checkpoints(), [dated(Checkpoint::origin(STREAM, HashRange::ALL))]);
     group.member(member).commit();
     group.leave(member);
     assert_eq!(group.uncommitted(), RECORDS);
+}
+
+fn dated(place: Checkpoint) -> Checkpoint {
+    Checkpoint { stream_created_at: Some(Default::default()), ..place }
 }

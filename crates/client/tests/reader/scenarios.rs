@@ -170,7 +170,7 @@ fn deep_lineage_is_fetched_ahead_and_leaves_a_small_checkpoint() {
     });
     assert!(world.has_read_all(wide, ALL));
     assert!(world.cluster.lookups < partitions as u64 / 50, "{} lookups", world.cluster.lookups);
-    assert!(world.app(wide).reader.checkpoint().unwrap().to_string().len() < 50);
+    assert!(world.app(wide).reader.checkpoint().unwrap().to_string().len() < 52);
 }
 
 #[test]
@@ -266,4 +266,32 @@ fn a_stream_that_is_deleted_under_a_reader_is_an_error() {
     world.run_ms(500);
     world.cluster.stream_deleted = true;
     assert_eq!(world.ending(reader), Err(Error::StreamDeleted("readings".into())));
+}
+
+#[test]
+fn a_checkpoint_of_another_clusters_stream_of_the_same_id_is_an_error() {
+    let mut world = merged();
+    let reader = world.read(until_end());
+    world.ending(reader).unwrap();
+    let ours: Checkpoint = world.app(reader).reader.checkpoint().unwrap().to_string().parse().unwrap();
+    let later = ours.stream_created_at.map(|at| tidelog_protocol::Timestamp(at.0 + 1));
+    let theirs = Checkpoint { stream_created_at: later, ..ours.clone() };
+    let (ours, theirs) = (world.read(from(ours)), world.read(from(theirs)));
+    assert_eq!(world.ending(ours), Ok(()));
+    assert_eq!(world.ending(theirs), Err(Error::OtherStream("readings".into())));
+}
+
+#[test]
+fn a_holder_whose_address_another_cluster_has_taken_is_not_read() {
+    let mut world = merged();
+    world.cluster.stranger = Some(NodeId(5));
+    world.cluster.ailing.insert(NodeId(5), Ailment::Dead);
+    let reader = world.read(until_end());
+    world.run_ms(1000);
+    world.cluster.ailing.clear();
+    let count = world.app(reader).output.count;
+    world.run_ms(10_000);
+    assert_eq!(world.app(reader).output.count, count);
+    world.cluster.stranger = None;
+    assert_eq!(world.ending(reader), Ok(()));
 }

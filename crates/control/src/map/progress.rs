@@ -54,7 +54,7 @@ mod tests {
         for runs in 1..24 {
             let mut next = RangeMap::filled(9);
             (0..runs).for_each(|n| next.set(range(2 * n, 2 * n + 1), (n * 7 + runs) % 11));
-            let from = Checkpoint { stream: StreamId(1), range: range(1, 2 * runs), next };
+            let from = Checkpoint { next, ..Checkpoint::origin(StreamId(1), range(1, 2 * runs)) };
             let progress = Progress::of(&from);
             assert_eq!(progress.lowest(), from.next.lowest(from.range));
             for asked in (0..50).flat_map(|first| (first..50).map(move |last| range(first, last))) {

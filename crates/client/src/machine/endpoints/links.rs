@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT, RETRY};
-use tidelog_protocol::wire::{ClientFrame, Greeting, Role};
+use tidelog_protocol::wire::{ClientFrame, Greeting, Request, Role};
 use tidelog_protocol::{Address, Instant};
 
+use super::home::IDENTITY_CALL;
 use crate::machine::timing::{PING_TIMEOUT, SLOW_AFTER};
 
 /// What a connection is for. Each has its own, so that no heartbeat waits behind a megabyte of pages.
@@ -29,6 +30,9 @@ pub(super) struct Link {
     pub address: Address,
     pub purpose: Purpose,
     pub opened_at: Instant,
+    /// Its node has said which cluster it is of.
+    pub is_identified: bool,
+    /// Its node has said anything else.
     pub has_spoken: bool,
     /// How many wait on it.
     pub users: usize,
@@ -96,6 +100,7 @@ impl Links {
         // A group's member loses its place without an entry node.
         let conn = if purpose == Purpose::Entry { net.dial_urgently(address) } else { net.dial(address) };
         net.send(conn, &Greeting::from(Role::Client));
+        net.send(conn, &ClientFrame::Call(IDENTITY_CALL, Request::Identify));
         // Most clients never have a second, and a process may have thousands of clients.
         self.open.reserve_exact(1);
         self.open.push_mut(Link {
@@ -103,6 +108,7 @@ impl Links {
             address: address.clone(),
             purpose,
             opened_at: now,
+            is_identified: false,
             has_spoken: false,
             users: 0,
             close_at: Instant::NEVER,
@@ -170,12 +176,23 @@ impl Links {
         }
     }
 
+    /// The node has said who it is.
+    pub fn on_identity(&mut self, now: Instant, conn: ConnId) -> Option<&mut Link> {
+        let link = self.get_mut(conn)?;
+        link.round_trip = ACK_TIMEOUT.min((now - link.opened_at) / 2);
+        link.frame_began_at = None;
+        if link.purpose == Purpose::Reads && link.users > 0 {
+            link.watch = Watch::Idle;
+        }
+        Some(link)
+    }
+
     /// A frame has arrived. It gives the connection, and whether these are its first words.
     pub fn on_frame(&mut self, now: Instant, conn: ConnId, is_pong: bool) -> Option<(&Link, bool)> {
         let link = self.get_mut(conn)?;
         let is_first = !std::mem::replace(&mut link.has_spoken, true);
         // The least that is seen, since the rest is time spent in queues. A dial takes two round trips.
-        if is_first {
+        if is_first && !link.is_identified {
             link.round_trip = ACK_TIMEOUT.min((now - link.opened_at) / 2);
         }
         if let (Watch::PingedAt(at), true) = (link.watch, is_pong) {

@@ -2,6 +2,7 @@
 //!
 //! - [`links`] is the pool of connections. It measures them, and finds the silent ones.
 //! - [`directory`] knows the nodes, and has a [`Score`] for each.
+//! - [`home`] keeps the client out of other clusters.
 //! - [`entry`] keeps one connection for calls and writes, for as long as [`patience`] lasts.
 //! - [`calls`] are asked there until they are answered.
 //! - [`detours`] carry the writes that the entry node cannot deliver.
@@ -14,6 +15,7 @@ mod calls;
 mod detours;
 mod directory;
 mod entry;
+mod home;
 mod links;
 mod patience;
 #[cfg(test)]
@@ -34,6 +36,7 @@ use detours::Detours;
 use directory::Directory;
 pub use directory::Score;
 use entry::{Discovery, Entry, MEMBERS_CALL};
+use home::{Home, IDENTITY_CALL, Say};
 use links::{Links, Purpose};
 
 /// A client's way into the cluster.
@@ -44,6 +47,7 @@ use links::{Links, Purpose};
 pub struct Endpoints {
     links: Links,
     directory: Directory,
+    home: Home,
     entry: Entry,
     calls: Calls,
     detours: Detours,
@@ -58,9 +62,9 @@ impl Endpoints {
     /// # Panics
     /// If there are no seeds.
     pub fn new(seeds: impl Into<Arc<[Address]>>, mut random: Random) -> Self {
-        let (links, calls, detours, has_changed, trouble) = Default::default();
+        let (links, home, calls, detours, has_changed, trouble) = Default::default();
         let (directory, entry) = (Directory::new(seeds.into()), Entry::new(&mut random));
-        Self { links, directory, entry, calls, detours, has_changed, trouble, random }
+        Self { links, directory, home, entry, calls, detours, has_changed, trouble, random }
     }
 
     /// Calls and writes through this one node and no other.
@@ -124,6 +128,10 @@ impl Endpoints {
         frame: NodeFrame,
         net: &mut dyn Network,
     ) -> Option<NodeFrame> {
+        if let NodeFrame::Reply(IDENTITY_CALL, answer) = frame {
+            self.on_identity(now, conn, answer, net);
+            return None;
+        }
         let (link, is_first) = self.links.on_frame(now, conn, matches!(frame, NodeFrame::Pong))?;
         let is_entry = link.purpose == Purpose::Entry;
         if let NodeFrame::Slow = frame {
@@ -176,11 +184,36 @@ impl Endpoints {
             return self.tend(now, is_writing, net);
         }
         let entry_due = match self.entry.conn {
+            Some(conn) if self.may_roam() && !self.is_at_home(conn) => Instant::NEVER,
             Some(conn) => self.calls.ask(now, conn, self.links.slack(now, conn), &mut self.random, net),
             None if is_waiting => self.entry.dial_due(),
             None => Instant::NEVER,
         };
         links_due.min(entry_due)
+    }
+
+    fn on_identity(&mut self, now: Instant, conn: ConnId, answer: Answer, net: &mut dyn Network) {
+        let may_roam = self.may_roam();
+        let Some(link) = self.links.on_identity(now, conn) else { return };
+        let say = match link.purpose {
+            Purpose::Entry if may_roam => Say::Entry,
+            Purpose::Entry => Say::Final,
+            Purpose::Detour | Purpose::Reads => Say::None,
+        };
+        // Only a secured node that is busy refuses, and that has accepted this client's credentials.
+        if let Ok(Response::Identify(identity)) = answer
+            && let Err(why) = self.home.admit(identity.bootstrap.as_ref(), say)
+        {
+            marks::reached("client left a node of another cluster");
+            return self.fail(now, conn, &why, net);
+        }
+        link.is_identified = true;
+        self.has_changed |= link.has_spoken;
+    }
+
+    /// Whether the node on `conn` cannot be of another cluster than the client's. Until then, its pushes must be held.
+    pub fn is_at_home(&self, conn: ConnId) -> bool {
+        !self.home.is_known() || self.links.get(conn).is_some_and(|link| link.is_identified)
     }
 
     fn on_entry_frame(
@@ -307,12 +340,12 @@ impl Endpoints {
     /// The connection to the entry node, once that has spoken. What was sent before then would be in doubt even if
     /// the node turned out to be dead.
     pub fn entry_conn(&self) -> Option<ConnId> {
-        self.entry.conn.filter(|conn| self.has_spoken(*conn))
+        self.entry.conn.filter(|conn| self.has_spoken(*conn) && self.is_at_home(*conn))
     }
 
     /// The connection for this partition's writes, if that is not the entry node's.
     pub fn detour(&self, partition: PartitionId) -> Option<ConnId> {
-        self.detours.of(partition).filter(|conn| self.has_spoken(*conn))
+        self.detours.of(partition).filter(|conn| self.has_spoken(*conn) && self.is_at_home(*conn))
     }
 
     /// An ack on `conn` says that records were saved.

@@ -117,7 +117,7 @@ impl Session {
     }
 
     pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
-        if place.stream != self.key.stream {
+        if !place.is_of(&self.stream) {
             return Err(Error::OtherStream(self.stream.name.clone()));
         }
         self.progress.start_from(place);
@@ -125,7 +125,7 @@ impl Session {
     }
 
     pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
-        self.progress.checkpoints(self.key.stream)
+        self.progress.checkpoints(&self.stream)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -254,7 +254,7 @@ impl Session {
         if let Some(range) = self.membership.assigned().without(self.progress.owned()).next() {
             let next = self.membership.starting_offsets(range, self.progress.processed());
             return Some(GroupEvent::Gained {
-                from: Checkpoint { stream: self.key.stream, range, next },
+                from: Checkpoint::in_stream(&self.stream, range, &next),
                 fence,
             });
         }

@@ -86,7 +86,8 @@ impl Reader {
 
     /// Covers exactly the records that have been handed out. There is none until it has opened.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        self.open.as_ref().map(|(_, walk)| walk.checkpoint(self.options.range))
+        let (bounds, walk) = self.open.as_ref()?;
+        Some(Checkpoint::in_stream(&bounds.stream, self.options.range, walk.next()))
     }
 
     /// What is holding it up, if anything but a lack of new records is.

@@ -169,7 +169,7 @@ impl Opening {
 
 /// The offsets of a checkpoint, if it was taken of just this stream and range.
 fn offsets_of(checkpoint: &Checkpoint, stream: &Stream, range: HashRange) -> Result<RangeMap<Offset>, Error> {
-    if checkpoint.stream != stream.id {
+    if !checkpoint.is_of(stream) {
         Err(Error::OtherStream(stream.name.clone()))
     } else if checkpoint.range != range {
         Err(Error::OtherRange { checkpoint: checkpoint.range, asked: range })

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
 use super::feed::{Feed, Supplies};
 use super::lookups::Lookups;
@@ -39,6 +39,8 @@ pub(crate) struct Walk {
     /// Ready feeds that have news. They take turns, so that a busy one starves no other.
     queue: VecDeque<Leg>,
     subscriptions: Subscriptions,
+    /// Frames that came before their node had said which cluster it is of.
+    early: Vec<(ConnId, NodeFrame)>,
     lookups: Lookups,
     unlisted: Option<PartitionId>,
     buffer_bytes: usize,
@@ -58,6 +60,7 @@ impl Walk {
             ready_feeds: 0,
             queue: VecDeque::new(),
             subscriptions: Subscriptions::default(),
+            early: Vec::new(),
             lookups: Lookups::default(),
             unlisted: None,
             buffer_bytes,
@@ -94,10 +97,6 @@ impl Walk {
     /// For each hash, the offset below which everything has been handed out.
     pub fn next(&self) -> &RangeMap<Offset> {
         self.position.next()
-    }
-
-    pub fn checkpoint(&self, range: HashRange) -> Checkpoint {
-        self.position.checkpoint(range)
     }
 
     pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
@@ -159,6 +158,9 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) {
+        if !endpoints.is_at_home(conn) || self.early.iter().any(|(waiting, _)| *waiting == conn) {
+            return self.early.push((conn, frame));
+        }
         let is_sound = match frame {
             NodeFrame::Push(id, push) => self.on_push(now, id, push, endpoints).is_ok(),
             _ => false,
@@ -193,6 +195,11 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Instant, Error> {
+        for (conn, frame) in std::mem::take(&mut self.early) {
+            if endpoints.is_open(conn) {
+                self.on_frame(now, conn, frame, endpoints, net);
+            }
+        }
         while let Some((answer, places)) = self.lookups.take_answer(endpoints) {
             match answer {
                 Ok(Response::Lineage(page)) => {

@@ -1,0 +1,44 @@
+//! Another cluster takes over the addresses that a producer knows.
+
+use tidelog_client::{PoolOptions, ProducerHandle, Write};
+use tidelog_protocol::wire::{ClientFrame, NodeFrame, Request};
+
+use crate::model::STREAM;
+use crate::world::{NODES, World};
+
+fn replaced() -> (World, ProducerHandle) {
+    let mut world = World::new(1, 1, PoolOptions::default());
+    let producer = world.pool.open(STREAM);
+    world.run_ms(10);
+    world.strangers.extend(NODES.map(Into::into));
+    world.tell(&NodeFrame::Goodbye("stopping".into()));
+    world.run_ms(5);
+    world.heard.clear();
+    (world, producer)
+}
+
+#[test]
+fn a_node_of_another_cluster_is_sent_no_record_and_no_question() {
+    let (mut world, producer) = replaced();
+    world.submit(producer, Write::new("van", "x"));
+    world.pool.open(STREAM);
+    world.run_ms(5000);
+    let is_harmless = |frame: &ClientFrame| {
+        matches!(frame, ClientFrame::Ping | ClientFrame::Call(_, Request::Identify | Request::Members))
+    };
+    assert!(world.heard.iter().all(|(_, frame)| is_harmless(frame)));
+    assert!(world.pool.trouble().contains("is in cluster"), "{}", world.pool.trouble());
+
+    world.strangers.remove(&NODES[2].into());
+    world.run_ms(2000);
+    assert!(world.outcomes[&0].is_saved());
+}
+
+#[test]
+fn a_producer_goes_on_in_a_restored_cluster() {
+    let (mut world, producer) = replaced();
+    world.strangers_are_restored = true;
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(1000);
+    assert!(world.outcomes[&0].is_saved());
+}
