@@ -123,7 +123,7 @@ pub enum Reason {
     #[error("the deadline passed")]
     Deadline,
     /// It could not be next in its key's sequence without the one that was given up.
-    #[error("the deadline passed for an earlier record with this key and a key_seq")]
+    #[error("an earlier record with this key and a key_seq has failed: send that one again first")]
     EarlierGivenUp,
     /// Its `key_seq` is neither the key's next nor one that is saved.
     #[error("key_seq is out of sequence: expected {expected}")]

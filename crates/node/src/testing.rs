@@ -35,6 +35,7 @@ pub fn batch(partition: u64) -> Batch<'static> {
         unsettled: 0,
         fresh: true,
         for_slot: false,
+        follows_gaps: false,
         records: b"records",
     }
 }

@@ -74,6 +74,7 @@ fn golden_formats_of_records() {
         unsettled: 7,
         fresh: true,
         for_slot: false,
+        follows_gaps: false,
         records: &record,
     };
     let writes = |batch| Writes::one(ConnId(9), &batch);

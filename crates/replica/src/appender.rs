@@ -36,6 +36,8 @@ pub(crate) struct Appender {
     drafts: u64,
     /// What each key with records in flight has had, and the offset of its last.
     keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
+    /// The last number of each producer that was refused for want of memory.
+    last_refusals: FastMap<ProducerId, u64>,
     stamper: Stamper,
     /// One past the last record in flight.
     next_offset: Offset,
@@ -133,6 +135,13 @@ impl Appender {
         }
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
+        let is_unheard = |refused: &u64| *refused >= batch.expected_seq(0);
+        if !draft.refuses_new_keys && self.last_refusals.get(&producer).is_some_and(is_unheard) {
+            // One of its records might be stored as its key's first, ahead of the one that was refused. So it only
+            // gets the ack of what came before, and is sent again.
+            marks::reached("batch was sent before its producer heard of a refused key");
+            return Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped });
+        }
         for (seq, (record, encoded)) in (batch.first_seq..).zip(Records(batch.records).flatten()) {
             if seq < expected_seq {
                 marks::reached("repeated record skipped");
@@ -143,9 +152,12 @@ impl Appender {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
             } else if let Some(key_seq) = record.key_seq
-                && let Err(skip) = self.admit(record.key, key_seq, record.may_be_stored, draft, state)
+                && let Err(skip) = self.admit((&record, key_seq), batch.follows_gaps, draft, state)
             {
                 marks::reached("key table turned a record away");
+                if skip == Skip::NoRoomForKey && !batch.follows_gaps {
+                    self.last_refusals.insert(producer, seq);
+                }
                 skipped.push((seq, skip));
             } else {
                 self.push(draft, (&record, encoded), (spec, state), around);
@@ -158,7 +170,7 @@ impl Appender {
         Ok(AckStatus::Committed { first_seq: expected_seq, next_seq, first_offset, skipped })
     }
 
-    /// The same for a batch that goes by Kafka's rules.
+    /// As [`add_batch`](Self::add_batch), for a batch that goes by Kafka's rules.
     #[inline(never)]
     fn add_slot_batch(
         &mut self,
@@ -207,9 +219,8 @@ impl Appender {
     /// Judges a `key_seq` that would be the draft's next record.
     fn admit(
         &mut self,
-        key: &[u8],
-        key_seq: u64,
-        may_be_stored: bool,
+        (&Record { key, may_be_stored, .. }, key_seq): (&Record<'_>, u64),
+        follows_gap: bool,
         draft: &mut Draft,
         state: &State,
     ) -> Result<(), Skip> {
@@ -221,6 +232,10 @@ impl Appender {
         }
         if known.is_none() && draft.refuses_new_keys {
             marks::reached("new key refused for want of memory");
+            return Err(Skip::NoRoomForKey);
+        }
+        if known.is_none() && follows_gap {
+            marks::reached("record was kept from being its key's first");
             return Err(Skip::NoRoomForKey);
         }
         self.keys_ahead.insert(key.into(), (status?, draft.block.next_offset()));

@@ -21,7 +21,7 @@ pub struct Tag(pub u32, pub u32);
 /// and costs far less than sending them again.
 ///
 /// ```text
-/// producer: 16 bytes | the other numbers, in order: varints | fresh, for slot: 1 byte | records: length, bytes
+/// producer: 16 bytes | the other numbers, in order: varints | the flags: 1 byte | records: length, bytes
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -45,6 +45,9 @@ pub struct Batch<'a> {
     /// Its records are all of one slot, and are stored whole or not at all. Its producer and its first number make a
     /// [`Sequence`](super::Sequence), and its ack gives a slot offset.
     pub for_slot: bool,
+    /// Each of its records that has a `key_seq` follows one that may not be stored, and so must not be its key's first.
+    /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead. A build that does not know this flag ignores it.
+    pub follows_gaps: bool,
     /// The encoded records, end to end.
     pub records: &'a [u8],
 }
@@ -53,14 +56,25 @@ impl<'a> Batch<'a> {
     /// Appends the batch to `out`.
     #[inline]
     pub fn encode_into(&self, out: &mut Vec<u8>) {
-        let Self { tag, producer, stream, partition, epoch, first_seq, unsettled, fresh, for_slot, records } =
-            *self;
+        let Self {
+            tag,
+            producer,
+            stream,
+            partition,
+            epoch,
+            first_seq,
+            unsettled,
+            fresh,
+            for_slot,
+            follows_gaps,
+            records,
+        } = *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
         for number in [tag.0.into(), tag.1.into(), stream.0, partition.0, epoch, first_seq, unsettled.into()]
         {
             put_varint(number, out);
         }
-        out.push(u8::from(fresh) | u8::from(for_slot) << 1);
+        out.push(u8::from(fresh) | u8::from(for_slot) << 1 | u8::from(follows_gaps) << 2);
         put_varint(records.len() as u64, out);
         out.extend_from_slice(records);
     }
@@ -84,6 +98,7 @@ impl<'a> Batch<'a> {
                 flags & 1 != 0
             },
             for_slot: flags & 2 != 0,
+            follows_gaps: flags & 4 != 0,
             records: take_field(&mut rest)?,
         };
         *bytes = rest;

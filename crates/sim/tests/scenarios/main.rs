@@ -17,6 +17,7 @@ mod crashes;
 mod cuts;
 mod damage;
 mod far_zones;
+mod first_readings;
 mod floods;
 mod foreign_files;
 mod forks;

@@ -9,12 +9,12 @@ use crate::script::*;
 
 const LITTLE_MEMORY_BYTES: usize = 256 << 10;
 
-fn numbered(van: u32, key_seq: u64) -> Reading {
+pub fn numbered(van: u32, key_seq: u64) -> Reading {
     Reading { key_seq: Some(key_seq), ..Van(van).into() }
 }
 
 /// Its leader has plenty, and so knows of the shortage only if it is told.
-fn limit_a_followers_memory(s: &mut Stage) -> usize {
+pub fn limit_a_followers_memory(s: &mut Stage) -> usize {
     let [_, follower, _] = s.members(P1);
     s.kill(follower);
     s.reconfigure(follower, |node| node.memory_bytes = LITTLE_MEMORY_BYTES);
@@ -24,7 +24,7 @@ fn limit_a_followers_memory(s: &mut Stage) -> usize {
 }
 
 /// Writes new keys until one is refused, and says which.
-fn fill_with_keys(s: &mut Stage) -> u32 {
+pub fn fill_with_keys(s: &mut Stage) -> u32 {
     let refused = (100..3000).step_by(100).find(|last| {
         let writes: Vec<_> = (last - 99..=*last).map(|van| s.send(numbered(van, 0))).collect();
         s.answer_to(writes[99]) == Answer::Refused(Reason::NoRoomForKey)

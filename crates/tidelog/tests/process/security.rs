@@ -100,6 +100,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         unsettled: 0,
         fresh: true,
         for_slot: false,
+        follows_gaps: false,
         records: &records,
     };
     let subscription =

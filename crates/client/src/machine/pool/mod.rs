@@ -10,6 +10,7 @@
 mod acks;
 mod breakers;
 mod flow;
+mod gaps;
 mod incoming;
 mod pending;
 mod producer;
@@ -117,7 +118,9 @@ impl<T> Pool<T> {
 
     /// Starts a producer on the stream with this name. It can be given records at once.
     pub fn open(&mut self, stream: &str) -> ProducerHandle {
-        self.producers.open(stream, &mut self.endpoints)
+        let producer = self.producers.open(stream, &mut self.endpoints);
+        self.buffer.gaps.forget(producer);
+        producer
     }
 
     /// Whether the producer has found its stream, or `None` while it is still asking.
@@ -151,7 +154,7 @@ impl<T> Pool<T> {
             return Ok(());
         }
         prefetch_room(self.incoming.as_ptr_range().end.wrapping_add(1), 2);
-        let record = self.buffer.admit(now, token, write);
+        let record = self.buffer.admit(now, producer, token, write);
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
         self.next_deadline = self.next_deadline.min(record.deadline);
         self.incoming.push((producer, record));
@@ -189,6 +192,7 @@ impl<T> Pool<T> {
             &mut self.buffer,
             self.endpoints.random(),
         );
+        self.buffer.gaps.forget(producer);
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.endpoints);
         }

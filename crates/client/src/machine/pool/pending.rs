@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use tidelog_protocol::{HashFunction, Instant, KeyHash, Record, prefetch_room};
 
+use super::ProducerHandle;
+use super::gaps::Gaps;
 use crate::{Outcome, Reason, Write};
 
 /// What a record costs beyond its key and value: its bookkeeping, and often a queue of its own.
@@ -22,6 +24,7 @@ pub(super) struct Pending<T> {
     /// `None` once it has been answered, after which it lives on only as a filler.
     token: Option<T>,
     encoded: Vec<u8>,
+    pub owner: ProducerHandle,
     /// The order of submission.
     pub serial: u64,
     pub hash: KeyHash,
@@ -29,6 +32,8 @@ pub(super) struct Pending<T> {
     /// What it counts for against the buffer and the window.
     pub weight: usize,
     pub has_key_seq: bool,
+    /// It has been sent as one that [must not be its key's first](super::gaps).
+    pub followed_gap: bool,
     /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
     may_be_stored: bool,
 }
@@ -78,11 +83,19 @@ pub(super) struct Buffer<T> {
     next_serial: u64,
     outcomes: VecDeque<(T, Outcome)>,
     spares: Vec<Vec<u8>>,
+    pub gaps: Gaps,
 }
 
 impl<T> Buffer<T> {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, pending_bytes: 0, next_serial: 0, outcomes: VecDeque::new(), spares: Vec::new() }
+        Self {
+            limit_bytes,
+            pending_bytes: 0,
+            next_serial: 0,
+            outcomes: VecDeque::new(),
+            spares: Vec::new(),
+            gaps: Gaps::new(limit_bytes),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -97,7 +110,7 @@ impl<T> Buffer<T> {
         self.pending_bytes == 0
     }
 
-    pub fn admit(&mut self, now: Instant, token: T, write: Write<'_>) -> Pending<T> {
+    pub fn admit(&mut self, now: Instant, owner: ProducerHandle, token: T, write: Write<'_>) -> Pending<T> {
         let Write { key, value, headers, key_seq, hash, deadline, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = self.spares.pop().unwrap_or_default();
@@ -113,11 +126,13 @@ impl<T> Buffer<T> {
         Pending {
             token: Some(token),
             encoded,
+            owner,
             serial: self.next_serial,
             hash,
             deadline: deadline.map_or(Instant::NEVER, |deadline| now + deadline),
             weight,
             has_key_seq: key_seq.is_some(),
+            followed_gap: false,
             may_be_stored: false,
         }
     }
@@ -144,6 +159,7 @@ impl<T> Buffer<T> {
 
     /// Answers "refused" if the record certainly is not stored, and "unknown" otherwise.
     pub fn give_up(&mut self, record: &mut Pending<T>, was_sent: bool, reason: Reason) {
+        self.gaps.open(record);
         let in_doubt = was_sent || record.may_be_stored;
         self.answer(record, if in_doubt { Outcome::Unknown(reason) } else { Outcome::Refused(reason) });
     }

@@ -18,6 +18,7 @@ use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, marks};
 
 use super::ProducerHandle;
+use super::gaps::Gaps;
 use super::pending::{Buffer, Pending};
 use crate::machine::timing::Backoff;
 use crate::{Outcome, Reason};
@@ -74,6 +75,7 @@ pub(super) struct Numbering {
     pub first_seq: u64,
     pub unsettled: u32,
     pub fresh: bool,
+    pub follows_gaps: bool,
 }
 
 /// What an ack says of the records that it stored: see `AckStatus::Committed`.
@@ -208,7 +210,13 @@ impl<T> Queue<T> {
     }
 
     /// The next batch, which is a probe if one is owed. Its records are appended to `records`.
-    pub fn next_batch(&mut self, now: Instant, records: &mut Vec<u8>, random: &mut Random) -> Numbering {
+    pub fn next_batch(
+        &mut self,
+        now: Instant,
+        records: &mut Vec<u8>,
+        gaps: &Gaps,
+        random: &mut Random,
+    ) -> Numbering {
         let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
         let is_probe = self.owes_probe();
         let fresh = self.numbered == 0;
@@ -219,21 +227,27 @@ impl<T> Queue<T> {
         if self.cursor == 0 {
             self.waiting_since = now;
         }
-        if !is_probe {
-            self.load(records);
-        }
+        let follows_gaps = !is_probe && self.load(records, gaps);
         if self.due == Instant::NEVER {
             self.due = now + ACK_TIMEOUT + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
-        Numbering { first_seq, unsettled, fresh }
+        Numbering { first_seq, unsettled, fresh, follows_gaps }
     }
 
-    fn load(&mut self, batch: &mut Vec<u8>) {
-        let is_resend = self.cursor < self.numbered;
-        while let Some(record) = self.records.get(self.cursor)
+    /// Says whether its `key_seq`s follow gaps. Either all do or none does.
+    fn load(&mut self, batch: &mut Vec<u8>, gaps: &Gaps) -> bool {
+        let (is_resend, mut follows_gaps) = (self.cursor < self.numbered, None);
+        while let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < MAX_BATCH_BYTES
         {
+            if record.has_key_seq {
+                let follows_gap = gaps.has_one_before(record);
+                if *follows_gaps.get_or_insert(follows_gap) != follows_gap {
+                    break;
+                }
+                record.followed_gap |= follows_gap;
+            }
             batch.extend_from_slice(record.encoded());
             self.in_flight_bytes += record.weight;
             self.cursor += 1;
@@ -243,6 +257,7 @@ impl<T> Queue<T> {
             self.resent_below = self.resent_below.max(self.next_seq + self.cursor.min(self.numbered) as u64);
         }
         self.numbered = self.numbered.max(self.cursor);
+        follows_gaps == Some(true)
     }
 
     /// Settles every number below `next_seq`.
@@ -274,13 +289,18 @@ impl<T> Queue<T> {
         buffer: &mut Buffer<T>,
     ) {
         let saved = |offset| Outcome::Saved { partition: self.partition, offset };
-        let outcome = match place {
+        match place {
             _ if record.is_answered() => return,
+            Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.gaps.close(&record),
+            _ => buffer.gaps.open(&record),
+        }
+        let outcome = match place {
             Some(Ok(offset)) => saved(Some(offset)),
             Some(Err(Skip::AlreadySaved)) => saved(None),
             Some(Err(Skip::OutOfSequence { expected })) => {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }
+            Some(Err(Skip::NoRoomForKey)) if record.followed_gap => Outcome::Refused(Reason::EarlierGivenUp),
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
             Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),
             Some(Err(Skip::Filler)) => return self.ask_again(record),

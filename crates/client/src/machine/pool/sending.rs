@@ -95,8 +95,8 @@ impl<T> Pool<T> {
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         records.clear();
-        let Numbering { first_seq, unsettled, fresh } =
-            queue.next_batch(now, records, self.endpoints.random());
+        let Numbering { first_seq, unsettled, fresh, follows_gaps } =
+            queue.next_batch(now, records, &self.buffer.gaps, self.endpoints.random());
         self.queues.schedule(slot);
         Batch {
             tag,
@@ -108,6 +108,7 @@ impl<T> Pool<T> {
             unsettled,
             fresh,
             for_slot: false,
+            follows_gaps,
             records,
         }
     }

@@ -385,6 +385,7 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         unsettled: 0,
         fresh: false,
         for_slot: true,
+        follows_gaps: false,
         records: &[],
     }
 }

@@ -129,6 +129,7 @@ impl<'a> Inventor<'a> {
                 unsettled,
                 fresh,
                 for_slot: false,
+                follows_gaps: false,
                 records,
             }
             .encode_into(&mut batches);

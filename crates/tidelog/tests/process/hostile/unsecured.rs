@@ -89,6 +89,7 @@ fn any_batch(function: HashFunction, random: &mut Random) -> ClientFrame {
         unsettled: edge(random) as u32,
         fresh: random.random(),
         for_slot: random.random_bool(0.2),
+        follows_gaps: false,
         records: &records,
     };
     ClientFrame::Produce([batch].into_iter().collect())

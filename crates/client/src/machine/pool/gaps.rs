@@ -1,0 +1,64 @@
+//! The `key_seq`s that have failed, and that nothing later may pass.
+//!
+//! A key's first record may have any number. If that one fails and the next is stored as the first, the one that failed is
+//! out of sequence for good. A producer cannot tell which keys are new. So it marks whatever follows a failure, until the
+//! key is shown to be known, and the leader lets no marked record be a key's first.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{HashFunction, KeyHash};
+
+use super::ProducerHandle;
+use super::pending::Pending;
+
+/// About what one takes.
+const GAP_BYTES: usize = 48;
+
+#[derive(Debug)]
+pub(super) struct Gaps {
+    /// The lowest number that has failed, for each producer and key.
+    lowest: BTreeMap<(ProducerHandle, KeyHash), u64>,
+    most: usize,
+}
+
+impl Gaps {
+    /// With no more room than `limit_bytes`, further keys go unguarded.
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { lowest: BTreeMap::new(), most: limit_bytes.max(1 << 20) / GAP_BYTES }
+    }
+
+    /// The record is not known to be stored.
+    pub fn open<T>(&mut self, record: &Pending<T>) {
+        if let Some((key, key_seq)) = numbered(record)
+            && (self.lowest.len() < self.most || self.lowest.contains_key(&key))
+        {
+            self.lowest.entry(key).and_modify(|lowest| *lowest = key_seq.min(*lowest)).or_insert(key_seq);
+        }
+    }
+
+    /// The key table has the record's key, and will turn away whatever leaves a gap.
+    pub fn close<T>(&mut self, record: &Pending<T>) {
+        if !self.lowest.is_empty()
+            && let Some((key, _)) = numbered(record)
+        {
+            self.lowest.remove(&key);
+        }
+    }
+
+    /// Whether a lower number of the record's key has failed.
+    pub fn has_one_before<T>(&self, record: &Pending<T>) -> bool {
+        let is_behind = |(key, key_seq)| self.lowest.get(&key).is_some_and(|lowest| *lowest < key_seq);
+        !self.lowest.is_empty() && numbered(record).is_some_and(is_behind)
+    }
+
+    pub fn forget(&mut self, producer: ProducerHandle) {
+        let keys = (producer, KeyHash(0))..=(producer, KeyHash(u64::MAX));
+        self.lowest.extract_if(keys, |_, _| true).for_each(drop);
+    }
+}
+
+/// The record's own hash may not be set yet.
+fn numbered<T>(pending: &Pending<T>) -> Option<((ProducerHandle, KeyHash), u64)> {
+    let record = pending.has_key_seq.then(|| pending.record())?;
+    Some(((pending.owner, HashFunction::default().hash(record.key)), record.key_seq?))
+}

@@ -1,0 +1,50 @@
+//! A key's first reading fails, and the next must not take its place.
+
+use crate::memory::{fill_with_keys, limit_a_followers_memory, numbered};
+use crate::script::*;
+
+#[test]
+fn a_first_reading_that_missed_its_deadline_is_not_locked_out() {
+    Scenario::of(5, 1).reaches("record was kept from being its key's first").play(|s| {
+        let entry_node = s.outsider(P1);
+        s.write_through(entry_node);
+        s.save(Van(1));
+        let lost = s.hold(requests(P1));
+        let first = s.send_with(numbered(2, 0), Some(ms(100)));
+        s.answer_to(first);
+        s.lift(lost);
+        let second = s.send(numbered(2, 1));
+        s.answer_to(second);
+        let again = [0, 1, 2].map(|key_seq| s.send(numbered(2, key_seq)));
+        again.into_iter().for_each(|write| _ = s.saved(write));
+    });
+}
+
+/// The second reading is sent before the refusal of the first is heard of, and arrives when there is room.
+#[test]
+fn a_first_reading_that_found_no_memory_is_not_locked_out() {
+    Scenario::of(5, 1).reaches("batch was sent before its producer heard of a refused key").play(|s| {
+        let (follower, entry_node) = (limit_a_followers_memory(s), s.outsider(P1));
+        s.write_through(entry_node);
+        fill_with_keys(s);
+        let (gateway, leader) = (s.gateway(), s.leader(P1));
+        let refusal = s.hold(answers().from(leader));
+        s.send(numbered(9000, 0));
+        s.catch(refusal);
+        let late = s.hold(requests(P1));
+        s.send(numbered(9000, 1));
+        s.catch(late);
+        s.pause(gateway);
+        s.kill(follower);
+        s.reconfigure(follower, |node| node.memory_bytes = 64 << 20);
+        s.start(follower);
+        s.wait(secs(6));
+        s.assume(s.leader_of(P1.into()) == Some(leader));
+        s.release(late);
+        s.wait(ms(100));
+        s.release(refusal);
+        s.resume(gateway);
+        s.wait(secs(1));
+        s.save(numbered(9000, 0));
+    });
+}
