@@ -47,6 +47,8 @@ pub(super) struct Queue<T> {
     numbered: usize,
     /// No number from here on has been sent twice.
     resent_below: u64,
+    /// Fillers are outside the buffer's limit. So no new record is numbered until all below this are decided.
+    fillers_below: u64,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
     in_flight_bytes: usize,
@@ -110,6 +112,7 @@ impl<T> Queue<T> {
             cursor: 0,
             numbered: 0,
             resent_below: 0,
+            fillers_below: 0,
             rewound_to: None,
             in_flight_bytes: 0,
             was_busy: false,
@@ -201,9 +204,14 @@ impl<T> Queue<T> {
         self.state == State::OwesProbe && self.cursor > 0
     }
 
+    /// How many of its records may be in flight.
+    fn sendable(&self) -> usize {
+        if self.next_seq < self.fillers_below { self.numbered } else { self.records.len() }
+    }
+
     pub fn wants_to_send(&self) -> bool {
         match self.state {
-            State::Flowing => self.cursor < self.records.len(),
+            State::Flowing => self.cursor < self.sendable(),
             State::Paused => false,
             State::OwesProbe => true,
         }
@@ -238,7 +246,8 @@ impl<T> Queue<T> {
     /// Says whether its `key_seq`s follow gaps. Either all do or none does.
     fn load(&mut self, batch: &mut Vec<u8>, gaps: &Gaps) -> bool {
         let (is_resend, mut follows_gaps) = (self.cursor < self.numbered, None);
-        while let Some(record) = self.records.get_mut(self.cursor)
+        while self.cursor < self.sendable()
+            && let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < MAX_BATCH_BYTES
         {
             if record.has_key_seq {
@@ -405,6 +414,7 @@ impl<T> Queue<T> {
         });
         if left_filler {
             marks::reached("producer gave up on a record in doubt");
+            self.fillers_below = self.end_seq();
         }
     }
 }

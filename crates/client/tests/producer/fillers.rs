@@ -1,0 +1,27 @@
+//! What is left of records that were given up while they were in doubt.
+
+use std::time::Duration;
+
+use tidelog_client::{Outcome, PoolOptions, Write};
+use tidelog_protocol::PartitionId;
+
+use crate::model::STREAM;
+use crate::world::World;
+
+#[test]
+fn an_outage_leaves_no_more_in_doubt_than_one_deadlines_worth() {
+    let mut world = World::new(1, 1, PoolOptions::default());
+    let producer = world.pool.open(STREAM);
+    world.unreachable.insert(PartitionId(1));
+    for _ in 0..10_000 {
+        world.submit(producer, Write::new("van", "x").deadline(Duration::from_millis(500)));
+        world.run_ms(1);
+    }
+    let in_doubt = world.outcomes.values().filter(|it| matches!(it, Outcome::Unknown(_))).count();
+    assert!((1..=520).contains(&in_doubt), "{in_doubt} records have left a filler");
+
+    world.unreachable.clear();
+    let next = world.submit(producer, Write::new("van", "x")).unwrap();
+    world.run_ms(2000);
+    assert!(world.outcomes[&next].is_saved());
+}
