@@ -42,7 +42,7 @@ impl Producer {
         match state {
             State::Open(producer) => producer.flush().await,
             State::Closing(producer) => {
-                let flushed = producer.flush().await;
+                let flushed = producer.finish().await;
                 let mut state = self.state();
                 let flushed = if let State::Closed(earlier) = &*state { earlier.clone() } else { flushed };
                 *state = State::Closed(flushed.clone());

@@ -166,3 +166,15 @@ def test_a_leave_that_timed_out_can_be_waited_for_again(cluster, stream):
             with pytest.raises(tidelog.Timeout):
                 member.leave()
     member.abandon()
+
+
+def test_a_close_waits_until_a_record_that_was_given_up_cannot_come_late(cluster, client, stream, capfd):
+    producer = client.producer(stream)
+    producer.send("van", "first").result()
+    with cluster.paused():
+        with pytest.raises(tidelog.OutcomeUnknown):
+            producer.send("van", "in doubt", deadline=0.5).result()
+        with pytest.raises(tidelog.Timeout):
+            producer.close(timeout=0.1)
+        producer.close()
+    assert "still in doubt" in capfd.readouterr().err

@@ -5,6 +5,7 @@ use std::task::Poll;
 use tidelog_protocol::Now;
 
 use crate::machine::{Full, Pool, PoolStats, ProducerHandle};
+use crate::producer::SETTLING_TIME;
 use crate::{Client, Driver, Error, Outcome, Write};
 
 /// Producers that share a connection, and one queue of outcomes for them all.
@@ -94,6 +95,13 @@ impl<T> ProducerPool<T> {
     /// Waits until every record has an outcome, taken or not.
     pub async fn flush(&self) {
         self.driver.wait(|pool, _| pool.all_answered().then_some(())).await;
+    }
+
+    /// After a flush, waits up to five seconds until the producer [is settled](Pool::is_settled), and says whether it is.
+    /// If not, one of its records may yet be stored after those of a later producer.
+    pub async fn settle(&self, producer: ProducerHandle) -> bool {
+        let settled = self.driver.wait(|pool, _| pool.is_settled(producer).then_some(()));
+        tokio::time::timeout(SETTLING_TIME, settled).await.is_ok()
     }
 
     /// See [`Pool::reset`].

@@ -16,9 +16,12 @@ use crate::machine::{Pool, ProducerHandle};
 use crate::tally::{Tally, Ticket};
 use crate::{Client, Driver, Error, Outcome, Reason, Write};
 
+/// Writes resume within this time of there being a majority.
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(5);
+
 /// Saves records exactly once, and each key's in the order of the calls to [`send`](Self::send).
 ///
-/// It rides out reshards and failures by itself. Call [`flush`](Self::flush) before dropping it: once
+/// It rides out reshards and failures by itself. Call [`finish`](Self::finish) before dropping it: once
 /// it and its [`Delivery`]s are gone, records that are still on their way are abandoned. It then logs a warning, or
 /// prints one to standard error if the program has no `tracing` subscriber.
 ///
@@ -142,6 +145,21 @@ impl Producer {
         };
         self.shared.driver.poll(|_, _| self.tally.poll_flush(flush), |_, _| false).await
     }
+
+    /// A last [`flush`](Self::flush). If a record was given up while it was in doubt, this also waits up to five seconds
+    /// until that can no longer be stored after a later producer's records. It warns if it cannot make sure.
+    pub async fn finish(&self) -> Result<(), Error> {
+        drop(self.shared.wait_in_line().await);
+        let driver = &self.shared.driver;
+        driver.poll(|_, _| self.tally.poll_answered(), |_, _| false).await;
+        let settled = driver.wait(|Dispatcher(pool), _| pool.is_settled(self.handle).then_some(()));
+        if tokio::time::timeout(SETTLING_TIME, settled).await.is_err() {
+            warn(
+                "a record that was given up is still in doubt, and may yet be stored after a later producer's",
+            );
+        }
+        self.flush().await
+    }
 }
 
 impl Shared {
@@ -158,17 +176,20 @@ impl Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        const WARNING: &str = "a producer was dropped before all its records had an outcome, so some may not be stored. \
-            Flush it first";
-        if std::thread::panicking() || self.driver.peek(|Dispatcher(pool)| pool.all_answered()) {
-            return;
+        if !std::thread::panicking() && !self.driver.peek(|Dispatcher(pool)| pool.all_answered()) {
+            warn(
+                "a producer was dropped before all its records had an outcome, so some may not be stored. Flush it first",
+            );
         }
-        // A first program is the likeliest to do this, and the least likely to have a log.
-        if tracing::dispatcher::get_default(|log| log.is::<NoSubscriber>()) {
-            _ = writeln!(io::stderr(), "tidelog: warning: {WARNING}");
-        } else {
-            tracing::warn!("{WARNING}");
-        }
+    }
+}
+
+/// A first program is the likeliest to need a warning, and the least likely to have a log.
+fn warn(warning: &str) {
+    if tracing::dispatcher::get_default(|log| log.is::<NoSubscriber>()) {
+        _ = writeln!(io::stderr(), "tidelog: warning: {warning}");
+    } else {
+        tracing::warn!("{warning}");
     }
 }
 

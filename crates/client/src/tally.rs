@@ -63,6 +63,12 @@ impl Tally {
         Flush(counts.generation - 1)
     }
 
+    /// Whether every record has its outcome. Unlike a flush, it reports no failure.
+    pub fn poll_answered(&self) -> Poll<()> {
+        let counts = self.counts();
+        if counts.unanswered == 0 && counts.flushing.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
     pub fn poll_flush(&self, Flush(generation): Flush) -> Poll<Result<(), Error>> {
         let counts = &mut *self.counts();
         if counts.flushing.range(..=generation).next().is_some() {

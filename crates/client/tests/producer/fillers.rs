@@ -25,3 +25,16 @@ fn an_outage_leaves_no_more_in_doubt_than_one_deadlines_worth() {
     world.run_ms(2000);
     assert!(world.outcomes[&next].is_saved());
 }
+
+#[test]
+fn a_producer_is_not_settled_while_a_record_that_was_given_up_can_be_stored() {
+    let mut world = World::new(1, 1, PoolOptions::default());
+    let producer = world.pool.open(STREAM);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(producer, Write::new("van", "x").deadline(Duration::from_millis(100)));
+    world.run_ms(200);
+    assert!(world.pool.all_answered() && !world.pool.is_settled(producer));
+    world.unreachable.clear();
+    world.run_ms(2000);
+    assert!(world.pool.is_settled(producer));
+}

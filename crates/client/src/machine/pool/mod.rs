@@ -182,6 +182,12 @@ impl<T> Pool<T> {
         self.buffer.all_answered()
     }
 
+    /// Whether nothing of the producer's can be stored any more. A record that was [`Unknown`](Outcome::Unknown) at its
+    /// deadline can, until the partition has been told to pass over it.
+    pub fn is_settled(&self, producer: ProducerHandle) -> bool {
+        !self.producers[producer].has_records() && self.incoming.iter().all(|(owner, _)| *owner != producer)
+    }
+
     /// Makes the producer lose all that it knows, as a restart would. Its records are answered with
     /// [`Reason::Stopped`], and those in doubt are in no order with its later ones.
     pub fn reset(&mut self, producer: ProducerHandle) {

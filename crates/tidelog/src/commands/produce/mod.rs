@@ -81,9 +81,14 @@ impl Producer {
             self.interrupt.raised().await;
             sleep(SETTLING_TIME).await;
         };
-        tokio::select! {
-            () = self.pool.flush() => {}
-            () = impatience => self.pool.reset(self.handle),
+        let settling = async {
+            self.pool.flush().await;
+            self.pool.settle(self.handle).await
+        };
+        let is_settled = tokio::select! { is_settled = settling => is_settled, () = impatience => false };
+        if !is_settled {
+            self.pool.reset(self.handle);
+            output::note("a line that is in doubt may yet be stored after those of a later producer");
         }
         fed
     }
