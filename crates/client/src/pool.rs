@@ -42,7 +42,8 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn pool<T: Send + 'static>(&self) -> ProducerPool<T> {
-        ProducerPool { driver: Driver::spawn(self, Pool::new(self.endpoints(), self.options().pool)) }
+        let pool = Pool::new(self.endpoints(), self.options().pool);
+        ProducerPool { driver: Driver::spawn_with_ending(self, pool, Pool::stop) }
     }
 }
 

@@ -129,6 +129,9 @@ impl Producer {
         let ((sender, outcome), ticket) = (oneshot::channel(), self.tally.on_sent());
         let taken = pool.submit(now.instant, self.handle, Waiter { sender, ticket: ticket.clone() }, write);
         assert!(taken.is_ok(), "a pool that is not full takes a record");
+        if pool.is_stopped() {
+            pool.dispatch();
+        }
         Some(Delivery { outcome, ticket, _connection: self.shared.clone() })
     }
 
@@ -164,7 +167,11 @@ impl Producer {
 
 impl Shared {
     fn connect(client: &Client) -> Arc<Self> {
-        let driver = Driver::spawn(client, Dispatcher(Pool::new(client.endpoints(), client.options().pool)));
+        let pool = Dispatcher(Pool::new(client.endpoints(), client.options().pool));
+        let driver = Driver::spawn_with_ending(client, pool, |Dispatcher(pool)| {
+            pool.stop();
+            pool.dispatch();
+        });
         Arc::new(Self { driver, line: Mutex::new(()), call_timeout: client.options().call_timeout })
     }
 
@@ -261,5 +268,22 @@ mod tests {
         let mut are_ready =
             |cx: &mut Context<'_>| deliveries.iter_mut().all(|it| Pin::new(it).poll(cx).is_ready());
         assert!(poll_fn(|cx| Poll::Ready(are_ready(cx))).await);
+    }
+
+    #[test]
+    fn a_record_gets_an_outcome_when_its_producers_runtime_stops() {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (producer, before) = runtime().block_on(async {
+            let shared = Shared::connect(&Client::new("127.0.0.1:1").unwrap());
+            let handle = shared.driver.with(|Dispatcher(pool), _| pool.open("readings"));
+            let producer = Producer { shared, handle, tally: Tally::default() };
+            let delivery = producer.send(Write::new("van-7", "")).await;
+            (producer, delivery)
+        });
+        let after = runtime().block_on(producer.send(Write::new("van-7", "")));
+        for mut delivery in [before, after] {
+            let outcome = Pin::new(&mut delivery).poll(&mut Context::from_waker(std::task::Waker::noop()));
+            assert_eq!(outcome, Poll::Ready(Outcome::Refused(Reason::Stopped)));
+        }
     }
 }

@@ -49,9 +49,17 @@ impl<E: Endpoint + Send + 'static> Driver<E> {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn spawn(client: &Client, machine: E) -> Self {
+        Self::spawn_with_ending(client, machine, |_| {})
+    }
+
+    /// The same, where `end` is called once the machine will get no more turns, as when its runtime stops.
+    pub(crate) fn spawn_with_ending(client: &Client, machine: E, end: fn(&mut E)) -> Self {
         let state = Mutex::new(State { machine, sleeper: None, abandoned: false });
         let shared = Arc::new(Shared { state, turned: Notify::new() });
-        tokio::spawn(run(shared.clone(), Sockets::new(client.options().credentials.clone())));
+        tokio::spawn(run(
+            Task { shared: shared.clone(), end },
+            Sockets::new(client.options().credentials.clone()),
+        ));
         Self(Arc::new(Owner(shared)))
     }
 }
@@ -132,12 +140,11 @@ pub(crate) fn now() -> Now {
     Now { instant: Instant(0) + START.elapsed(), wall: SystemTime::now().into() }
 }
 
-async fn run<E: Endpoint>(shared: Arc<Shared<E>>, mut sockets: Sockets) {
-    // Waiters wake to a poisoned lock if the machine panics, rather than hanging.
-    let _last_call = WakeOnDrop(&shared.turned);
+async fn run<E: Endpoint>(task: Task<E>, mut sockets: Sockets) {
+    let shared = &task.shared;
     let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
     poll_fn(|cx| {
-        sockets.receive(cx, &shared);
+        sockets.receive(cx, shared);
         let mut state = shared.lock();
         let due = state.machine.turn(now(), &mut sockets);
         let abandoned = state.abandoned;
@@ -161,11 +168,19 @@ async fn run<E: Endpoint>(shared: Arc<Shared<E>>, mut sockets: Sockets) {
     .await;
 }
 
-struct WakeOnDrop<'a>(&'a Notify);
+/// The task's hold on the machine.
+struct Task<E> {
+    shared: Arc<Shared<E>>,
+    end: fn(&mut E),
+}
 
-impl Drop for WakeOnDrop<'_> {
+impl<E> Drop for Task<E> {
     fn drop(&mut self) {
-        self.0.notify_waiters();
+        if let Ok(mut state) = self.shared.state.lock() {
+            (self.end)(&mut state.machine);
+        }
+        // If the machine has panicked, waiters wake to a poisoned lock rather than hanging.
+        self.shared.turned.notify_waiters();
     }
 }
 

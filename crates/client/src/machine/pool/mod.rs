@@ -82,6 +82,7 @@ pub struct Pool<T = u64> {
     /// Nor before this, while anything is in flight.
     paced_at: Instant,
     wants_turn: bool,
+    is_stopped: bool,
     incoming: Vec<(ProducerHandle, Pending<T>)>,
     producers: Producers<T>,
     queues: Queues<T>,
@@ -104,6 +105,7 @@ impl<T> Pool<T> {
             send_at: Instant(0),
             paced_at: Instant(0),
             wants_turn: false,
+            is_stopped: false,
             incoming: Vec::new(),
             producers: Producers::new(),
             queues: Queues::new(),
@@ -148,7 +150,7 @@ impl<T> Pool<T> {
         if self.is_full() {
             return Err(Full(token));
         }
-        if let Err(reason) = write.check() {
+        if let Err(reason) = if self.is_stopped { Err(Reason::Stopped) } else { write.check() } {
             self.buffer.turn_away(token, reason);
             self.wants_turn = true;
             return Ok(());
@@ -202,6 +204,18 @@ impl<T> Pool<T> {
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.endpoints);
         }
+    }
+
+    /// It will get no more turns. Every record, from now on too, is answered with [`Reason::Stopped`].
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
+        self.place_incoming();
+        self.producers.with_records().into_iter().for_each(|producer| self.reset(producer));
+    }
+
+    /// Whether it has been [stopped](Self::stop).
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
     }
 
     /// Lets the producer go, once its records are settled. The handle must not be used again.
