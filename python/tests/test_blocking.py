@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 import time
+from datetime import datetime
 
 import pytest
 
@@ -234,3 +235,13 @@ def test_ctrl_c_ends_a_wait(stream, wait):
         assert child.communicate(timeout=30)[1].rstrip().endswith(b"KeyboardInterrupt")
     finally:
         child.kill()
+
+
+def test_a_start_within_a_records_millisecond_does_not_skip_it(client, stream):
+    with client.producer(stream) as producer:
+        producer.send("van", "x")
+    with client.reader(stream) as reader:
+        (record,) = reader.read()
+    start = datetime.fromtimestamp((record.saved_at_ms + 0.9) / 1000)
+    with client.reader(stream, start=start, until_end=True) as reader:
+        assert reader.read() == [record]

@@ -125,7 +125,8 @@ def as_headers(headers: Headers | None) -> list[tuple[str, bytes | None]]:
 
 def as_place(start: str | datetime) -> str | int:
     if isinstance(start, datetime):
-        return max(0, round(start.timestamp() * 1000))
+        # Records are dated by the millisecond that they fall in. A float may be just under its microsecond.
+        return max(0, round(start.timestamp() * 1_000_000) // 1000)
     if not isinstance(start, str):
         raise TypeError(f"`start` is a str or a datetime, not {type(start).__name__}")
     return start

@@ -1,7 +1,9 @@
 //! Finding a place in a stream by time.
 
 use tidelog_protocol::wire::{End, Request, Response};
-use tidelog_protocol::{Checkpoint, HashRange, PartitionId, RangeMap, Timestamp, timing};
+use tidelog_protocol::{
+    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, timing,
+};
 
 use crate::machine::{Search, Seeker};
 use crate::{Admin, Driver, Error};
@@ -18,18 +20,58 @@ impl Admin {
         time: Timestamp,
     ) -> Result<Checkpoint, Error> {
         let stream = self.stream(stream).await?;
-        let searches = self.partitions_at(Checkpoint::origin(stream.id, range), time).await?;
+        let mut legs = self.partitions_at(Checkpoint::origin(stream.id, range), time).await?;
+        let mut next = RangeMap::default();
+        legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));
+        while !legs.is_empty() {
+            let (mut searches, mut onward) = (Vec::new(), Vec::new());
+            for (range, partition) in &legs {
+                let end = match partition.ending.filter(|ending| ending.last_saved_at >= time) {
+                    Some(ending) => ending.offset,
+                    None => match self.end_of(partition.id).await? {
+                        End::Open(end) => end,
+                        // The map is behind, and the time may lie in a child.
+                        End::Sealed(succession) => {
+                            let children = succession.children.into_iter().map(|child| child.partition);
+                            onward
+                                .extend(children.filter_map(|it| Some((it.range.intersection(*range)?, it))));
+                            succession.end
+                        }
+                    },
+                };
+                searches.push(Search { range: *range, offsets: partition.start..end });
+            }
+            let found = self.search(&stream, time, searches).await?;
+            for (range, partition) in std::mem::replace(&mut legs, onward) {
+                // Only a record that is too early shows that all its parents' are.
+                let past_some = found.within(range).filter(|(_, at)| **at > partition.start);
+                past_some.for_each(|(run, at)| next.raise(run, *at));
+            }
+        }
+        Ok(Checkpoint::in_stream(&stream, range, &next))
+    }
+
+    async fn search(
+        &self,
+        stream: &Stream,
+        time: Timestamp,
+        searches: Vec<Search>,
+    ) -> Result<RangeMap<Offset>, Error> {
         let driver =
-            Driver::spawn(&self.client, Seeker::new(self.client.endpoints(), &stream, time, searches));
+            Driver::spawn(&self.client, Seeker::new(self.client.endpoints(), stream, time, searches));
         let waited = self.client.options().call_timeout;
         let timed_out = |_| Error::TimedOut { waited, trouble: "a partition is not being served".into() };
         let found = tokio::time::timeout(waited, driver.poll(|seeker, _| seeker.found(), |_, _| false));
-        Ok(Checkpoint::in_stream(&stream, range, &found.await.map_err(timed_out)??))
+        found.await.map_err(timed_out)?
     }
 
     /// For each hash, the first partition that may have records from `time` on.
-    async fn partitions_at(&self, from: Checkpoint, time: Timestamp) -> Result<Vec<Search>, Error> {
-        let (mut searches, mut unplaced, mut after) =
+    async fn partitions_at(
+        &self,
+        from: Checkpoint,
+        time: Timestamp,
+    ) -> Result<Vec<(HashRange, Partition)>, Error> {
+        let (mut legs, mut unplaced, mut after) =
             (Vec::new(), RangeMap::from_iter([from.range]), PartitionId(0));
         loop {
             let Response::Lineage(page) = self.call(Request::Lineage { from: from.clone(), after }).await?
@@ -38,22 +80,15 @@ impl Admin {
             };
             for partition in page.partitions.into_iter().map(|located| located.partition) {
                 after = partition.id;
-                let ranges: Vec<_> = unplaced.ranges_within(partition.range).collect();
-                let end = match partition.ending {
-                    _ if ranges.is_empty() => continue,
-                    Some(ending) if ending.last_saved_at < time => continue,
-                    Some(ending) => ending.offset,
-                    None => match self.end_of(partition.id).await? {
-                        End::Open(end) => end,
-                        End::Sealed(succession) => succession.end,
-                    },
-                };
-                unplaced.set(partition.range, false);
-                searches
-                    .extend(ranges.into_iter().map(|range| Search { range, offsets: partition.start..end }));
+                if partition.ending.is_none_or(|ending| ending.last_saved_at >= time) {
+                    legs.extend(
+                        unplaced.ranges_within(partition.range).map(|range| (range, partition.clone())),
+                    );
+                    unplaced.set(partition.range, false);
+                }
             }
             match (unplaced.ranges().next(), page.more) {
-                (None, _) => return Ok(searches),
+                (None, _) => return Ok(legs),
                 (Some(_), true) => {}
                 // This page came from a node that has yet to hear of a seal that an earlier page told of.
                 (Some(_), false) => tokio::time::sleep(timing::RETRY).await,

@@ -111,10 +111,24 @@ impl Serialize for Time {
 impl<'de> Deserialize<'de> for Time {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let millis = if deserializer.is_human_readable() {
-            (f64::deserialize(deserializer)? * 1000.0).round() as u64
+            // Records are dated by the millisecond that they fall in. A float may be just under its microsecond.
+            (f64::deserialize(deserializer)? * 1e6).round() as u64 / 1000
         } else {
             Accepted::<i64, TIME_TAG>::deserialize(deserializer)?.0.max(0) as u64
         };
         Ok(Self(Timestamp(millis)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_the_millisecond_that_it_falls_in() {
+        for (text, millis) in [("1798855200.0019", 1_798_855_200_001), ("1798855200.003", 1_798_855_200_003)]
+        {
+            assert_eq!(serde_json::from_str::<Time>(text).unwrap(), Time(Timestamp(millis)));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The flags that name a place in a stream, for a reader or a group to start from.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use tidelog_client::{Client, Start};
@@ -8,8 +8,8 @@ use tidelog_protocol::{HashRange, Timestamp};
 
 #[derive(Debug, clap::Args)]
 pub struct Place {
-    /// Where to begin, if no checkpoint or group says: `earliest` (or `start`), `latest` (or `end`), a time in
-    /// UTC such as 2027-01-31T09:00:00Z, or a time ago such as 15m
+    /// Where to begin, if no checkpoint or group says: `earliest` (or `start`), `latest` (or `end`), a time such as
+    /// 2027-01-31T09:00:00Z or 2027-01-31T11:00:00+02:00, or a time ago such as 15m
     #[arg(long, value_name = "PLACE", value_parser = origin, default_value = "earliest")]
     from: Origin,
     /// Go on after the records that this token covers
@@ -31,13 +31,27 @@ fn origin(text: &str) -> Result<Origin, &'static str> {
         "earliest" | "start" => Ok(Origin::Earliest),
         "latest" | "end" => Ok(Origin::Latest),
         _ => {
-            let time = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
+            let time = time(text).or_else(ago);
             let time = time.ok_or(
                 "give earliest, latest, a time such as 2027-01-31T09:00:00Z, or a time ago such as 15m",
             )?;
             Ok(Origin::Time(time.into()))
         }
     }
+}
+
+/// As in RFC 3339. One that names no zone is in UTC.
+fn time(text: &str) -> Option<SystemTime> {
+    const DATE_BYTES: usize = "2027-01-31".len();
+    let zone_at = text.get(DATE_BYTES..)?.find(['+', '-']).map_or(text.len(), |at| DATE_BYTES + at);
+    let (local, zone) = text.split_at(zone_at);
+    let local =
+        humantime::parse_rfc3339_weak(local).ok().filter(|_| zone.is_empty() || !local.ends_with('Z'))?;
+    let Some((sign, zone)) = zone.split_at_checked(1) else { return Some(local) };
+    let number = |digits: &str, end| digits.parse::<u64>().ok().filter(|it| digits.len() == 2 && *it < end);
+    let (hours, minutes) = zone.split_once(':').or_else(|| zone.split_at_checked(2))?;
+    let offset = Duration::from_mins(60 * number(hours, 24)? + number(minutes, 60)?);
+    if sign == "+" { local.checked_sub(offset) } else { local.checked_add(offset) }
 }
 
 impl Place {
@@ -50,5 +64,23 @@ impl Place {
                 Start::Checkpoint(client.admin().checkpoint_at(stream, range, time).await?)
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_in_the_zone_that_it_names() {
+        let in_utc = time("2027-01-31T09:00:00.5Z").unwrap();
+        for text in
+            ["2027-01-31 09:00:00.5", "2027-01-31T11:00:00.500000+02:00", "2027-01-31T05:30:00.5-0330"]
+        {
+            assert_eq!(time(text), Some(in_utc), "{text}");
+        }
+        for zone in ["+2", "+02:0x", "+24:00", "Z+02:00", "+02:00+02:00"] {
+            assert_eq!(time(&format!("2027-01-31T09:00:00.5{zone}")), None, "{zone}");
+        }
     }
 }

@@ -21,5 +21,6 @@ mod scaling;
 mod security;
 mod settings;
 mod slots;
+mod stale_entry;
 mod streams;
 mod support;
