@@ -5,5 +5,6 @@ mod commits;
 mod groups;
 mod lineage;
 mod scenarios;
+mod slow_members;
 mod storms;
 mod world;

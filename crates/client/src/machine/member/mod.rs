@@ -5,6 +5,7 @@ mod finish;
 mod lifeline;
 mod membership;
 mod options;
+mod pace;
 mod progress;
 mod session;
 

@@ -12,6 +12,7 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream,
 use super::creation::Creation;
 use super::finish::Finish;
 use super::membership::{Membership, News};
+use super::pace::Pace;
 use super::progress::{OwnerChange, Progress};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
@@ -39,6 +40,7 @@ pub(super) struct Session {
     key: GroupKey,
     options: GroupOptions,
     progress: Progress,
+    pace: Pace,
     /// The event that the application has been shown and has yet to take.
     offered: Option<GroupEvent>,
     /// The heartbeat that carries the last commit that the application asked for.
@@ -63,6 +65,7 @@ impl Session {
             confirmed: RangeMap::default(),
             key: GroupKey { stream: bounds.stream.id, name: group.into() },
             progress: Progress::default(),
+            pace: Pace::new(options.longest_processing),
             offered: None,
             commit_seq: 0,
             last_polled: now,
@@ -75,7 +78,7 @@ impl Session {
     }
 
     pub fn peek(&mut self, now: Instant, endpoints: &mut Endpoints) -> Poll<Option<&GroupEvent>> {
-        self.last_polled = now;
+        self.pace.on_asked(now - std::mem::replace(&mut self.last_polled, now));
         match self.stay {
             Stay::Leaving | Stay::Left { .. } => return Poll::Ready(None),
             Stay::Expelled => self.offered = Some(GroupEvent::Expelled),
@@ -99,7 +102,10 @@ impl Session {
     pub fn take(&mut self, endpoints: &mut Endpoints) -> Option<GroupEvent> {
         let event = self.offered.take()?;
         match &event {
-            GroupEvent::Records(_) => self.progress.on_records(self.walk.next()),
+            GroupEvent::Records(records) => {
+                self.progress.on_records(self.walk.next());
+                self.pace.on_taken(records.len());
+            }
             GroupEvent::Gained { from, .. } => {
                 self.progress.on_gained(from);
                 self.membership.on_reading(from.range);
@@ -258,7 +264,11 @@ impl Session {
                 fence,
             });
         }
-        if self.is_at_end() { None } else { self.walk.poll().map(GroupEvent::Records) }
+        if self.is_at_end() {
+            None
+        } else {
+            self.walk.poll_up_to(self.pace.records()).map(GroupEvent::Records)
+        }
     }
 
     /// The group cannot get to the end while this member has records to commit, so then its own share is

@@ -116,11 +116,20 @@ impl Feed {
         !self.pages.is_empty() || matches!(self.source, Source::Finished)
     }
 
-    /// Gives all the pages that are waiting as one. A live partition sends a page for each commit, often of one
-    /// record, and an application that pays for each batch would otherwise never catch up.
-    pub fn take_page(&mut self) -> Option<Records> {
+    /// Gives the pages that are waiting as one, up to `most` records. A live partition sends a page for each commit,
+    /// often of one record, and an application that pays for each batch would otherwise never catch up.
+    pub fn take_page(&mut self, most: usize) -> Option<Records> {
+        if let Some(large) = self.pages.pop_front_if(|first| first.len() > most) {
+            self.buffered_bytes -= large.bytes();
+            for piece in large.pieces(most).into_iter().rev() {
+                self.buffered_bytes += piece.bytes();
+                self.pages.push_front(piece);
+            }
+        }
         let mut records = self.pages.pop_front()?;
-        while let Some(later) = self.pages.pop_front_if(|later| later.span().start == records.span().end) {
+        while let Some(later) = self.pages.pop_front_if(|later| {
+            later.span().start == records.span().end && later.len() <= most - records.len()
+        }) {
             records.append(later);
         }
         self.buffered_bytes -= records.bytes();

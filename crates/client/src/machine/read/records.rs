@@ -60,6 +60,30 @@ impl Records {
         self.more.extend(later.more);
     }
 
+    /// The same records, `most` at a time.
+    pub(super) fn pieces(&self, most: usize) -> Vec<Self> {
+        let piece = |page: PageWriter, next, len| Self {
+            partition: self.partition,
+            page: page.finish(next),
+            more: Vec::new(),
+            len,
+        };
+        let (mut pieces, mut page, mut encoded, mut len) =
+            (Vec::new(), PageWriter::new(self.page.from, 0), Vec::new(), 0);
+        for saved in self.iter() {
+            if len == most {
+                let full = std::mem::replace(&mut page, PageWriter::new(saved.offset, 0));
+                pieces.push(piece(full, saved.offset, std::mem::take(&mut len)));
+            }
+            encoded.clear();
+            saved.record.encode_into(&mut encoded);
+            page.push(saved.offset, saved.saved_at, &encoded);
+            len += 1;
+        }
+        pieces.push(piece(page, self.span().end, len));
+        pieces
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.pages().map(|page| page.bytes.len()).sum()
     }

@@ -123,6 +123,11 @@ impl Walk {
 
     /// The next records that may be delivered.
     pub fn poll(&mut self) -> Option<Records> {
+        self.poll_up_to(usize::MAX)
+    }
+
+    /// The same, but no more than `most`, which must not be zero.
+    pub fn poll_up_to(&mut self, most: usize) -> Option<Records> {
         loop {
             if self.queue.is_empty() && self.must_replan {
                 self.replan();
@@ -130,13 +135,14 @@ impl Walk {
             let was_full = self.is_full();
             let leg = self.queue.pop_front()?;
             let Some(feed) = self.feeds.get_mut(&leg) else { continue };
-            let Some(page) = feed.take_page() else {
+            let others_bytes = self.buffered_bytes - feed.buffered_bytes();
+            let Some(page) = feed.take_page(most) else {
                 self.feeds.remove(&leg);
                 self.position.finish(leg);
                 self.must_replan = true;
                 continue;
             };
-            self.buffered_bytes -= page.bytes();
+            self.buffered_bytes = others_bytes + feed.buffered_bytes();
             feed.queued = false;
             enqueue(&mut self.queue, leg, feed);
             if was_full || self.feeds[&leg].credit_due(self.window_bytes(true)).is_some() {
