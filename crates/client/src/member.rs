@@ -104,6 +104,13 @@ impl GroupMember {
         self.committed().await
     }
 
+    /// Says that the records which `place` covers are processed, as far as they have been handed out. The next heartbeat, or
+    /// [`leave`](Self::leave), commits them. This is for an application without
+    /// [`auto_commit`](GroupOptions::auto_commit) that finishes records later than it takes them.
+    pub fn done_with(&mut self, place: &Checkpoint) {
+        self.driver.with(|member, _| member.done_with(place));
+    }
+
     /// Gives its hashes to the other members. With [`auto_commit`](GroupOptions::auto_commit), it first commits
     /// every record that has been handed out. If this times out or is cancelled, it can be called again.
     pub async fn leave(&mut self) -> Result<(), Error> {

@@ -3,12 +3,18 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::ioctl_fionread;
 use serde::Serialize;
+
+use crate::interrupt::Interrupt;
 
 /// A pipe takes this much whole or not at all.
 const ATOMIC_BYTES: usize = 4096;
+const INTERRUPT_CHECK_MS: i64 = 50;
 
 /// Gathers lines, and writes them on another thread so that a slow reader stalls no connection.
 ///
@@ -16,12 +22,16 @@ const ATOMIC_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct Printer {
     stdout: Arc<File>,
+    is_pipe: bool,
     lines: Vec<u8>,
+    written: u64,
 }
 
 impl Printer {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { stdout: Arc::new(io::stdout().as_fd().try_clone_to_owned()?.into()), lines: Vec::new() })
+        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let is_pipe = stdout.metadata()?.file_type().is_fifo();
+        Ok(Self { stdout: Arc::new(stdout), is_pipe, lines: Vec::new(), written: 0 })
     }
 
     pub fn json(&mut self, value: &impl Serialize) {
@@ -33,26 +43,71 @@ impl Printer {
         writeln!(self.lines, "{line}").expect("a vector takes any write");
     }
 
+    /// Where the next line will begin, among all the bytes that it has been given.
+    pub fn position(&self) -> u64 {
+        self.written + self.lines.len() as u64
+    }
+
+    /// How much it has written.
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    /// How much of that is known to have left the pipe, if it writes to one.
+    pub fn taken(&self) -> io::Result<u64> {
+        Ok(self.written.saturating_sub(if self.is_pipe { ioctl_fionread(&*self.stdout)? } else { 0 }))
+    }
+
+    /// Whether it writes to a pipe that nobody can read any more.
+    pub fn is_deserted(&self) -> bool {
+        self.is_pipe && events(&self.stdout, 0).contains(PollFlags::ERR)
+    }
+
     /// Returns once every line so far is written. Do not cancel it.
     pub async fn flush(&mut self) -> io::Result<()> {
+        self.flush_until(None).await
+    }
+
+    /// The same, but it stops between two lines if it is interrupted, and drops the rest.
+    pub async fn flush_until(&mut self, interrupt: Option<Interrupt>) -> io::Result<()> {
         if self.lines.is_empty() {
             return Ok(());
         }
-        let (stdout, lines) = (self.stdout.clone(), std::mem::take(&mut self.lines));
-        self.lines =
-            tokio::task::spawn_blocking(move || write_lines(&stdout, &lines).map(|()| lines)).await??;
+        let (stdout, lines, is_pipe) = (self.stdout.clone(), std::mem::take(&mut self.lines), self.is_pipe);
+        let write = move || {
+            let may_go_on = || interrupt.as_ref().is_none_or(|it| wait_for_room(&stdout, is_pipe, it));
+            write_lines(&stdout, &lines, may_go_on).map(|written| (written, lines))
+        };
+        let written;
+        (written, self.lines) = tokio::task::spawn_blocking(write).await??;
+        self.written += written as u64;
         self.lines.clear();
         Ok(())
     }
 }
 
-fn write_lines(mut out: &File, mut lines: &[u8]) -> io::Result<()> {
-    while !lines.is_empty() {
+/// Says how many bytes it wrote.
+fn write_lines(mut out: &File, all: &[u8], may_go_on: impl Fn() -> bool) -> io::Result<usize> {
+    let mut lines = all;
+    while !lines.is_empty() && may_go_on() {
         let is_end = |byte: &u8| *byte == b'\n';
         let last_that_fits = lines[..lines.len().min(ATOMIC_BYTES)].iter().rposition(is_end);
         let end = last_that_fits.or_else(|| lines.iter().position(is_end)).unwrap_or(lines.len() - 1);
         out.write_all(&lines[..=end])?;
         lines = &lines[end + 1..];
     }
-    Ok(())
+    Ok(all.len() - lines.len())
+}
+
+/// Gives false if it is interrupted first.
+fn wait_for_room(out: &File, is_pipe: bool, interrupt: &Interrupt) -> bool {
+    while is_pipe && !interrupt.is_raised() && events(out, INTERRUPT_CHECK_MS).is_empty() {}
+    !interrupt.is_raised()
+}
+
+/// Waits up to so long for room, or for an error.
+fn events(out: &File, wait_ms: i64) -> PollFlags {
+    let mut polled = [PollFd::new(out, PollFlags::OUT)];
+    let wait = Timespec { tv_sec: 0, tv_nsec: (wait_ms * 1_000_000) as _ };
+    poll(&mut polled, Some(&wait)).map_or(PollFlags::empty(), |_| polled[0].revents())
 }

@@ -97,6 +97,11 @@ impl Member {
         self.session.iter_mut().for_each(Session::commit);
     }
 
+    /// Lets later heartbeats commit those of the records that have been handed out which `place` covers.
+    pub fn done_with(&mut self, place: &Checkpoint) {
+        self.session.iter_mut().for_each(|session| session.done_with(place));
+    }
+
     /// Leaves the group. With [`auto_commit`](GroupOptions::auto_commit), it commits what has been handed out.
     /// [`committed`](Self::committed) says when it has.
     pub fn leave(&mut self) {

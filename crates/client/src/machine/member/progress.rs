@@ -95,6 +95,15 @@ impl Progress {
         self.has_uncommitted = false;
     }
 
+    /// The same, for no more than `place` covers.
+    pub fn commit_up_to(&mut self, place: &Checkpoint) {
+        for (run, next) in self.owned.ranges_within(place.range).flat_map(|range| place.next.within(range)) {
+            self.handed_out.within(run).for_each(|(run, most)| self.processed.raise(run, *next.min(most)));
+        }
+        let mut handed_out = self.owned.ranges().flat_map(|range| self.handed_out.within(range));
+        self.has_uncommitted &= handed_out.any(|(run, next)| self.processed.lowest(run) < *next);
+    }
+
     /// Brings the last change of owner into force, if there is one.
     pub fn complete_change(&mut self) -> Option<OwnerChange> {
         let change = self.change.take()?;

@@ -146,6 +146,12 @@ impl Session {
         }
     }
 
+    pub fn done_with(&mut self, place: &Checkpoint) {
+        if self.stay == Stay::Staying && place.is_of(&self.stream) {
+            self.progress.commit_up_to(place);
+        }
+    }
+
     pub fn committed(&self) -> Poll<Result<(), Error>> {
         match self.stay {
             Stay::Expelled | Stay::Left { cleanly: false } => Poll::Ready(Err(Error::Expelled)),

@@ -40,9 +40,12 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());
     let mut left = args.max_records.unwrap_or(u64::MAX);
+    let mut before = reader.checkpoint();
     while left > 0 {
-        lines.flush().await?;
-        let before = reader.checkpoint();
+        if let Some(left_out) = lines.flush(interrupt).await? {
+            return Ok(lines.finish(before.towards(&reader.checkpoint(), left_out)).await?);
+        }
+        before = reader.checkpoint();
         tokio::select! {
             biased;
             () = interrupt.raised() => break,

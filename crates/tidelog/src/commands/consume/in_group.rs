@@ -1,13 +1,22 @@
 //! Reading as a member of a group, which keeps the place.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use tidelog_client::{Client, GroupEvent, GroupOptions};
 use tidelog_protocol::HashRange;
+use tokio::time::sleep;
 
 use super::lines::Lines;
+use super::unread::{LOOK_INTERVAL, Unread};
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
 use crate::interrupt::Interrupt;
 use crate::output;
+
+/// How long the reader of its pipe gets to empty that, while other members wait.
+const HANDING_OVER: Duration = Duration::from_secs(2);
+/// The same at the end of a read, when nobody does.
+const FINISHING: Duration = Duration::from_secs(10);
 
 pub async fn run(
     args: &Args,
@@ -20,27 +29,59 @@ pub async fn run(
     let label = format!("tidelog consume, pid {}", std::process::id());
     let joining = async {
         let start = args.place.start(client, &args.stream, HashRange::ALL).await?;
-        let options = GroupOptions { start, until_end, eager, label, ..Default::default() };
+        let options =
+            GroupOptions { start, until_end, eager, label, auto_commit: false, ..Default::default() };
         Ok(client.join(&args.stream, group, options).await?)
     };
     let Some(mut member) = open(joining, client, interrupt).await? else {
         return Ok(());
     };
-    let mut wait_notes = every(WAIT_NOTE_INTERVAL);
+    let (mut unread, mut wait_notes) = (Unread::default(), every(WAIT_NOTE_INTERVAL));
     loop {
-        tokio::select! {
+        unread.commit_taken(&mut member, lines.printer())?;
+        let before = member.checkpoints();
+        if unread.is_empty() {
+            // It may have got further without finding a record.
+            before.iter().for_each(|place| member.done_with(place));
+        }
+        let event = tokio::select! {
             biased;
             () = interrupt.raised() => break,
-            _ = wait_notes.tick() => member.waiting_for().into_iter().for_each(output::note),
-            event = member.next() => match event? {
-                Some(GroupEvent::Records(records)) => lines.records(&records),
-                Some(GroupEvent::Expelled) => output::note("the group took this member for dead, so some records may be printed twice"),
-                Some(GroupEvent::Gained { .. } | GroupEvent::Lost(_)) => {}
-                None => break,
+            _ = wait_notes.tick() => {
+                member.waiting_for().into_iter().for_each(output::note);
+                continue;
+            }
+            event = member.next() => event?,
+            () = sleep(LOOK_INTERVAL), if !unread.is_empty() => continue,
+        };
+        let goes_on = match event {
+            Some(GroupEvent::Records(records)) => {
+                lines.records(&records);
+                let (left_out, mut places) = (lines.flush(interrupt).await?, member.checkpoints());
+                if let Some(offset) = left_out {
+                    let between = |after| before.iter().map(move |place| place.towards(after, offset));
+                    places = places.iter().flat_map(between).collect();
+                }
+                unread.on_written(places, lines.printer());
+                left_out.is_none()
+            }
+            Some(GroupEvent::Expelled) => {
+                output::note("the group took this member for dead, so some records may be printed twice");
+                true
+            }
+            Some(GroupEvent::Gained { .. }) => true,
+            Some(GroupEvent::Lost(_)) => unread.hand_over(HANDING_OVER, &mut member, lines.printer()).await?,
+            // With lines to commit, it has only got to the end of its own share.
+            None if unread.is_empty() => false,
+            None => tokio::select! {
+                is_read = unread.hand_over(FINISHING, &mut member, lines.printer()) => is_read?,
+                () = interrupt.raised() => false,
             },
+        };
+        if !goes_on {
+            break;
         }
-        // Asking for the next event lets these records be committed, so they must be out first.
-        lines.flush().await?;
     }
+    unread.hand_over(HANDING_OVER, &mut member, lines.printer()).await?;
     member.leave().await.context("the last records that were printed may not be committed")
 }

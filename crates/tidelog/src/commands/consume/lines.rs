@@ -11,6 +11,7 @@ use serde_json::json;
 use tidelog_client::Records;
 use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Timestamp};
 
+use crate::interrupt::Interrupt;
 use crate::printer::Printer;
 
 /// Whoever reads the pipe sets the pace, and may take seconds over one page of records. So checkpoints come by
@@ -25,11 +26,23 @@ pub struct Lines {
     json: bool,
     last_checkpoint: Option<Checkpoint>,
     uncovered_bytes: usize,
+    /// Where each record that has yet to be written begins in the output, and its offset.
+    unwritten: Vec<(u64, Offset)>,
 }
 
 impl Lines {
     pub fn new(json: bool) -> io::Result<Self> {
-        Ok(Self { printer: Printer::new()?, json, last_checkpoint: None, uncovered_bytes: 0 })
+        Ok(Self {
+            printer: Printer::new()?,
+            json,
+            last_checkpoint: None,
+            uncovered_bytes: 0,
+            unwritten: Vec::new(),
+        })
+    }
+
+    pub fn printer(&self) -> &Printer {
+        &self.printer
     }
 
     pub fn records(&mut self, records: &Records) {
@@ -54,6 +67,7 @@ impl Lines {
     }
 
     fn record(&mut self, partition: PartitionId, saved: SavedRecord<'_>) {
+        self.unwritten.push((self.printer.position(), saved.offset));
         if self.json {
             self.printer.json(&RecordLine::new(partition, saved));
         } else {
@@ -74,15 +88,18 @@ impl Lines {
     pub async fn finish(mut self, checkpoint: Checkpoint) -> io::Result<()> {
         self.last_checkpoint = None;
         self.progress(checkpoint.clone());
-        self.flush().await?;
+        self.printer.flush().await?;
         if !self.json {
             crate::output::note(format_args!("To go on from here: --checkpoint {checkpoint}"));
         }
         Ok(())
     }
 
-    pub async fn flush(&mut self) -> io::Result<()> {
-        self.printer.flush().await
+    /// If it is interrupted, it gives the offset of the first record that it has left out.
+    pub async fn flush(&mut self, interrupt: &Interrupt) -> io::Result<Option<Offset>> {
+        self.printer.flush_until(Some(interrupt.clone())).await?;
+        let written = self.printer.written();
+        Ok(self.unwritten.drain(..).find(|(at, _)| *at >= written).map(|(_, offset)| offset))
     }
 }
 

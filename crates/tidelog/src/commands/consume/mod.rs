@@ -3,6 +3,7 @@
 mod alone;
 mod in_group;
 mod lines;
+mod unread;
 
 use std::time::Duration;
 

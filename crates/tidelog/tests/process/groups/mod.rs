@@ -2,4 +2,5 @@
 
 mod command_line;
 mod library;
+mod pipes;
 mod rig;

@@ -1,0 +1,68 @@
+//! `tidelog consume` into a pipe whose reader is slow, or dies.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+use rustix::io::ioctl_fionread;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::support::{TestCluster, eventually};
+
+/// Starts one whose output nobody reads yet, and waits until there is so much.
+fn unread(cluster: &TestCluster, flags: &[&str], bytes: u64) -> Child {
+    let mut command = cluster.command();
+    let child = command.args(["consume", "s", "--json"]).args(flags).stdout(Stdio::piped()).spawn().unwrap();
+    let waiting = || ioctl_fionread(child.stdout.as_ref().unwrap()).unwrap();
+    eventually("it prints", || (waiting() >= bytes).then_some(()));
+    child
+}
+
+fn terminate(child: &Child) {
+    kill_process(Pid::from_child(child), Signal::TERM).unwrap();
+}
+
+fn all_lines(child: &mut Child) -> Vec<Value> {
+    BufReader::new(child.stdout.take().unwrap())
+        .lines()
+        .map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+        .collect()
+}
+
+fn count_records(lines: &[Value]) -> usize {
+    lines.iter().filter(|line| line["key"].is_string()).count()
+}
+
+#[test]
+fn lines_that_a_dead_reader_left_in_the_pipe_are_not_committed() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let mut member = unread(&cluster, &["--group", "g"], 1);
+    drop(member.stdout.take());
+    terminate(&member);
+    member.wait().unwrap();
+    assert_eq!(cluster.tidelog("consume s --json --group g --until-end").lines().len(), 10);
+}
+
+#[test]
+fn a_member_that_is_terminated_within_a_batch_commits_just_what_it_printed() {
+    let cluster = TestCluster::with_stream(1, 2);
+    cluster.save_numbers(0..20_000);
+    let mut member = unread(&cluster, &["--group", "g"], 50_000);
+    terminate(&member);
+    assert!(member.wait().unwrap().success());
+    let rest = cluster.tidelog("consume s --json --group g --until-end").lines();
+    assert_eq!(all_lines(&mut member).len() + rest.len(), 20_000);
+}
+
+#[test]
+fn a_reader_that_is_terminated_within_a_batch_ends_with_an_exact_checkpoint() {
+    let cluster = TestCluster::with_stream(1, 2);
+    cluster.save_numbers(0..20_000);
+    let mut reader = unread(&cluster, &[], 50_000);
+    terminate(&reader);
+    let lines = all_lines(&mut reader);
+    assert!(reader.wait().unwrap().success());
+    let rest = cluster.read_numbers(lines.last().unwrap()["checkpoint"].as_str()).0;
+    assert_eq!(count_records(&lines) + rest.len(), 20_000);
+}
