@@ -16,6 +16,7 @@ mod library;
 mod lost_parent;
 mod nodes;
 mod object_store;
+mod outages;
 mod records;
 mod scaling;
 mod security;

@@ -14,7 +14,7 @@ use crate::output;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(400);
 
 pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Interrupt) -> Result<()> {
-    let opening = async {
+    let opening = async || {
         let range = match &args.key {
             Some(key) => match client.admin().stream(&args.stream).await?.hash {
                 HashFunction::Slots(slots) => {

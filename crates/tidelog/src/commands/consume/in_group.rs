@@ -27,10 +27,16 @@ pub async fn run(
 ) -> Result<()> {
     let (until_end, eager) = (args.until_end, args.eager);
     let label = format!("tidelog consume, pid {}", std::process::id());
-    let joining = async {
+    let joining = async || {
         let start = args.place.start(client, &args.stream, HashRange::ALL).await?;
-        let options =
-            GroupOptions { start, until_end, eager, label, auto_commit: false, ..Default::default() };
+        let options = GroupOptions {
+            start,
+            until_end,
+            eager,
+            label: label.clone(),
+            auto_commit: false,
+            ..Default::default()
+        };
         Ok(client.join(&args.stream, group, options).await?)
     };
     let Some(mut member) = open(joining, client, interrupt).await? else {

@@ -8,7 +8,7 @@ mod unread;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::Client;
+use tidelog_client::{Client, Error};
 use tidelog_protocol::HashRange;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
@@ -61,10 +61,18 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Waits for a reader or member to open, however long that takes. `None` if it is interrupted.
 async fn open<T>(
-    opening: impl Future<Output = Result<T>>,
+    attempt: impl AsyncFn() -> Result<T>,
     client: &Client,
     interrupt: &Interrupt,
 ) -> Result<Option<T>> {
+    let opening = async {
+        loop {
+            match attempt().await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::TimedOut { .. })) => {}
+                opened => return opened,
+            }
+        }
+    };
     let (mut opening, mut wait_notes) = (std::pin::pin!(opening), every(WAIT_NOTE_INTERVAL));
     loop {
         tokio::select! {
