@@ -6,6 +6,7 @@ mod bad_input;
 mod bench;
 mod callers;
 mod certificates;
+mod copying;
 mod disks;
 mod failing_calls;
 mod faults;

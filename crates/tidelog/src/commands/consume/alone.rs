@@ -37,6 +37,7 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     let Some(mut reader) = open(opening, client, interrupt).await? else {
         return Ok(());
     };
+    lines.on_opened(reader.stream());
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());
     let mut left = args.max_records.unwrap_or(u64::MAX);

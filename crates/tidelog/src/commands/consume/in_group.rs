@@ -42,6 +42,7 @@ pub async fn run(
     let Some(mut member) = open(joining, client, interrupt).await? else {
         return Ok(());
     };
+    lines.on_opened(member.stream());
     let (mut unread, mut wait_notes) = (Unread::default(), every(WAIT_NOTE_INTERVAL));
     loop {
         unread.commit_taken(&mut member, lines.printer())?;

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use serde_json::json;
 use tidelog_client::Records;
-use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Timestamp};
+use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Stream, Timestamp};
 
 use crate::interrupt::Interrupt;
 use crate::printer::Printer;
@@ -24,6 +24,7 @@ const LINE_OVERHEAD_BYTES: usize = 80;
 pub struct Lines {
     printer: Printer,
     json: bool,
+    keys_may_expire: bool,
     last_checkpoint: Option<Checkpoint>,
     uncovered_bytes: usize,
     /// Where each record that has yet to be written begins in the output, and its offset.
@@ -35,10 +36,15 @@ impl Lines {
         Ok(Self {
             printer: Printer::new()?,
             json,
+            keys_may_expire: false,
             last_checkpoint: None,
             uncovered_bytes: 0,
             unwritten: Vec::new(),
         })
+    }
+
+    pub fn on_opened(&mut self, stream: &Stream) {
+        self.keys_may_expire = stream.had_key_expiry || stream.settings.key_expiry.is_some();
     }
 
     pub fn printer(&self) -> &Printer {
@@ -69,7 +75,7 @@ impl Lines {
     fn record(&mut self, partition: PartitionId, saved: SavedRecord<'_>) {
         self.unwritten.push((self.printer.position(), saved.offset));
         if self.json {
-            self.printer.json(&RecordLine::new(partition, saved));
+            self.printer.json(&RecordLine::new(partition, saved, self.keys_may_expire));
         } else {
             self.printer.text(format_args!("{}\t{}", Legible(saved.record.key), Legible(saved.record.value)));
         }
@@ -113,6 +119,9 @@ struct RecordLine<'a> {
     saved_at_ms: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     key_seq: Option<u64>,
+    /// The key may have been forgotten and begun again, so the number does not tell its records apart.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    key_seq_may_repeat: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     slot_offset: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -132,7 +141,11 @@ struct HeaderFields<'a> {
 }
 
 impl<'a> RecordLine<'a> {
-    fn new(partition: PartitionId, SavedRecord { offset, saved_at, record }: SavedRecord<'a>) -> Self {
+    fn new(
+        partition: PartitionId,
+        SavedRecord { offset, saved_at, record }: SavedRecord<'a>,
+        keys_may_expire: bool,
+    ) -> Self {
         let ((key, key_base64), (value, value_base64)) = (spell(record.key), spell(record.value));
         Self {
             key,
@@ -141,6 +154,7 @@ impl<'a> RecordLine<'a> {
             offset,
             saved_at_ms: saved_at,
             key_seq: record.key_seq,
+            key_seq_may_repeat: keys_may_expire && record.key_seq.is_some(),
             slot_offset: record.slot_offset,
             key_base64,
             value_base64,

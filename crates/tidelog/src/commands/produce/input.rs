@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
-use tidelog_protocol::{HeaderBuf, MAX_VALUE_BYTES};
+use tidelog_protocol::{Checkpoint, HeaderBuf, MAX_VALUE_BYTES};
 use tokio::sync::mpsc::{self, Receiver};
 
 /// JSON can spend six bytes on each byte of a value. Anything longer is skipped without being kept.
@@ -48,7 +48,7 @@ pub fn read_stdin(syntax: Syntax) -> Receiver<io::Result<Vec<Line>>> {
 /// Waits for one line, and then takes only those that need no waiting.
 fn read_run(input: &mut BufReader<impl Read>, syntax: Syntax) -> io::Result<Option<Vec<Line>>> {
     let (mut run, mut bytes) = (Vec::new(), Vec::new());
-    while run.is_empty() || input.buffer().contains(&b'\n') {
+    while bytes.is_empty() || input.buffer().contains(&b'\n') {
         bytes.clear();
         if input.take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut bytes)? == 0 {
             return Ok(None);
@@ -56,11 +56,18 @@ fn read_run(input: &mut BufReader<impl Read>, syntax: Syntax) -> io::Result<Opti
         if bytes.len() == MAX_LINE_BYTES && !bytes.ends_with(b"\n") {
             input.skip_until(b'\n')?;
             run.push(Err("the line is too long: a value may be up to 1 MiB".into()));
-        } else {
+        } else if syntax == Syntax::Json || !is_checkpoint(&bytes) {
             run.push(parse(&bytes, syntax));
         }
     }
     Ok(Some(run))
+}
+
+/// `consume` prints these among its records. Where each line is owed an answer, they are refused like any other.
+fn is_checkpoint(line: &[u8]) -> bool {
+    let token =
+        line.trim_ascii().strip_prefix(br#"{"checkpoint":""#).and_then(|rest| rest.strip_suffix(br#""}"#));
+    token.is_some_and(|token| String::from_utf8_lossy(token).parse::<Checkpoint>().is_ok())
 }
 
 fn parse(line: &[u8], syntax: Syntax) -> Line {
@@ -85,10 +92,13 @@ fn parse_json(line: &[u8]) -> Line {
         #[serde(default)]
         headers: Vec<HeaderFields>,
         key_seq: Option<u64>,
-        // `consume` prints these three, and its output can be piped here to copy a stream.
+        // `consume` prints the rest, and its output can be piped here to copy a stream.
         partition: Option<u64>,
         offset: Option<u64>,
         saved_at_ms: Option<u64>,
+        slot_offset: Option<u64>,
+        #[serde(default)]
+        key_seq_may_repeat: bool,
     }
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -102,8 +112,11 @@ fn parse_json(line: &[u8]) -> Line {
     let fields: Fields =
         serde_json::from_slice(line).map_err(|error| format!("the line is not a record: {error}"))?;
     let origin = [fields.partition, fields.offset, fields.saved_at_ms];
-    if origin.iter().any(Option::is_some) && origin.contains(&None) {
-        return Err("a line cannot choose its `partition`, `offset` or `saved_at_ms`: leave them out".into());
+    if origin.iter().chain([&fields.slot_offset]).any(Option::is_some) && origin.contains(&None) {
+        return Err(
+            "a line cannot choose its `partition`, `offset`, `slot_offset` or `saved_at_ms`: leave them out"
+                .into(),
+        );
     }
     let mut headers = HeaderBuf::default();
     for HeaderFields { name, value, value_base64 } in fields.headers {
@@ -113,7 +126,7 @@ fn parse_json(line: &[u8]) -> Line {
         key: required("key", fields.key, fields.key_base64)?,
         value: required("value", fields.value, fields.value_base64)?,
         headers,
-        key_seq: fields.key_seq,
+        key_seq: fields.key_seq.filter(|_| !fields.key_seq_may_repeat),
     })
 }
 

@@ -1,0 +1,37 @@
+//! Copying a stream with `consume` and `produce`.
+
+use crate::support::{TestCluster, eventually};
+
+/// Copies a stream to a new one, and gives that one's values.
+fn copy(cluster: &TestCluster, stream: &str) -> Vec<String> {
+    cluster.tidelog("stream create copy --replicas 1").succeeds();
+    let printed = cluster.tidelog(&format!("consume {stream} --json --until-end")).succeeds();
+    cluster.tidelog("produce copy").input(printed).succeeds();
+    cluster.tidelog("consume copy --until-end").succeeds().lines().map(Into::into).collect()
+}
+
+#[test]
+fn a_topic_is_copied_whole() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create t --replicas 1 --slots 4").succeeds();
+    cluster.tidelog("produce t").input("van-7 monday").succeeds();
+    assert_eq!(copy(&cluster, "t"), ["van-7\tmonday"]);
+}
+
+#[test]
+fn a_key_that_expired_and_began_again_is_copied_whole() {
+    let cluster = TestCluster::running(1);
+    cluster.tidelog("stream create e --replicas 1 --key-expiry 2s").succeeds();
+    let save = |day| {
+        cluster
+            .tidelog("produce e")
+            .input(format!(r#"{{"key": "van-7", "value": "{day}", "key_seq": 0}}"#))
+            .succeeds()
+    };
+    save("monday");
+    eventually("the key expires", || {
+        cluster.tidelog("stream last-key-seq e van-7 --json").json()["key_seq"].as_null()
+    });
+    save("friday");
+    assert_eq!(copy(&cluster, "e"), ["van-7\tmonday", "van-7\tfriday"]);
+}
