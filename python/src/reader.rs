@@ -2,8 +2,11 @@
 //!
 //! A signal can raise an exception between almost any two steps of Python code, and whatever the interrupted
 //! function held is then lost. So `next` only *offers* a batch, with a number. The batch is handed out when
-//! that number is assigned to `taken`, which the Python method does just before it returns: the interpreter
-//! looks for signals after a call, but not after an assignment or a return.
+//! that number is assigned to `taken`, which the Python method does just before it returns.
+//!
+//! From Python 3.11 the interpreter does not look for signals between that and the caller of `read`, or the body of a `for`.
+//! Python 3.10 does, and so does `next`. So the assignment first lets any signal strike, and then only sets a flag: all that
+//! takes time is done before it, or left for the next call.
 
 use std::sync::Arc;
 
@@ -24,15 +27,40 @@ struct Open<T> {
     inner: T,
     /// The number of the latest offer. Each can be taken once.
     offer: u64,
+    /// That has been taken, and `inner` has yet to be told.
+    is_taken: bool,
 }
 
-impl<T> Exclusive<T> {
+trait Offers {
+    /// Its last offer has been taken.
+    fn hand_out(&mut self);
+}
+
+impl Offers for Offering {
+    fn hand_out(&mut self) {
+        self.offered = None;
+    }
+}
+
+impl Offers for GroupMember {
+    fn hand_out(&mut self) {
+        self.advance();
+    }
+}
+
+impl<T: Offers> Exclusive<T> {
     fn new(inner: T) -> Self {
-        Self(Arc::new(Mutex::new(Some(Open { inner, offer: 0 }))))
+        Self(Arc::new(Mutex::new(Some(Open { inner, offer: 0, is_taken: false }))))
     }
 
     fn slot(&self) -> PyResult<OwnedMutexGuard<Option<Open<T>>>> {
-        self.0.clone().try_lock_owned().map_err(|_| in_use())
+        let mut slot = self.0.clone().try_lock_owned().map_err(|_| in_use())?;
+        if let Some(open) = &mut *slot
+            && std::mem::take(&mut open.is_taken)
+        {
+            open.inner.hand_out();
+        }
+        Ok(slot)
     }
 
     fn get(&self) -> PyResult<OwnedMappedMutexGuard<Option<Open<T>>, Open<T>>> {
@@ -40,12 +68,13 @@ impl<T> Exclusive<T> {
             .map_err(|_| errors::Closed::new_err("the reader is closed"))
     }
 
-    fn take(&self, offer: u64, hand_out: impl FnOnce(&mut T)) -> PyResult<()> {
+    fn take(&self, py: Python<'_>, offer: u64) -> PyResult<()> {
+        py.check_signals()?;
         let mut open = self.get()?;
         if open.offer != offer {
             return Err(in_use());
         }
-        hand_out(&mut open.inner);
+        open.is_taken = true;
         Ok(())
     }
 
@@ -96,8 +125,8 @@ impl Reader {
     }
 
     #[setter]
-    fn set_taken(&self, offer: u64) -> PyResult<()> {
-        self.0.take(offer, |offering| offering.offered = None)
+    fn set_taken(&self, py: Python<'_>, offer: u64) -> PyResult<()> {
+        self.0.take(py, offer)
     }
 
     fn checkpoint(&self) -> PyResult<String> {
@@ -130,8 +159,8 @@ impl Member {
     }
 
     #[setter]
-    fn set_taken(&self, offer: u64) -> PyResult<()> {
-        self.0.take(offer, GroupMember::advance)
+    fn set_taken(&self, py: Python<'_>, offer: u64) -> PyResult<()> {
+        self.0.take(py, offer)
     }
 
     fn start_from(&self, checkpoint: &str) -> PyResult<()> {

@@ -1,7 +1,9 @@
 """Signals, time-outs, cancellation and concurrent callers lose, double and reorder nothing."""
 
+import _thread
 import asyncio
 import contextlib
+import functools
 import itertools
 import random
 import signal
@@ -178,3 +180,32 @@ def test_a_close_waits_until_a_record_that_was_given_up_cannot_come_late(cluster
             producer.close(timeout=0.1)
         producer.close()
     assert "still in doubt" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("in_group", [False, True], ids=["alone", "in a group"])
+def test_a_signal_while_a_batchs_rows_are_freed_takes_no_records(client, stream, in_group, monkeypatch):
+    """The signal comes from C, so that no Python code can notice it before the read does."""
+
+    class Tripwire:
+        __del__ = staticmethod(functools.partial(_thread.interrupt_main, signal.SIGUSR1))
+
+    def as_records(rows):
+        records = original(rows)
+        rows.append(Tripwire())
+        monkeypatch.undo()
+        return records
+
+    def strike(*_):
+        raise Interrupt
+
+    with client.producer(stream) as producer:
+        producer.send("van", "x")
+    signal.signal(signal.SIGUSR1, strike)
+    original = tidelog._common.as_records
+    for module in (tidelog._common, tidelog.blocking):
+        monkeypatch.setattr(module, "as_records", as_records)
+    reader = client.join(stream, "g", until_end=True) if in_group else client.reader(stream, until_end=True)
+    with reader:
+        with pytest.raises(Interrupt):
+            next(iter(reader))
+        assert [record.value for records in reader for record in records] == [b"x"]

@@ -217,6 +217,7 @@ class Reader(ReaderBase):
         await _let_others_run()
         offer, rows = await finish(self._native.next())
         records = None if rows is None else as_records(rows)
+        del rows  # This takes long, and nothing may once the batch is taken.
         self._native.taken = offer
         return records
 
@@ -246,6 +247,7 @@ class GroupMember(MemberBase):
         await _let_others_run()
         offer, native = await finish(self._native.next())
         event = as_event(native)
+        del native
         self._native.taken = offer
         return event
 

@@ -210,6 +210,7 @@ class Reader(ReaderBase):
         """The next records, or None at the end of a read `until_end`. A `Timeout` or Ctrl-C takes none."""
         offer, rows = self._native.next().wait(timeout)
         records = None if rows is None else as_records(rows)
+        del rows  # This takes long, and nothing may once the batch is taken.
         self._native.taken = offer
         return records
 
@@ -234,6 +235,7 @@ class GroupMember(MemberBase):
         """The next records or change of hands, or None at the end of a read `until_end`."""
         offer, native = self._native.next().wait(timeout)
         event = as_event(native)
+        del native
         self._native.taken = offer
         return event
 
