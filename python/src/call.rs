@@ -5,6 +5,8 @@
 
 #![allow(clippy::disallowed_methods, reason = "timeouts here are the caller's, on the real clock")]
 
+use std::cell::RefCell;
+use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
@@ -28,7 +30,7 @@ static RUNTIME: LazyLock<(Runtime, u32)> = LazyLock::new(|| {
     (runtime.expect("could not start tidelog's threads"), std::process::id())
 });
 
-fn runtime() -> PyResult<&'static Runtime> {
+pub fn runtime() -> PyResult<&'static Runtime> {
     let (runtime, owner) = &*RUNTIME;
     if *owner != std::process::id() {
         return Err(PyRuntimeError::new_err(
@@ -36,6 +38,37 @@ fn runtime() -> PyResult<&'static Runtime> {
         ));
     }
     Ok(runtime)
+}
+
+/// Something that the connections' threads share. A child of `fork` leaks it, since one of them may have held its lock.
+pub struct Unforked<T>(Option<T>, u32);
+
+impl<T> Unforked<T> {
+    pub fn new(inner: T) -> Self {
+        Self(Some(inner), RUNTIME.1)
+    }
+}
+
+impl<T> Deref for Unforked<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("it is there until it is dropped")
+    }
+}
+
+impl<T> DerefMut for Unforked<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        self.0.as_mut().expect("it is there until it is dropped")
+    }
+}
+
+impl<T> Drop for Unforked<T> {
+    fn drop(&mut self) {
+        if self.1 != std::process::id() {
+            std::mem::forget(self.0.take());
+        }
+    }
 }
 
 struct Unpark(Thread);
@@ -48,6 +81,8 @@ impl Wake for Unpark {
 
 thread_local! {
     static THREAD_WAKER: Waker = Arc::new(Unpark(std::thread::current())).into();
+    /// The calls that this thread was waiting for when signal handlers began to run, outermost first.
+    static INTERRUPTED: RefCell<Vec<Work>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A result, waiting for the interpreter so that it can become a Python object.
@@ -83,6 +118,18 @@ fn poll_once(work: &mut Work, waker: &Waker) -> PyResult<Poll<Finished>> {
     Ok(work.as_mut().poll(&mut Context::from_waker(waker)))
 }
 
+/// A signal handler that waits keeps the calls beneath it going, or its `close` would wait for ever behind their `send`.
+fn advance_interrupted(waker: &Waker) -> PyResult<()> {
+    INTERRUPTED.with_borrow_mut(|calls| {
+        for work in calls {
+            if let Poll::Ready(finished) = poll_once(work, waker)? {
+                *work = Box::pin(std::future::ready(finished));
+            }
+        }
+        Ok(())
+    })
+}
+
 #[pymethods]
 impl Call {
     /// Blocks this thread and lets the others run. A signal or the timeout cancels the call.
@@ -91,6 +138,7 @@ impl Call {
         let (mut work, timeout) = (self.take()?, timeout.map(errors::duration).transpose()?);
         let (waker, began) = (THREAD_WAKER.with(Waker::clone), Instant::now());
         loop {
+            advance_interrupted(&waker)?;
             if let Poll::Ready(finished) = poll_once(&mut work, &waker)? {
                 return finished(py);
             }
@@ -100,7 +148,10 @@ impl Call {
             }
             py.detach(|| std::thread::park_timeout(left.min(SIGNAL_CHECK)));
             // Before the next poll, so that a call does not go through after the signal that ends it.
-            py.check_signals()?;
+            INTERRUPTED.with_borrow_mut(|calls| calls.push(work));
+            let handled = py.check_signals();
+            work = INTERRUPTED.with_borrow_mut(Vec::pop).expect("it was pushed above");
+            handled?;
         }
     }
 

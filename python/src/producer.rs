@@ -10,7 +10,7 @@ use tidelog_client::protocol::{HeaderBuf, KeyHash};
 use tidelog_client::{Error, Outcome, Write};
 use tokio::sync::{Mutex, OnceCell};
 
-use crate::call::Call;
+use crate::call::{Call, Unforked, runtime};
 use crate::errors::{self, raise};
 
 /// Any number of threads and tasks may share it.
@@ -20,9 +20,9 @@ pub struct Producer(Arc<std::sync::Mutex<State>>);
 
 #[derive(Clone)]
 enum State {
-    Open(Arc<tidelog_client::Producer>),
+    Open(Arc<Unforked<tidelog_client::Producer>>),
     /// It takes no more records, and goes on with those it has, whether or not a `close` is still waiting.
-    Closing(Arc<tidelog_client::Producer>),
+    Closing(Arc<Unforked<tidelog_client::Producer>>),
     /// Every later `close` or `flush` gives this same answer.
     Closed(Result<(), Error>),
     Abandoned,
@@ -30,7 +30,7 @@ enum State {
 
 impl Producer {
     pub fn new(producer: tidelog_client::Producer) -> Self {
-        Self(Arc::new(State::Open(Arc::new(producer)).into()))
+        Self(Arc::new(State::Open(Arc::new(Unforked::new(producer))).into()))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -80,7 +80,7 @@ impl Producer {
             };
             let write = Write { key_seq, hash: hash.map(KeyHash), deadline, ..Write::new(&*key, &*value) };
             let coming = Mutex::new(producer.send(write.headers(encoded.as_headers())).await);
-            Ok(Delivery(Arc::new(Awaited { coming, outcome: OnceCell::new() })))
+            Ok(Delivery(Arc::new(Awaited { coming: Unforked::new(coming), outcome: OnceCell::new() })))
         }))
     }
 
@@ -98,7 +98,9 @@ impl Producer {
 
     fn abandon(&self) {
         let mut state = self.state();
-        if let State::Open(producer) | State::Closing(producer) = state.clone() {
+        if runtime().is_err() {
+            *state = State::Abandoned;
+        } else if let State::Open(producer) | State::Closing(producer) = state.clone() {
             *state = match pin!(producer.flush()).poll(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(flushed) => State::Closed(flushed),
                 Poll::Pending => State::Abandoned,
@@ -120,7 +122,7 @@ impl Producer {
 pub struct Delivery(Arc<Awaited>);
 
 struct Awaited {
-    coming: Mutex<tidelog_client::Delivery>,
+    coming: Unforked<Mutex<tidelog_client::Delivery>>,
     outcome: OnceCell<Outcome>,
 }
 

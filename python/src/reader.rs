@@ -17,14 +17,14 @@ use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange};
 use tidelog_client::{Error, GroupEvent, GroupMember, Records};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 
-use crate::call::Call;
+use crate::call::{Call, Unforked, runtime};
 use crate::errors::{self, raise};
 
 /// Something that one thread or task uses at a time, until it is closed.
 struct Exclusive<T>(Arc<Mutex<Option<Open<T>>>>);
 
 struct Open<T> {
-    inner: T,
+    inner: Unforked<T>,
     /// The number of the latest offer. Each can be taken once.
     offer: u64,
     /// That has been taken, and `inner` has yet to be told.
@@ -50,10 +50,11 @@ impl Offers for GroupMember {
 
 impl<T: Offers> Exclusive<T> {
     fn new(inner: T) -> Self {
-        Self(Arc::new(Mutex::new(Some(Open { inner, offer: 0, is_taken: false }))))
+        Self(Arc::new(Mutex::new(Some(Open { inner: Unforked::new(inner), offer: 0, is_taken: false }))))
     }
 
     fn slot(&self) -> PyResult<OwnedMutexGuard<Option<Open<T>>>> {
+        runtime()?;
         let mut slot = self.0.clone().try_lock_owned().map_err(|_| in_use())?;
         if let Some(open) = &mut *slot
             && std::mem::take(&mut open.is_taken)
@@ -79,7 +80,7 @@ impl<T: Offers> Exclusive<T> {
     }
 
     fn close(&self) -> PyResult<()> {
-        self.slot().map(|mut slot| *slot = None)
+        self.0.try_lock().map(|mut slot| *slot = None).map_err(|_| in_use())
     }
 }
 
@@ -114,7 +115,7 @@ impl Reader {
     fn next(&self) -> PyResult<Call> {
         let mut open = self.0.get()?;
         Ok(Call::new(async move {
-            let Offering { reader, offered } = &mut open.inner;
+            let Offering { reader, offered } = &mut *open.inner;
             if offered.is_none() {
                 let before = reader.checkpoint();
                 *offered = reader.next().await.map_err(raise)?.map(|records| (before, records));
@@ -130,7 +131,7 @@ impl Reader {
     }
 
     fn checkpoint(&self) -> PyResult<String> {
-        let Offering { reader, offered } = &self.0.get()?.inner;
+        let Offering { reader, offered } = &*self.0.get()?.inner;
         Ok(offered.as_ref().map_or_else(|| reader.checkpoint(), |(before, _)| before.clone()).to_string())
     }
 

@@ -7,6 +7,9 @@ import functools
 import itertools
 import random
 import signal
+import subprocess
+import sys
+import textwrap
 import threading
 
 import pytest
@@ -209,3 +212,40 @@ def test_a_signal_while_a_batchs_rows_are_freed_takes_no_records(client, stream,
         with pytest.raises(Interrupt):
             next(iter(reader))
         assert [record.value for records in reader for record in records] == [b"x"]
+
+
+def run_apart(script, stream):
+    """A program that hangs must not take the tests with it."""
+    subprocess.run([sys.executable, "-c", textwrap.dedent(script), stream], check=True, timeout=120)
+
+
+def test_a_signal_handler_can_close_a_producer_whose_send_is_waiting(client, stream):
+    script = """
+        import signal, sys, tidelog
+        for _ in range(10):
+            producer = tidelog.Client(buffer_bytes=1).producer(sys.argv[1])
+            signal.signal(signal.SIGALRM, lambda *_: producer.close())
+            signal.setitimer(signal.ITIMER_REAL, 0.05)
+            try:
+                while True:
+                    producer.send("van", "x")
+            except tidelog.Closed:
+                pass
+    """
+    run_apart(script, stream)
+
+
+def test_a_forked_child_leaves_its_parents_producer_alone(client, stream, capfd):
+    script = """
+        import os, sys, tidelog
+        producer = tidelog.Client().producer(sys.argv[1])
+        for _ in range(20):
+            for n in range(2000):
+                producer.send(str(n), "x")
+            if os.fork() == 0:
+                sys.exit()
+            os.wait()
+        producer.close()
+    """
+    run_apart(script, stream)
+    assert "may not be stored" not in capfd.readouterr().err
