@@ -87,7 +87,7 @@ def test_a_subscription_follows_its_shard_to_the_end(nodes, kinesis, name, arn):
 
 def test_a_subscription_says_when_its_stream_is_deleted(kinesis, name, arn):
     events = subscribe(kinesis, register(kinesis, arn, "app"), Type="LATEST")
-    kinesis.delete_stream(StreamName=name)
+    kinesis.delete_stream(StreamName=name, EnforceConsumerDeletion=True)
     with pytest.raises(EventStreamError, match="ResourceNotFoundException"):
         list(events)
 

@@ -115,6 +115,7 @@ impl DescribeStreamConsumer {
 pub(crate) struct ListStreamConsumers {
     next_token: Option<String>,
     max_results: Option<u32>,
+    stream_creation_timestamp: Option<Time>,
 }
 
 #[derive(Serialize)]
@@ -130,6 +131,8 @@ impl ListStreamConsumers {
         let size = page_size(self.max_results, 100)?;
         let after: Option<String> = self.next_token.map(|it| token::decode("NextToken", &it)).transpose()?;
         let stream = context.session.admin.stream_afresh(context.stream()?).await?;
+        let is_same = self.stream_creation_timestamp.is_none_or(|Time(at)| at == stream.created_at);
+        Kind::ResourceNotFound.unless(is_same, "the stream of that name was made at another time")?;
         let (names, has_more) =
             page(stream.kinesis.consumers.keys().filter(|it| Some(*it) > after.as_ref()), size);
         Ok(Consumers {

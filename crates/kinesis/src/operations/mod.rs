@@ -49,6 +49,8 @@ macro_rules! operations {
             }
 
             pub async fn run(self, context: Context, encoding: Encoding) -> Result<Response> {
+                let is_real = context.subject.is_dry_run != Some(true);
+                Kind::Validation.unless(is_real, "tidelog does not serve DryRun, and has done nothing")?;
                 match self {
                     $($(Self::$name(request) => {
                         let answer = Box::pin(request.run(&context)).await?;
@@ -89,7 +91,7 @@ impl Operation {
     }
 }
 
-/// The ways in which any request may name its stream.
+/// The ways in which any request may name its stream, or say to leave it alone.
 #[derive(Debug, Deserialize)]
 pub(crate) struct Subject {
     #[serde(rename = "StreamName")]
@@ -98,6 +100,8 @@ pub(crate) struct Subject {
     arn: Option<String>,
     #[serde(rename = "ConsumerARN")]
     consumer_arn: Option<String>,
+    #[serde(rename = "DryRun")]
+    is_dry_run: Option<bool>,
 }
 
 impl Subject {

@@ -1,7 +1,7 @@
 //! Making and deleting streams.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Autoscale, HashFunction, Retention, StreamSettings};
+use tidelog_protocol::{Autoscale, HashFunction, MAX_VALUE_BYTES, Retention, StreamSettings};
 
 use super::tags::{self, Tags};
 use super::{Context, Done, retention};
@@ -36,6 +36,8 @@ pub(crate) struct CreateStream {
     shard_count: Option<u32>,
     stream_mode_details: Option<ModeDetails>,
     tags: Option<Tags>,
+    #[serde(rename = "MaxRecordSizeInKiB")]
+    max_record_kib: Option<usize>,
 }
 
 impl CreateStream {
@@ -52,6 +54,8 @@ impl CreateStream {
             }
         };
         check_shard_count(shards)?;
+        let is_ours = self.max_record_kib.is_none_or(|kib| kib == MAX_VALUE_BYTES >> 10);
+        Kind::Validation.unless(is_ours, "MaxRecordSizeInKiB is 1024 here")?;
         let retention = Retention { age: Some(retention::SHORTEST), bytes: None };
         let mut settings = StreamSettings { autoscale, retention, ..StreamSettings::default() };
         tags::add(&mut settings, self.tags.unwrap_or_default())?;
@@ -69,11 +73,22 @@ pub(super) fn check_shard_count(shards: u32) -> Result<()> {
 }
 
 #[derive(Debug, Deserialize)]
-pub(crate) struct DeleteStream {}
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct DeleteStream {
+    enforce_consumer_deletion: Option<bool>,
+}
 
 impl DeleteStream {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
-        context.session.admin.delete_stream(context.stream()?).await?;
+        let (name, admin) = (context.stream()?, &context.session.admin);
+        if self.enforce_consumer_deletion != Some(true) {
+            let is_unused = admin.stream_afresh(name).await?.kinesis.consumers.is_empty();
+            Kind::ResourceInUse.unless(
+                is_unused,
+                "the stream has consumers: deregister them, or set EnforceConsumerDeletion",
+            )?;
+        }
+        admin.delete_stream(name).await?;
         Ok(Done {})
     }
 }
