@@ -109,8 +109,14 @@ impl Producer {
     /// Takes records in order, with no other sender's between them, and all in one moment if the buffer has room.
     /// If this is cancelled, the first few may have been taken.
     pub async fn send_all(&self, writes: &[Write<'_>]) -> Vec<Delivery> {
-        let _first_in_line = self.shared.wait_in_line().await;
         let mut deliveries = Vec::with_capacity(writes.len());
+        self.send_rest(writes, &mut deliveries).await;
+        deliveries
+    }
+
+    /// The same, for those of `writes` that have none in `deliveries` yet. If this is cancelled, that has all that were taken.
+    pub async fn send_rest(&self, writes: &[Write<'_>], deliveries: &mut Vec<Delivery>) {
+        let _first_in_line = self.shared.wait_in_line().await;
         while deliveries.len() < writes.len() {
             let submit = |Dispatcher(pool): &mut Dispatcher<_>, now: Now| {
                 let taken = deliveries.len();
@@ -119,7 +125,6 @@ impl Producer {
             };
             self.shared.driver.wait(submit).await;
         }
-        deliveries
     }
 
     fn submit(&self, pool: &mut Pool<Waiter>, now: Now, write: Write<'_>) -> Option<Delivery> {

@@ -35,6 +35,8 @@ pub struct Write<'a> {
     pub may_split_key: bool,
     /// How long to keep trying. Without one, for ever.
     pub deadline: Option<Duration>,
+    /// So many more seconds are added to that once it has been sent, when giving up could only leave it in doubt.
+    pub grace_seconds: u16,
 }
 
 impl<'a> Write<'a> {
@@ -49,6 +51,7 @@ impl<'a> Write<'a> {
             hash: None,
             may_split_key: false,
             deadline: None,
+            grace_seconds: 0,
         }
     }
 

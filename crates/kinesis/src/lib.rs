@@ -1,8 +1,8 @@
 //! The Kinesis Data Streams API, so that programs written for it work by changing their endpoint.
 //!
 //! It is a translation and no more: a shard is a partition, and each request becomes calls of the public
-//! client, made with the caller's own rights. It keeps nothing between requests but connections, so any
-//! node can take any request, and it has none of those until it is first used.
+//! client, made with the caller's own rights. It keeps nothing between requests but connections and the outcomes of
+//! recent writes, so any node can take any request. It has neither until it is first used.
 //!
 //! | module | knows |
 //! |---|---|
@@ -11,10 +11,11 @@
 //! | `layout` | which partition and hashes a shard is |
 //! | `operations` | what each request means |
 //! | `view` | where a shard begins and ends, and what is in it |
-//! | `session`, `pages`, `room` | one caller's connections and memory |
+//! | `session`, `pages`, `room`, `calls` | one caller's connections, memory and recent writes |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and requests are dated by the real clock")]
 
+mod calls;
 mod encoding;
 mod error;
 mod events;
@@ -41,6 +42,7 @@ use axum::routing::post;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_security::{ClusterKey, NodeIdentity};
 
+use calls::CallId;
 use encoding::Encoding;
 use error::{Error, Kind, Result};
 use operations::{Context, Operation, Subject};
@@ -104,9 +106,10 @@ impl Service {
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
+        let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(id, &body));
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation.run(Context::new(self.deputy.session(caller), subject, region), encoding).await
+        operation.run(Context::new(self.deputy.session(caller), subject, region, call), encoding).await
     }
 }
 

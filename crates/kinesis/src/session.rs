@@ -8,6 +8,7 @@ use tidelog_client::{Admin, Client, Producer};
 use tidelog_protocol::Stream;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 
+use crate::calls::Calls;
 use crate::error::Result;
 use crate::pages::Pages;
 use crate::room::Room;
@@ -18,6 +19,7 @@ const MAX_WRITERS: usize = 1024;
 pub(crate) struct Session {
     pub admin: Admin,
     pub pages: Pages,
+    pub calls: Calls,
     pub requests: Room,
     pub answers: Room,
     pub subscriptions: Room,
@@ -38,6 +40,7 @@ impl From<Client> for Session {
         Self {
             admin: client.admin(),
             pages: Pages::new(&client),
+            calls: Calls::default(),
             requests,
             answers,
             subscriptions,

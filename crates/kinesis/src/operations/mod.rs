@@ -19,6 +19,7 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Stream, StreamSettings};
 
+use crate::calls::CallId;
 use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
 use crate::names;
@@ -131,13 +132,15 @@ pub(crate) struct Context {
     session: Arc<Session>,
     subject: Subject,
     region: String,
+    /// What an SDK's retries of it have in common.
+    call: Option<CallId>,
     /// For an answer that may be long.
     space: Mutex<Option<Space>>,
 }
 
 impl Context {
-    pub fn new(session: Arc<Session>, subject: Subject, region: &str) -> Self {
-        Self { session, subject, region: region.into(), space: Mutex::default() }
+    pub fn new(session: Arc<Session>, subject: Subject, region: &str, call: Option<CallId>) -> Self {
+        Self { session, subject, region: region.into(), call, space: Mutex::default() }
     }
 
     /// An operation calls this before it fetches what may make a long answer.

@@ -1,5 +1,5 @@
-//! Writing. The producer rides out reshards and failures, so a request's records are each stored once. What
-//! it cannot know is that a request is the repeat of one whose answer was lost.
+//! Writing. The producer rides out reshards and failures, so a request's records are each stored once. So are
+//! those of [a call](crate::calls) that an SDK repeats at this node.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
 
 use super::Context;
 use crate::PATIENCE;
+use crate::calls::{Call, SharedCall};
 use crate::encoding::Blob;
 use crate::error::{Error, Kind, Result};
 use crate::layout::Layout;
@@ -18,6 +19,9 @@ use crate::session::Writer;
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
+/// An SDK retries a `PutRecord` that is in doubt, so its record is not given up until the SDK has had its tries.
+/// It leaves the failed records of a `PutRecords` to the application, whose next call cannot be told from a new one.
+const GRACE_SECONDS: u16 = 100;
 
 /// `SequenceNumberForOrdering` is not needed: a record always comes after those acknowledged before it.
 #[derive(Debug, Deserialize)]
@@ -37,7 +41,10 @@ pub(super) struct Placed {
 
 impl PutRecord {
     pub(super) async fn run(self, context: &Context) -> Result<Placed> {
-        put(&[self], context).await?.pop().expect("each record has its result")
+        put(&[self], GRACE_SECONDS * u16::from(context.call.is_some()), context)
+            .await?
+            .pop()
+            .expect("each record has its result")
     }
 
     fn check(&self) -> Result<()> {
@@ -46,11 +53,12 @@ impl PutRecord {
         Kind::Validation.unless(self.data.0.len() <= MAX_VALUE_BYTES, "Data is at most 1 MiB")
     }
 
-    fn write(&self, layout: Layout) -> Write<'_> {
+    fn write(&self, layout: Layout, grace_seconds: u16) -> Write<'_> {
         let hash = self.explicit_hash_key.map(|key| layout.hash(key));
         Write {
             hash,
             may_split_key: true,
+            grace_seconds,
             ..Write::new(&self.partition_key, &self.data.0).deadline(PATIENCE)
         }
     }
@@ -82,7 +90,7 @@ impl PutRecords {
         let bytes: usize = self.records.iter().map(|it| it.partition_key.len() + it.data.0.len()).sum();
         Kind::InvalidArgument.unless(bytes <= MAX_TOTAL_BYTES, "a request's records are at most 5 MiB")?;
 
-        let results = put(&self.records, context).await?;
+        let results = put(&self.records, 0, context).await?;
         // Clients retry any failed entry, so an error that a retry cannot cure must fail the whole request.
         let is_final = |error: &Error| matches!(error.kind, Kind::AccessDenied | Kind::ResourceNotFound);
         if let Some(Err(error)) =
@@ -98,16 +106,20 @@ impl PutRecords {
     }
 }
 
-async fn put(records: &[PutRecord], context: &Context) -> Result<Vec<Result<Placed>>> {
+async fn put(records: &[PutRecord], grace_seconds: u16, context: &Context) -> Result<Vec<Result<Placed>>> {
     records.iter().try_for_each(PutRecord::check)?;
     let writer = context.session.writer(context.stream()?).await?;
-    let (mut stream, mut outcomes) = send(records, &writer, context).await?;
+    let call =
+        context.call.map_or_else(SharedCall::default, |id| context.session.calls.join(id, records.len()));
+    let mut call = call.lock().await;
+    let (mut stream, mut outcomes) = send((records, grace_seconds), &mut call, &writer, context).await?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
     let was_deleted = |it: &Outcome| {
         matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
     };
     if outcomes.iter().all(was_deleted) {
-        (stream, outcomes) = send(records, &writer, context).await?;
+        *call = Call::default();
+        (stream, outcomes) = send((records, grace_seconds), &mut call, &writer, context).await?;
     }
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
@@ -121,7 +133,8 @@ async fn put(records: &[PutRecord], context: &Context) -> Result<Vec<Result<Plac
 }
 
 async fn send(
-    records: &[PutRecord],
+    (records, grace_seconds): (&[PutRecord], u16),
+    call: &mut Call,
     writer: &Writer,
     context: &Context,
 ) -> Result<(Arc<Stream>, Vec<Outcome>)> {
@@ -133,9 +146,10 @@ async fn send(
         check_hashes_with_md5(&stream)?;
     }
     // Taken together, they all go to the same stream, even if it turns out to have been deleted.
-    let writes: Vec<_> = records.iter().map(|record| record.write(Layout::of(&stream))).collect();
-    let deliveries = writer.producer.send_all(&writes).await;
-    Ok((stream, futures_util::future::join_all(deliveries).await))
+    let writes: Vec<_> =
+        records.iter().map(|record| record.write(Layout::of(&stream), grace_seconds)).collect();
+    let outcomes = call.attempt(&writes, &writer.producer).await;
+    Ok((stream, outcomes))
 }
 
 /// The KPL gives some of a key's records an explicit hash, which it works out with MD5, and leaves the rest to us.

@@ -1,6 +1,7 @@
 //! Records that have no outcome yet, and the memory that they may take.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidelog_protocol::{HashFunction, Instant, KeyHash, Record, prefetch_room};
 
@@ -29,6 +30,7 @@ pub(super) struct Pending<T> {
     pub serial: u64,
     pub hash: KeyHash,
     pub deadline: Instant,
+    grace_seconds: u16,
     /// What it counts for against the buffer and the window.
     pub weight: usize,
     pub has_key_seq: bool,
@@ -58,6 +60,13 @@ impl<T> Pending<T> {
         if !record.explicit_hash {
             self.hash = function.hash(record.key);
             Record::set_hash(&mut self.encoded, self.hash);
+        }
+    }
+
+    pub fn on_sent(&mut self) {
+        if self.grace_seconds > 0 {
+            self.deadline =
+                self.deadline + Duration::from_secs(std::mem::take(&mut self.grace_seconds).into());
         }
     }
 
@@ -111,7 +120,7 @@ impl<T> Buffer<T> {
     }
 
     pub fn admit(&mut self, now: Instant, owner: ProducerHandle, token: T, write: Write<'_>) -> Pending<T> {
-        let Write { key, value, headers, key_seq, hash, deadline, .. } = write;
+        let Write { key, value, headers, key_seq, hash, deadline, grace_seconds, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = self.spares.pop().unwrap_or_default();
         if let Some(soon) = self.spares.iter().nth_back(SPARES_AHEAD) {
@@ -130,6 +139,7 @@ impl<T> Buffer<T> {
             serial: self.next_serial,
             hash,
             deadline: deadline.map_or(Instant::NEVER, |deadline| now + deadline),
+            grace_seconds,
             weight,
             has_key_seq: key_seq.is_some(),
             followed_gap: false,

@@ -258,6 +258,7 @@ impl<T> Queue<T> {
                 record.followed_gap |= follows_gap;
             }
             batch.extend_from_slice(record.encoded());
+            record.on_sent();
             self.in_flight_bytes += record.weight;
             self.cursor += 1;
         }

@@ -1,0 +1,123 @@
+//! What has become of the records of recent calls, so that an SDK's own retry stores none of them twice.
+//!
+//! An SDK gives every attempt at one call the same `amz-sdk-invocation-id`. A later attempt waits for the records that an
+//! earlier one has sent, and sends only those that have failed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidelog_client::{Delivery, Outcome, Producer, Reason, Write};
+use tidelog_protocol::{HashFunction, KeyHash};
+use tokio::time::{Instant, timeout_at};
+
+use crate::PATIENCE;
+use crate::session::lock;
+
+/// A record weighs one, and a call this much more.
+const CALL_WEIGHT: usize = 8;
+/// About 3 MB. Calls that still have records on their way may take as much again.
+const MAX_WEIGHT: usize = 64 << 10;
+/// Each new call looks at no more old ones that must be kept than this.
+const MAX_KEPT_A_TURN: usize = 4;
+
+/// The digests of a request's invocation id and of its body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId(KeyHash, KeyHash);
+
+impl CallId {
+    pub fn of(invocation: &str, body: &[u8]) -> Self {
+        Self(HashFunction::default().hash(invocation.as_bytes()), HashFunction::default().hash(body))
+    }
+}
+
+/// One attempt at a time has it.
+pub(crate) type SharedCall = Arc<tokio::sync::Mutex<Call>>;
+
+#[derive(Default)]
+pub(crate) struct Calls(Mutex<Recent>);
+
+#[derive(Default)]
+struct Recent {
+    calls: BTreeMap<CallId, SharedCall>,
+    oldest_first: VecDeque<(CallId, usize)>,
+    weight: usize,
+}
+
+impl Calls {
+    /// The call of so many records that has this id, or a new one.
+    pub fn join(&self, id: CallId, records: usize) -> SharedCall {
+        let recent = &mut *lock(&self.0);
+        if let Some(call) = recent.calls.get(&id) {
+            return call.clone();
+        }
+        recent.make_room();
+        recent.oldest_first.push_back((id, CALL_WEIGHT + records));
+        recent.weight += CALL_WEIGHT + records;
+        recent.calls.entry(id).or_default().clone()
+    }
+}
+
+impl Recent {
+    fn make_room(&mut self) {
+        let mut kept = 0;
+        while self.weight > MAX_WEIGHT
+            && (kept < MAX_KEPT_A_TURN || self.weight > 2 * MAX_WEIGHT)
+            && let Some((id, weight)) = self.oldest_first.pop_front()
+        {
+            let is_over = self.calls[&id].try_lock().is_ok_and(|call| call.on_their_way.is_empty());
+            if is_over || self.weight > 2 * MAX_WEIGHT {
+                self.calls.remove(&id);
+                self.weight -= weight;
+            } else {
+                self.oldest_first.push_back((id, weight));
+                kept += 1;
+            }
+        }
+    }
+}
+
+/// An attempt may be cancelled at any moment, and the next goes on from there.
+#[derive(Default)]
+pub(crate) struct Call {
+    /// For each record, as last heard.
+    outcomes: Vec<Outcome>,
+    /// The records of the last attempt that has sent any, the deliveries of those that were taken, and how many are in.
+    wanted: Vec<usize>,
+    on_their_way: Vec<Delivery>,
+    answered: usize,
+}
+
+impl Call {
+    /// Sends those of `writes` that are not saved, and gives the outcomes of all.
+    pub async fn attempt(&mut self, writes: &[Write<'_>], producer: &Producer) -> Vec<Outcome> {
+        self.outcomes.resize(writes.len(), Outcome::Refused(Reason::Deadline));
+        if self.settle().await {
+            self.wanted = (0..writes.len()).filter(|at| !self.outcomes[*at].is_saved()).collect();
+            let writes: Vec<_> = self.wanted.iter().map(|at| writes[*at]).collect();
+            producer.send_rest(&writes, &mut self.on_their_way).await;
+            self.settle().await;
+        }
+        self.outcomes.clone()
+    }
+
+    /// Waits for the records that are on their way, until just after their deadline. Says whether all have an outcome.
+    async fn settle(&mut self) -> bool {
+        let deadline = Instant::now() + PATIENCE + Duration::from_secs(1);
+        for (delivery, at) in self.on_their_way.iter_mut().zip(&self.wanted).skip(self.answered) {
+            let Ok(outcome) = timeout_at(deadline, delivery).await else {
+                let in_doubt = &self.wanted[self.answered..self.on_their_way.len()];
+                in_doubt.iter().for_each(|at| self.outcomes[*at] = Outcome::Unknown(Reason::Deadline));
+                return false;
+            };
+            // A refusal says nothing of an earlier attempt that was left in doubt.
+            self.outcomes[*at] = match (&self.outcomes[*at], outcome) {
+                (Outcome::Unknown(_), Outcome::Refused(why)) => Outcome::Unknown(why),
+                (_, outcome) => outcome,
+            };
+            self.answered += 1;
+        }
+        (self.wanted, self.on_their_way, self.answered) = Default::default();
+        true
+    }
+}

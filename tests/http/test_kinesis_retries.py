@@ -1,0 +1,52 @@
+"""Writes that are sent again, or whose answers are lost inside the cluster."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+from nodes import Nodes
+
+
+@pytest.fixture(scope="module")
+def own(tmp_path_factory):
+    """A cluster that the tests may harm."""
+    with Nodes(tmp_path_factory.mktemp("own")) as nodes:
+        yield nodes
+
+
+def values(nodes, stream):
+    return [line["value"] for line in nodes.json("consume", stream, "--until-end") if "value" in line]
+
+
+def signal_all(nodes, which, but):
+    for number, node in enumerate(nodes.nodes):
+        if number != but:
+            os.kill(node["pid"], which)
+
+
+def test_a_call_whose_answer_is_lost_is_stored_once(nodes, stream):
+    kinesis = nodes.kinesis()
+    kinesis.meta.events.register_first("needs-retry.kinesis", lambda attempts, **_: 0 if attempts < 3 else None)
+    for _ in range(2):
+        kinesis.put_record(StreamName=stream, PartitionKey="k", Data=b"one")
+        kinesis.put_records(StreamName=stream, Records=[{"PartitionKey": "k", "Data": b"many"}] * 2)
+    assert values(nodes, stream) == ["one", "many", "many"] * 2
+
+
+def test_a_record_that_is_in_doubt_when_its_request_fails_is_stored_once(own, name):
+    own.kinesis().create_stream(StreamName=name, ShardCount=1)
+    leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
+    leader = [node["listen"] for node in own.nodes].index(leader)
+    kinesis = own.kinesis(leader, retries={"total_max_attempts": 5})
+    kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"first")
+
+    def wake(**_):
+        signal_all(own, signal.SIGCONT, but=leader)
+
+    kinesis.meta.events.register_first("needs-retry.kinesis", wake)
+    with contextlib.ExitStack() as stack:
+        stack.callback(wake)
+        signal_all(own, signal.SIGSTOP, but=leader)
+        kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"second")
+    assert values(own, name) == ["first", "second"]
