@@ -3,9 +3,11 @@
 import contextlib
 import os
 import signal
+import threading
 
 import pytest
 from nodes import Nodes
+from shards import iterator
 
 
 @pytest.fixture(scope="module")
@@ -50,3 +52,20 @@ def test_a_record_that_is_in_doubt_when_its_request_fails_is_stored_once(own, na
         signal_all(own, signal.SIGSTOP, but=leader)
         kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"second")
     assert values(own, name) == ["first", "second"]
+
+
+def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):
+    """The leader has the record in its log, and loses its place before it can answer."""
+    kinesis = own.kinesis()
+    kinesis.create_stream(StreamName=name, ShardCount=1)
+    leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
+    leader = [node["listen"] for node in own.nodes].index(leader)
+    writer = own.kinesis(leader)
+    writer.put_record(StreamName=name, PartitionKey="k", Data=b"first")
+
+    signal_all(own, signal.SIGSTOP, but=leader)
+    threading.Timer(4, signal_all, (own, signal.SIGCONT, leader)).start()
+    records = [{"PartitionKey": "k", "Data": data} for data in (b"a", b"b", b"a")]
+    answers = writer.put_records(StreamName=name, Records=records)["Records"]
+    read = kinesis.get_records(ShardIterator=iterator(kinesis, name, answers[0]["ShardId"]))["Records"]
+    assert [it["SequenceNumber"] for it in answers] == [it["SequenceNumber"] for it in read[1:]]

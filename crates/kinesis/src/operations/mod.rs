@@ -4,6 +4,7 @@ mod consumers;
 mod descriptions;
 mod get;
 mod iterators;
+mod placing;
 mod put;
 mod resharding;
 mod retention;

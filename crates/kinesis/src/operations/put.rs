@@ -8,7 +8,7 @@ use tidelog_client::{Outcome, Reason, Write};
 use tidelog_protocol::wire::End;
 use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
 
-use super::Context;
+use super::{Context, placing};
 use crate::PATIENCE;
 use crate::calls::{Call, SharedCall};
 use crate::encoding::Blob;
@@ -121,6 +121,8 @@ async fn put(records: &[PutRecord], grace_seconds: u16, context: &Context) -> Re
         *call = Call::default();
         (stream, outcomes) = send((records, grace_seconds), &mut call, &writer, context).await?;
     }
+    let contents: Vec<_> = records.iter().map(|it| (it.partition_key.as_bytes(), &it.data.0[..])).collect();
+    placing::find_offsets(&contents, &mut outcomes, context).await;
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
         let number = sequence_number(outcome, &mut bounds, context).await;
@@ -180,7 +182,7 @@ async fn sequence_number(
     }
 }
 
-/// For a record whose ack was lost, which is known to be saved but not where. The shard's present end is
+/// For a record that is known to be saved, and could not be found. The shard's present end is
 /// above it and below all later records, so a writer still sees its numbers rise.
 async fn upper_bound(id: PartitionId, known: &mut Vec<SequenceNumber>, context: &Context) -> SequenceNumber {
     if let Some(bound) = known.iter().find(|bound| bound.partition == id) {
