@@ -47,8 +47,7 @@ def test_the_kpl_stores_each_record_once_if_it_does_not_aggregate(sites):
     assert list(map(sorted, keys)) == [written] * KEYS
 
 
-def test_the_kpl_doubles_only_what_it_sends_again_for_landing_in_a_new_shard(sites):
+def test_the_kpl_stores_each_record_once_if_it_aggregates(sites):
     keys, written = rounds_read(sites["https"], "kcl-fan-out", "aggregated")
-    doubled, resent = sum(map(len, keys)) - KEYS * len(written), sites["https"].written["aggregated"][1]
-    print(f"of {KEYS * len(written)} records, {resent} were sent again and {doubled} were read twice")
-    assert doubled <= resent
+    assert list(map(sorted, keys)) == [written] * KEYS
+    assert sites["https"].written["aggregated"][1] == 0, "it sent records again for landing in a new shard"

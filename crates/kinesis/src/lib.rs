@@ -9,6 +9,7 @@
 //! | `signature` | who is asking |
 //! | `encoding`, `events`, `names`, `token`, `error` | how Kinesis spells things |
 //! | `layout` | which partition and hashes a shard is |
+//! | `kpl` | what the Kinesis Producer Library is shown instead |
 //! | `operations` | what each request means |
 //! | `view` | where a shard begins and ends, and what is in it |
 //! | `session`, `pages`, `room`, `calls` | one caller's connections, memory and recent writes |
@@ -21,6 +22,7 @@ mod error;
 mod events;
 #[cfg(test)]
 mod fuzz;
+mod kpl;
 mod layout;
 mod names;
 mod operations;
@@ -107,9 +109,12 @@ impl Service {
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
         let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(id, &body));
+        let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation.run(Context::new(self.deputy.session(caller), subject, region, call), encoding).await
+        operation
+            .run(Context::new(self.deputy.session(caller), subject, region, call, is_from_kpl), encoding)
+            .await
     }
 }
 

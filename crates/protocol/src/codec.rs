@@ -76,7 +76,7 @@ pub fn take_steps(bytes: &mut &[u8]) -> Result<(u64, i64), Malformed> {
 
 /// Takes a byte string, which its length comes before.
 #[inline(always)]
-pub(crate) fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let length = usize::try_from(take_varint(bytes)?).map_err(|_| Malformed)?;
     let field;
     (field, *bytes) = bytes.split_at_checked(length).ok_or(Malformed)?;

@@ -135,13 +135,20 @@ pub(crate) struct Context {
     region: String,
     /// What an SDK's retries of it have in common.
     call: Option<CallId>,
+    is_from_kpl: bool,
     /// For an answer that may be long.
     space: Mutex<Option<Space>>,
 }
 
 impl Context {
-    pub fn new(session: Arc<Session>, subject: Subject, region: &str, call: Option<CallId>) -> Self {
-        Self { session, subject, region: region.into(), call, space: Mutex::default() }
+    pub fn new(
+        session: Arc<Session>,
+        subject: Subject,
+        region: &str,
+        call: Option<CallId>,
+        is_from_kpl: bool,
+    ) -> Self {
+        Self { session, subject, region: region.into(), call, is_from_kpl, space: Mutex::default() }
     }
 
     /// An operation calls this before it fetches what may make a long answer.

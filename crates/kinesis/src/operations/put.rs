@@ -9,16 +9,19 @@ use tidelog_protocol::wire::End;
 use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
 
 use super::{Context, placing};
-use crate::PATIENCE;
 use crate::calls::{Call, SharedCall};
 use crate::encoding::Blob;
 use crate::error::{Error, Kind, Result};
+use crate::kpl::UserRecord;
 use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
 use crate::session::Writer;
+use crate::{PATIENCE, kpl};
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
+/// A full request has fewer, unless they take under 20 bytes each.
+const MAX_UNPACKED_RECORDS: usize = 1 << 18;
 /// An SDK retries a `PutRecord` that is in doubt, so its record is not given up until the SDK has had its tries.
 /// It leaves the failed records of a `PutRecords` to the application, whose next call cannot be told from a new one.
 const GRACE_SECONDS: u16 = 100;
@@ -47,19 +50,33 @@ impl PutRecord {
             .expect("each record has its result")
     }
 
+    /// What is to be stored for it.
+    fn unpack(&self, is_from_kpl: bool) -> Vec<UserRecord<'_>> {
+        let itself = || {
+            vec![UserRecord {
+                key: &self.partition_key,
+                explicit_hash: self.explicit_hash_key,
+                data: &self.data.0,
+            }]
+        };
+        is_from_kpl.then(|| kpl::unpack(&self.data.0)).flatten().unwrap_or_else(itself)
+    }
+}
+
+impl UserRecord<'_> {
     fn check(&self) -> Result<()> {
-        let is_key = (1..=256).contains(&self.partition_key.chars().count());
+        let is_key = (1..=256).contains(&self.key.chars().count());
         Kind::Validation.unless(is_key, "PartitionKey is 1 to 256 characters")?;
-        Kind::Validation.unless(self.data.0.len() <= MAX_VALUE_BYTES, "Data is at most 1 MiB")
+        Kind::Validation.unless(self.data.len() <= MAX_VALUE_BYTES, "Data is at most 1 MiB")
     }
 
     fn write(&self, layout: Layout, grace_seconds: u16) -> Write<'_> {
-        let hash = self.explicit_hash_key.map(|key| layout.hash(key));
+        let hash = self.explicit_hash.map(|key| layout.hash(key));
         Write {
             hash,
             may_split_key: true,
             grace_seconds,
-            ..Write::new(&self.partition_key, &self.data.0).deadline(PATIENCE)
+            ..Write::new(self.key, self.data).deadline(PATIENCE)
         }
     }
 }
@@ -106,8 +123,39 @@ impl PutRecords {
     }
 }
 
-async fn put(records: &[PutRecord], grace_seconds: u16, context: &Context) -> Result<Vec<Result<Placed>>> {
-    records.iter().try_for_each(PutRecord::check)?;
+/// An aggregate has its first record's place, unless any has failed.
+async fn put(entries: &[PutRecord], grace_seconds: u16, context: &Context) -> Result<Vec<Result<Placed>>> {
+    let (mut records, mut counts) = (Vec::new(), Vec::new());
+    for unpacked in entries.iter().map(|entry| entry.unpack(context.is_from_kpl)) {
+        counts.push(unpacked.len());
+        records.extend(unpacked);
+        Kind::Validation
+            .unless(records.len() <= MAX_UNPACKED_RECORDS, "a request's aggregates hold too many records")?;
+    }
+    let mut results = store(&records, grace_seconds, context).await?.into_iter();
+    let answer = |(entry, count): (&PutRecord, usize)| {
+        let result =
+            results.by_ref().take(count).reduce(|first, next| match (first, next) {
+                (Ok(first), Ok(_)) => Ok(first),
+                (Err(one), Err(other)) if one.kind == other.kind => Err(one),
+                (Err(error), _) | (_, Err(error)) => Err(Kind::InternalFailure
+                    .because(format!("perhaps stored in part, and some {}", error.message))),
+            });
+        let mut placed = result.expect("each entry has a record")?;
+        if context.is_from_kpl {
+            placed.shard_id = kpl::shard_of(&entry.partition_key, entry.explicit_hash_key);
+        }
+        Ok(placed)
+    };
+    Ok(entries.iter().zip(counts).map(answer).collect())
+}
+
+async fn store(
+    records: &[UserRecord<'_>],
+    grace_seconds: u16,
+    context: &Context,
+) -> Result<Vec<Result<Placed>>> {
+    records.iter().try_for_each(UserRecord::check)?;
     let writer = context.session.writer(context.stream()?).await?;
     let call =
         context.call.map_or_else(SharedCall::default, |id| context.session.calls.join(id, records.len()));
@@ -121,7 +169,7 @@ async fn put(records: &[PutRecord], grace_seconds: u16, context: &Context) -> Re
         *call = Call::default();
         (stream, outcomes) = send((records, grace_seconds), &mut call, &writer, context).await?;
     }
-    let contents: Vec<_> = records.iter().map(|it| (it.partition_key.as_bytes(), &it.data.0[..])).collect();
+    let contents: Vec<_> = records.iter().map(|it| (it.key.as_bytes(), it.data)).collect();
     placing::find_offsets(&contents, &mut outcomes, context).await;
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
@@ -135,14 +183,14 @@ async fn put(records: &[PutRecord], grace_seconds: u16, context: &Context) -> Re
 }
 
 async fn send(
-    (records, grace_seconds): (&[PutRecord], u16),
+    (records, grace_seconds): (&[UserRecord<'_>], u16),
     call: &mut Call,
     writer: &Writer,
     context: &Context,
 ) -> Result<(Arc<Stream>, Vec<Outcome>)> {
     let (name, admin) = (context.stream()?, &context.session.admin);
     let mut stream = writer.stream(name, admin).await?;
-    if stream.hash != HashFunction::Md5 && records.iter().any(|record| record.explicit_hash_key.is_some()) {
+    if stream.hash != HashFunction::Md5 && records.iter().any(|record| record.explicit_hash.is_some()) {
         // A refusal stores nothing, so it would never show the producer that the stream has been made again.
         stream = admin.stream_afresh(name).await?.into();
         check_hashes_with_md5(&stream)?;
@@ -154,12 +202,12 @@ async fn send(
     Ok((stream, outcomes))
 }
 
-/// The KPL gives some of a key's records an explicit hash, which it works out with MD5, and leaves the rest to us.
+/// A client may give some of a key's records an explicit hash, which it works out with MD5, and leave the rest to us.
 /// Only on a stream that hashes the same way do they all meet in one shard.
 fn check_hashes_with_md5(Stream { name, hash, .. }: &Stream) -> Result<()> {
     let complaint = format!(
         "stream `{name}` does not hash keys with MD5, so ExplicitHashKey would split a key between shards. \
-         Leave it out, or make the stream with CreateStream or `tidelog stream create --hash md5`, as the KPL needs"
+         Leave it out, or make the stream with CreateStream or `tidelog stream create --hash md5`"
     );
     Kind::InvalidArgument.unless(*hash == HashFunction::Md5, &complaint)
 }

@@ -9,7 +9,7 @@ use crate::encoding::Time;
 use crate::error::{Kind, Result};
 use crate::layout::Layout;
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
-use crate::token;
+use crate::{kpl, token};
 
 #[derive(Serialize)]
 #[serde(rename_all = "PascalCase")]
@@ -32,6 +32,19 @@ struct SequenceNumberRange {
 }
 
 impl Shard {
+    fn for_kpl((shard_id, hash_key_range): (ShardId, HashKeyRange)) -> Self {
+        let starting_sequence_number = SequenceNumber::before(PartitionId(0), 0);
+        let sequence_number_range =
+            SequenceNumberRange { starting_sequence_number, ending_sequence_number: None };
+        Self {
+            shard_id,
+            parent_shard_id: None,
+            adjacent_parent_shard_id: None,
+            hash_key_range,
+            sequence_number_range,
+        }
+    }
+
     pub fn new(partition: &Partition, layout: Layout) -> Self {
         let mut parents = partition.parents.iter().map(|parent| layout.shard(*parent));
         Self {
@@ -108,6 +121,10 @@ impl ListShards {
     pub(super) async fn run(self, context: &Context) -> Result<Shards> {
         let size = page_size(self.max_results, 1000)?;
         let Listing { stream, created_at, wanted, after } = self.listing(context)?;
+        if context.is_from_kpl {
+            context.session.admin.stream(&stream).await?;
+            return Ok(Shards { shards: kpl::shards().map(Shard::for_kpl).collect(), next_token: None });
+        }
         let after = start_after(after, &stream, context).await?;
         context.make_room(LONG_ANSWER_BYTES).await?;
         let (admin, window) = (&context.session.admin, (after, size + 1));
