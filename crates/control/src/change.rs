@@ -79,6 +79,8 @@ pub enum Change {
     Recount(Vec<(PartitionId, u8)>),
     /// The [steady time](Map::steady_time) has reached this. Since [`Version::SAFEGUARDS`].
     Elapsed(Timestamp),
+    /// None of this deleted stream's partitions can save a record any more, so its name is free.
+    DeletionHeard(StreamId),
 }
 
 /// A step of archiving.

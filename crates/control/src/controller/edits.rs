@@ -23,6 +23,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
     match change {
         AdminChange::CreateStream { name, partitions, hash, settings } => {
             check_new_stream(map, &name, partitions)?;
+            super::deletions::check_name_is_free(survey, &name)?;
             require(partitions <= hash.max_partitions(), || {
                 format!("a topic of {} slots cannot have {partitions} partitions", hash.max_partitions())
             })?;

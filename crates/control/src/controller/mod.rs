@@ -17,6 +17,7 @@
 //! | [`archiving`] | sealed files in the object store, and in time only there |
 //! | [`ageing`] | elapsed time counted, so that no wall clock can hurry a deletion |
 //! | [`retention`] | old history deleted |
+//! | [`deletions`] | deleted streams' names freed |
 //! | [`sizing`] | as many nodes as the load asks for |
 //! | [`force_seal`] | forced seals finished |
 
@@ -28,6 +29,7 @@ mod balance;
 mod census;
 mod clock;
 mod copies;
+mod deletions;
 mod edits;
 mod exposure;
 mod force_seal;
@@ -278,6 +280,7 @@ impl Controller {
         changes.extend(self.steady_clock.change(&survey));
         self.census.update(&survey);
         changes.extend(self.copier.changes(&survey, &mut self.census));
+        changes.extend(deletions::changes(&survey));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
             changes.extend(force_seal::changes(&survey, placer));

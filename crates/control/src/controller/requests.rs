@@ -138,11 +138,12 @@ impl Controller {
 
 /// Whether the controller knows the nodes well enough to place what `change` needs.
 fn is_ready_for(
-    &Survey { now, map, liveness, .. }: &Survey,
+    survey @ &Survey { now, map, liveness, .. }: &Survey,
     change: &AdminChange,
     asked_at: Instant,
 ) -> bool {
     match change {
+        AdminChange::CreateStream { name, .. } if super::deletions::is_awaited(survey, name) => false,
         // Just after `init`, nodes are still joining.
         AdminChange::CreateStream { settings, .. } => {
             let has_listened = liveness.age(now) >= map.report_interval() * 3 / 2;

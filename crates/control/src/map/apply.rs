@@ -53,6 +53,7 @@ impl Map {
             Change::Archive(archival) => self.archive(archival, &mut applied),
             Change::Restore(restored) => self.restore(restored, &mut applied),
             Change::WantedNodes(count) => self.wanted_nodes = Some(*count),
+            Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         applied
     }
@@ -173,6 +174,7 @@ impl Map {
     }
 
     fn delete_stream(&mut self, id: StreamId, applied: &mut Applied) -> Result<(), Refusal> {
+        self.note_deletion(id);
         let lineage = self.streams.remove(&id).ok_or_else(just_deleted)?;
         self.names.remove(&lineage.stream.name);
         self.last_producer_at_deletion = self.last_producer;

@@ -15,6 +15,7 @@ use super::stamps::Stamps;
 pub struct Safeguards {
     pub(super) stamps: Stamps,
     pub(super) ages: super::ages::Ages,
+    pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
 }
 
 impl Map {

@@ -16,6 +16,7 @@ mod coverage;
 mod crashes;
 mod cuts;
 mod damage;
+mod deletions;
 mod far_zones;
 mod first_readings;
 mod floods;
