@@ -4,6 +4,7 @@
 //! [steady time](super::ageing), whichever makes it less. Records therefore live somewhat longer than was asked, and never
 //! shorter because clocks are wrong.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_protocol::{PartitionId, Retention};
@@ -34,7 +35,7 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
     let Retention { age: max_age, bytes: max_bytes } = lineage.stream.settings.retention;
     let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
     let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
-    let mut newest = None;
+    let (mut newest, mut half_merges) = (None, BTreeSet::new());
     // A page or a partition goes whole, and so only if the stream would still be at its limit without it.
     let pages = lineage.pages.iter().map(|page| (page.last, page.last_sealed_at, page.bytes));
     let entries = lineage.sealed().filter_map(|id| survey.map.entry(id));
@@ -46,8 +47,14 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
         bytes = bytes.saturating_sub(size);
         // One that a fast clock has dated goes with the next, which was sealed after it.
         let is_misdated = sealed_at > survey.time.latest;
+        // A merge's parents go together, or the oldest partitions would not tile the hashes.
+        if let Some(child) = merged_into(survey.map, id)
+            && !half_merges.remove(&child)
+        {
+            half_merges.insert(child);
+        }
         if is_surplus && age >= survey.policy.linger {
-            newest = Some(id);
+            newest = if half_merges.is_empty() { Some(id) } else { newest };
         } else if !is_misdated {
             break;
         }
@@ -62,4 +69,10 @@ fn steady_age(map: &Map, id: PartitionId) -> Duration {
         None if map.has_safeguards() => Duration::ZERO,
         None => Duration::MAX,
     }
+}
+
+/// The child of `parent`, if that has another parent which is still in the map.
+fn merged_into(map: &Map, parent: PartitionId) -> Option<PartitionId> {
+    let child = &map.entry(*map.entry(parent)?.partition.children.first()?)?.partition;
+    child.parents.iter().any(|other| *other != parent && map.entry(*other).is_some()).then_some(child.id)
 }

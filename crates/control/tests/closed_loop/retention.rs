@@ -96,3 +96,22 @@ fn an_idle_stream_empties_and_its_floor_is_where_its_records_ended() {
         .floor;
     assert!(cluster.open().iter().all(|open| open.start > 0 && floor.lowest(open.range) == open.start));
 }
+
+#[test]
+fn a_merges_parents_are_deleted_together() {
+    let mut cluster = Cluster::with_stream(3, 2, StreamSettings::default(), 1);
+    cluster.traffic.records_per_s = 1000.0;
+    cluster.run(20);
+    cluster.traffic.records_per_s = 0.0;
+    cluster.run(2);
+    let merge = Reshard::Merge(cluster.open()[0].id, cluster.open()[1].id);
+    cluster.change(AdminChange::Reshard(STREAM.into(), merge)).unwrap();
+    let bytes: u64 = lineage(&mut cluster).iter().filter_map(|it| Some(it.partition.ending?.bytes)).sum();
+
+    // Either parent alone is over this.
+    let retention = Retention { age: None, bytes: Some(bytes / 4) };
+    let settings = StreamSettings { retention, ..Default::default() };
+    cluster.change(AdminChange::ConfigureStream(STREAM.into(), settings)).unwrap();
+    cluster.run(60);
+    assert_eq!(lineage(&mut cluster).len(), 3);
+}
