@@ -8,10 +8,10 @@ use std::time::Duration;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT, RETRY};
 use tidelog_protocol::wire::{ClientFrame, Greeting, Request, Role};
-use tidelog_protocol::{Address, Instant};
+use tidelog_protocol::{Address, FastMap, Instant};
 
 use super::home::IDENTITY_CALL;
-use crate::machine::timing::{PING_TIMEOUT, SLOW_AFTER};
+use crate::machine::timing::{FAILURE_MEMORY, PING_TIMEOUT, SLOW_AFTER};
 
 /// What a connection is for. Each has its own, so that no heartbeat waits behind a megabyte of pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub(super) enum Purpose {
     /// Writes that the entry node cannot deliver.
     Detour,
     Reads,
+    /// A dial that was too slow for its purpose. It is kept only to learn how long its node takes.
+    Timing,
 }
 
 /// A connection that has been dialled and greeted.
@@ -62,7 +64,9 @@ impl Link {
     /// When it will have been silent for too long, or else needs a ping.
     fn watch(&mut self, now: Instant, slack: Duration, net: &mut dyn Network) -> Instant {
         match self.watch {
-            _ if self.users == 0 && self.has_spoken => self.watch = Watch::Idle,
+            _ if self.users == 0 && self.has_spoken || self.purpose == Purpose::Timing => {
+                self.watch = Watch::Idle
+            }
             Watch::Idle if self.users > 0 => self.watch = Watch::QuietSince(now),
             Watch::QuietSince(since) if now - since >= SLOW_AFTER => self.ping(now, net),
             _ => {}
@@ -86,6 +90,9 @@ pub(super) struct Links {
     open: Vec<Link>,
     /// Connections share the client's own network, so one that is congested may be starving the others.
     congested_until: Instant,
+    /// The nodes whose last dial was slow, as it is when they are far or their names are slow to find: until when that
+    /// is remembered, and how long to wait for them.
+    slow_dials: FastMap<Address, (Instant, Duration)>,
 }
 
 impl Links {
@@ -101,6 +108,8 @@ impl Links {
         let conn = if purpose == Purpose::Entry { net.dial_urgently(address) } else { net.dial(address) };
         net.send(conn, &Greeting::from(Role::Client));
         net.send(conn, &ClientFrame::Call(IDENTITY_CALL, Request::Identify));
+        let slow = self.slow_dials.get(address).filter(|(until, _)| now < *until);
+        let ping_timeout = slow.map_or(PING_TIMEOUT, |(_, wait)| *wait);
         // Most clients never have a second, and a process may have thousands of clients.
         self.open.reserve_exact(1);
         self.open.push_mut(Link {
@@ -112,7 +121,7 @@ impl Links {
             has_spoken: false,
             users: 0,
             close_at: Instant::NEVER,
-            ping_timeout: PING_TIMEOUT,
+            ping_timeout,
             congested_at: Instant(0),
             watch: Watch::Idle,
             round_trip: Duration::ZERO,
@@ -156,7 +165,7 @@ impl Links {
             match link.purpose {
                 Purpose::Entry => link.users = usize::from(entry == Some(link.conn)),
                 Purpose::Detour => link.users = usize::from(on_detours),
-                Purpose::Reads => {}
+                Purpose::Reads | Purpose::Timing => {}
             }
         }
     }
@@ -176,9 +185,24 @@ impl Links {
         }
     }
 
+    /// Keeps a dial that is overdue, if its node has no other of the kind. Its users must take it for lost.
+    pub fn keep_for_timing(&mut self, conn: ConnId) -> bool {
+        let is_first = self.get(conn).is_some_and(|link| self.find(&link.address, Purpose::Timing).is_none());
+        let link = self.get_mut(conn).filter(|link| is_first && !link.is_identified && !link.has_spoken);
+        link.map(|link| (link.purpose, link.close_at) = (Purpose::Timing, link.opened_at + FAILURE_MEMORY))
+            .is_some()
+    }
+
     /// The node has said who it is.
     pub fn on_identity(&mut self, now: Instant, conn: ConnId) -> Option<&mut Link> {
-        let link = self.get_mut(conn)?;
+        let link = self.open.iter_mut().find(|link| link.conn == conn)?;
+        if link.purpose != Purpose::Entry {
+            link.ping_timeout = PING_TIMEOUT.max(((now - link.opened_at) * 3 / 2).saturating_sub(SLOW_AFTER));
+            self.slow_dials.retain(|address, (until, _)| now < *until && *address != link.address);
+            if link.ping_timeout > PING_TIMEOUT {
+                self.slow_dials.insert(link.address.clone(), (now + FAILURE_MEMORY, link.ping_timeout));
+            }
+        }
         link.round_trip = ACK_TIMEOUT.min((now - link.opened_at) / 2);
         link.frame_began_at = None;
         if link.purpose == Purpose::Reads && link.users > 0 {

@@ -134,6 +134,9 @@ impl Endpoints {
         }
         let (link, is_first) = self.links.on_frame(now, conn, matches!(frame, NodeFrame::Pong))?;
         let is_entry = link.purpose == Purpose::Entry;
+        if link.purpose == Purpose::Timing {
+            return None;
+        }
         if let NodeFrame::Slow = frame {
             self.directory.demote(now, &link.address, Score::Quarantined);
         }
@@ -199,6 +202,7 @@ impl Endpoints {
             Purpose::Entry if may_roam => Say::Entry,
             Purpose::Entry => Say::Final,
             Purpose::Detour | Purpose::Reads => Say::None,
+            Purpose::Timing => return self.close(conn, net),
         };
         // Only a secured node that is busy refuses, and that has accepted this client's credentials.
         if let Ok(Response::Identify(identity)) = answer
@@ -268,12 +272,18 @@ impl Endpoints {
         }
         match link.purpose {
             Purpose::Reads => marks::reached("reader left a silent holder"),
-            Purpose::Entry | Purpose::Detour => marks::reached("client left a silent entry node"),
+            Purpose::Entry | Purpose::Detour | Purpose::Timing => {
+                marks::reached("client left a silent entry node")
+            }
         }
         if link.purpose == Purpose::Entry && !link.has_spoken {
             link.set_aside();
             self.entry.is_hasty = false;
             self.blame(now, conn, "does not answer");
+        } else if self.links.keep_for_timing(conn) {
+            self.blame(now, conn, "does not answer");
+            self.detours.on_closed(conn);
+            self.has_changed = true;
         } else {
             self.fail(now, conn, "does not answer", net);
         }
@@ -294,7 +304,7 @@ impl Endpoints {
         self.entry.conn.take_if(|entry| *entry == conn);
         self.detours.on_closed(conn);
         self.has_changed |= match link.purpose {
-            Purpose::Entry => false,
+            Purpose::Entry | Purpose::Timing => false,
             Purpose::Detour => link.has_spoken,
             Purpose::Reads => link.users > 0,
         };
@@ -422,7 +432,7 @@ impl Endpoints {
 
     /// Undoes one [`acquire`](Self::acquire). The connection is kept a little longer, for the next partition.
     pub fn release(&mut self, now: Instant, conn: ConnId) {
-        if let Some(link) = self.links.get_mut(conn) {
+        if let Some(link) = self.links.get_mut(conn).filter(|link| link.purpose == Purpose::Reads) {
             link.users -= 1;
             link.close_at = if link.users == 0 { now + RECENT } else { Instant::NEVER };
         }
@@ -441,7 +451,7 @@ impl Endpoints {
 
     /// Whether `conn` has not been lost or closed.
     pub fn is_open(&self, conn: ConnId) -> bool {
-        self.links.get(conn).is_some()
+        self.links.get(conn).is_some_and(|link| link.purpose != Purpose::Timing)
     }
 
     /// The last time that `conn` was too narrow for what its node was sending. Waits until then are not the node's fault.

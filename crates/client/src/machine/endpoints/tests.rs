@@ -145,6 +145,20 @@ fn a_far_node_gets_longer_to_answer_a_ping() {
 }
 
 #[test]
+fn a_node_that_takes_a_second_to_dial_is_given_that_long_the_next_time() {
+    let mut rig = Rig::connected();
+    for is_kept in [false, true] {
+        let conn = rig.read_from("b");
+        rig.wait(1000, false);
+        rig.hear(conn, &NodeFrame::Reply(IDENTITY_CALL, Err(Refusal::Unavailable("busy".into()))));
+        assert_eq!(rig.endpoints.is_open(conn), is_kept);
+    }
+    let other = rig.read_from("c");
+    rig.wait(700, false);
+    assert!(!rig.endpoints.is_open(other), "another node gets no longer for that");
+}
+
+#[test]
 fn a_connection_that_nobody_waits_on_is_not_pinged_and_is_soon_closed() {
     let mut rig = Rig::connected();
     let conn = rig.read_from("b");
