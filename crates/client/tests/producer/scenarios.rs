@@ -102,6 +102,19 @@ fn only_a_key_in_doubt_waits_for_an_unreachable_parent() {
 }
 
 #[test]
+fn only_a_producer_in_doubt_waits_for_an_unreachable_parent() {
+    let (mut world, in_doubt) = start(1);
+    let sibling = world.pool.open(STREAM);
+    world.unreachable.insert(PartitionId(1));
+    world.submit(in_doubt, Write::new("van-1", "x"));
+    world.run_ms(2000);
+    world.model.reshard(&[PartitionId(1)], vec![HashRange::ALL]);
+    let token = world.submit(sibling, Write::new("van-2", "x"));
+    world.run_ms(2000);
+    assert!(is_saved(&world, token) && world.outcomes.len() == 1);
+}
+
+#[test]
 fn a_hash_that_would_split_a_key_is_refused() {
     let (mut world, producer) = start(2);
     let write = Write::new("van", "x").hash(KeyHash(7));

@@ -155,7 +155,7 @@ impl<T> Pool<T> {
         }
     }
 
-    fn learn(&mut self, owner: ProducerHandle, routes: &Routes) {
+    pub(super) fn learn(&mut self, owner: ProducerHandle, routes: &Routes) {
         self.producers[owner].learn(routes, &mut self.latest_routes, &mut self.queues);
         self.producers.mark_for_reroute(owner);
     }

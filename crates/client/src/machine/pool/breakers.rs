@@ -35,6 +35,10 @@ impl Breakers {
         breaker.map(|breaker| breaker.waiting.insert(slot)).is_some()
     }
 
+    pub fn waiting(&self, partition: PartitionId) -> impl Iterator<Item = Slot> {
+        self.0.get(&partition).into_iter().flat_map(|breaker| &breaker.waiting).copied()
+    }
+
     pub fn is_tried_by(&self, partition: PartitionId, slot: Slot) -> bool {
         self.0.get(&partition).is_some_and(|breaker| breaker.trial == slot)
     }

@@ -17,6 +17,7 @@ mod producer;
 mod producers;
 mod queue;
 mod queues;
+mod refreshes;
 mod routes;
 mod sending;
 mod sessions;
@@ -36,6 +37,7 @@ use producer::StreamLookup;
 pub use producers::ProducerHandle;
 use producers::Producers;
 use queues::Queues;
+use refreshes::Refresh;
 use routes::{RouteMap, Target};
 
 /// So many records or acks are prefetched at a time. More would push each other out of the nearest cache.
@@ -89,6 +91,7 @@ pub struct Pool<T = u64> {
     buffer: Buffer<T>,
     flow: Flow,
     latest_routes: RouteMap,
+    refreshes: Vec<Refresh>,
     /// No record's deadline is before this.
     next_deadline: Instant,
     /// Finding what is overdue takes a look at everything, so it is not done before this.
@@ -112,6 +115,7 @@ impl<T> Pool<T> {
             buffer: Buffer::new(options.buffer_bytes),
             flow: Flow::new(options.buffer_bytes),
             latest_routes: RouteMap::default(),
+            refreshes: Vec::new(),
             next_deadline: Instant::NEVER,
             may_sweep_at: Instant(0),
             stats: PoolStats::default(),
@@ -311,8 +315,9 @@ impl<T> Endpoint for Pool<T> {
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
         while let Some((call, answer)) = self.endpoints.next_answer() {
-            if let Some(waiting) = self.producers.end_lookup(call) {
-                self.on_resolved(waiting, answer);
+            match self.producers.end_lookup(call) {
+                Some(waiting) => self.on_resolved(waiting, answer),
+                None => self.on_refreshed(call, answer),
             }
         }
         if self.sweep_due() <= now {

@@ -8,6 +8,7 @@ use std::ops::{Index, IndexMut};
 use tidelog_protocol::wire::Tag;
 use tidelog_protocol::{Instant, PartitionId, prefetch, prefetch_room};
 
+use super::ProducerHandle;
 use super::breakers::Breakers;
 use super::pending::Pending;
 use super::queue::{Queue, Slot};
@@ -98,6 +99,15 @@ impl<T> Queues<T> {
             self.entries[slot as usize].is_stopped = false;
             self.schedule(slot);
         }
+    }
+
+    /// The producers that wait behind the partition's breaker with nothing in doubt there.
+    pub fn held_up_by(&self, partition: PartitionId) -> impl Iterator<Item = ProducerHandle> {
+        let waiting =
+            self.breakers.waiting(partition).filter_map(|slot| self.entries[slot as usize].queue.as_ref());
+        waiting
+            .filter(move |queue| queue.partition == partition && !queue.has_doubts())
+            .map(|queue| queue.owner)
     }
 
     /// What the acks for this queue's batches will carry.

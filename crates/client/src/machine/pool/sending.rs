@@ -129,6 +129,7 @@ impl<T> Pool<T> {
             self.hurry(now);
             self.queues.open_breaker(slot);
             self.queues.schedule(slot);
+            self.refresh_routes(now, self.queues[slot].partition);
         }
     }
 }
