@@ -115,6 +115,23 @@ fn only_a_producer_in_doubt_waits_for_an_unreachable_parent() {
 }
 
 #[test]
+fn a_backlog_goes_in_smaller_batches_while_connections_break() {
+    let (mut world, producer) = start(1);
+    world.unreachable.insert(PartitionId(1));
+    (0..1000).for_each(|_| _ = world.submit(producer, Write::new("van", &[0; 1000])));
+    for _ in 0..6 {
+        world.run_ms(600);
+        world.tell(&NodeFrame::Goodbye("broken".into()));
+    }
+    world.run_ms(600);
+    world.heard.clear();
+    world.unreachable.clear();
+    world.run_ms(2000);
+    let first = world.batches().map(|(_, batch)| batch.records.len()).find(|bytes| *bytes > 0);
+    assert!(first.unwrap() < 8000 && world.model.log.len() == 1000);
+}
+
+#[test]
 fn a_hash_that_would_split_a_key_is_refused() {
     let (mut world, producer) = start(2);
     let write = Write::new("van", "x").hash(KeyHash(7));

@@ -13,6 +13,10 @@ use tidelog_protocol::{Instant, marks};
 
 /// About sixteen small records.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
+/// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
+const MAX_FRAME_BYTES: usize = 256 << 10;
+/// Frames grow again by one byte for so many that are acknowledged.
+const ACKED_FOR_A_FRAME_BYTE: usize = 8;
 const SENDS_A_ROUND_TRIP: u32 = 4;
 /// The round trip is an average over about this many acks.
 const AVERAGED_OVER: u32 = 16;
@@ -21,6 +25,7 @@ const AVERAGED_OVER: u32 = 16;
 pub(super) struct Flow {
     window_bytes: usize,
     max_window_bytes: usize,
+    frame_bytes: usize,
     round_trip: Duration,
     acked_at: Instant,
 }
@@ -32,6 +37,7 @@ impl Flow {
         Self {
             window_bytes,
             max_window_bytes: window_bytes,
+            frame_bytes: MAX_FRAME_BYTES,
             round_trip: Duration::ZERO,
             acked_at: Instant(0),
         }
@@ -39,6 +45,16 @@ impl Flow {
 
     pub fn window_bytes(&self) -> usize {
         self.window_bytes
+    }
+
+    /// A batch or a frame takes no more once it is this big.
+    pub fn frame_bytes(&self) -> usize {
+        self.frame_bytes
+    }
+
+    /// A frame that is cut short is lost whole. On a link that never lasts for a whole one, nothing would get through.
+    pub fn on_connection_lost(&mut self) {
+        self.frame_bytes = MIN_WINDOW_BYTES.max(self.frame_bytes / 2);
     }
 
     /// The time between two sends while anything is in flight. A packet costs as much as dozens of small records,
@@ -58,6 +74,7 @@ impl Flow {
     ) {
         self.round_trip = (self.round_trip * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
         self.acked_at = now;
+        self.frame_bytes = MAX_FRAME_BYTES.min(self.frame_bytes + bytes / ACKED_FOR_A_FRAME_BYTE);
         if !is_overloaded {
             // A longer wait was for an outage, and says nothing of the next.
             self.round_trip = self.round_trip.min(REQUEST_TIMEOUT);

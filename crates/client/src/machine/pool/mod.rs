@@ -78,6 +78,8 @@ pub struct Full<T>(pub T);
 #[derive(Debug)]
 pub struct Pool<T = u64> {
     endpoints: Endpoints,
+    /// The last connection that it has had to an entry node.
+    entry: Option<ConnId>,
     linger: Duration,
     /// Nothing is sent before this. Trouble brings it forward, or the linger would count against the entry node.
     send_at: Instant,
@@ -104,6 +106,7 @@ impl<T> Pool<T> {
     pub fn new(endpoints: Endpoints, options: PoolOptions) -> Self {
         Self {
             endpoints,
+            entry: None,
             linger: options.linger,
             send_at: Instant(0),
             paced_at: Instant(0),
@@ -336,6 +339,9 @@ impl<T> Endpoint for Pool<T> {
         let is_waiting = !self.queues.is_empty() && !only_lingers;
         let mut wake = self.endpoints.tend(now, is_waiting, net);
         if let Some(conn) = self.endpoints.entry_conn() {
+            if self.entry.replace(conn).is_some_and(|last| last != conn) && is_waiting {
+                self.flow.on_connection_lost();
+            }
             if self.endpoints.take_changed() {
                 self.queues.probe_all();
                 self.hurry(now);

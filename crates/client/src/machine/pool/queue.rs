@@ -28,7 +28,6 @@ pub(super) type Slot = u32;
 
 /// A list with room for no more than this is left in its slot for the next queue.
 const SPARE_RECORDS: usize = 4;
-const MAX_BATCH_BYTES: usize = 256 << 10;
 /// One late ack is more likely a long queue, which sending yet more would not shorten.
 const FAILURES_OF_TROUBLE: u8 = 2;
 
@@ -217,11 +216,11 @@ impl<T> Queue<T> {
         }
     }
 
-    /// The next batch, which is a probe if one is owed. Its records are appended to `records`.
+    /// The next batch, which is a probe if one is owed. Its records are appended to `records`, up to about so many bytes.
     pub fn next_batch(
         &mut self,
         now: Instant,
-        records: &mut Vec<u8>,
+        records: (&mut Vec<u8>, usize),
         gaps: &Gaps,
         random: &mut Random,
     ) -> Numbering {
@@ -244,11 +243,11 @@ impl<T> Queue<T> {
     }
 
     /// Says whether its `key_seq`s follow gaps. Either all do or none does.
-    fn load(&mut self, batch: &mut Vec<u8>, gaps: &Gaps) -> bool {
+    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), gaps: &Gaps) -> bool {
         let (is_resend, mut follows_gaps) = (self.cursor < self.numbered, None);
         while self.cursor < self.sendable()
             && let Some(record) = self.records.get_mut(self.cursor)
-            && batch.len() < MAX_BATCH_BYTES
+            && batch.len() < max_bytes
         {
             if record.has_key_seq {
                 let follows_gap = gaps.has_one_before(record);

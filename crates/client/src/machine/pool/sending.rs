@@ -8,8 +8,6 @@ use tidelog_protocol::wire::{Batch, Batches, ClientFrame};
 use super::Pool;
 use super::queue::{Numbering, Slot};
 
-/// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
-const FRAME_BYTES: usize = 256 << 10;
 const USUAL_FRAME_BYTES: usize = 4 << 10;
 /// Behind more than this, records wait in their queues, where they can still be rerouted or refused.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
@@ -72,7 +70,7 @@ impl<T> Pool<T> {
             let frame = &mut frames[at];
             batch.encode_into(&mut frame.encoded);
             frame.count += 1;
-            if frame.encoded.len() >= FRAME_BYTES {
+            if frame.encoded.len() >= self.flow.frame_bytes() {
                 frame.send(net);
                 has_room = net.backlog(conn) < MAX_BACKLOG_BYTES;
             }
@@ -95,8 +93,12 @@ impl<T> Pool<T> {
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         records.clear();
-        let Numbering { first_seq, unsettled, fresh, follows_gaps } =
-            queue.next_batch(now, records, &self.buffer.gaps, self.endpoints.random());
+        let Numbering { first_seq, unsettled, fresh, follows_gaps } = queue.next_batch(
+            now,
+            (records, self.flow.frame_bytes()),
+            &self.buffer.gaps,
+            self.endpoints.random(),
+        );
         self.queues.schedule(slot);
         Batch {
             tag,
