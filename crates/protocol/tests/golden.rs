@@ -30,6 +30,13 @@ fn golden_formats_of_clients() {
             bytes
         })
         .text("a checkpoint", Checkpoint::origin(StreamId(7), HashRange::ALL))
+        .text(
+            "a dated checkpoint",
+            Checkpoint {
+                stream_created_at: Some(Timestamp(9)),
+                ..Checkpoint::origin(StreamId(7), HashRange::ALL)
+            },
+        )
         .check("clients", Versions::OF_THIS_BUILD.newest.0);
 }
 
@@ -94,6 +101,7 @@ fn golden_formats_of_records() {
         .text("a block's digest", Digest::default().then(&block).0)
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
+        .bytes("a batch that follows gaps", &writes(Batch { follows_gaps: true, ..batch }).encoded)
         .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
         .bytes("an ack that saves", &acks(saved))
         .bytes("any other ack", &acks(AckStatus::Busy))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Nonce, PartitionStatus};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Nonce, PartitionStatus, Reshard};
 use tidelog_protocol::{Checkpoint, HashRange, PartitionId, Retention, StreamSettings, Version};
 
 use crate::cluster::{Cluster, STREAM};

@@ -1,0 +1,16 @@
+# A deleted stream said "saved" after its name was used again
+
+**Found by** a review. Two of a partition's replicas were cut off while their stream was deleted and made again. Producers that started afterwards asked those
+nodes for the name, and 8 of 20 records were saved in the old stream, and lost with it.
+
+**Cause.** Partitions take writes without the metadata group, and `create` did not ask whether the old ones had stopped.
+
+**Fix.** From cluster version 3, the map keeps a deleted stream's name, with the replicas of its open partitions, until those that have not reported
+hearing of it are a majority of none. `create` waits for nodes that are up, and is otherwise refused with the node's address. Sending a cut-off node's
+look-ups to the controller instead would have kept new clients from starting while the metadata group is down.
+
+**Test.** `a_name_is_not_used_again_while_the_deleted_stream_can_save_records`.
+
+**Cost.** `create` takes up to half a second longer just after `delete`. With most of an old partition's replicas down, it needs them started or removed.
+
+**What is left.** A node that is cut off can still give a new *reader* the deleted stream's records. One that is cut off for an hour is forgotten, which frees the name.
