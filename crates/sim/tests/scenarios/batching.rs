@@ -61,6 +61,11 @@ fn settled(s: &mut Stage) -> usize {
 #[test]
 fn a_write_stops_waiting_when_a_reshard_begins() {
     Scenario::of(4, 1).with_batch_interval(INTERVAL).play(|s| {
+        // The write's entry node would not read the request for the reshard until the next interval.
+        let controller = s.leader(METADATA);
+        s.assume(controller != s.outsider(P1));
+        s.connect_operator(Some(controller));
+        s.demand(tidelog_protocol::wire::Request::Identify);
         let (consumer, elections) = (settled(s), s.hold(votes()));
         let is_quick = is_delivered_within_its_interval(s, consumer, |s| {
             s.wait(ms(5));

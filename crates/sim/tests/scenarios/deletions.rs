@@ -29,6 +29,8 @@ fn a_name_is_not_used_again_while_the_deleted_stream_can_save_records() {
         s.reconnect_all();
         s.until_healthy();
         s.create(STREAM);
+        s.wait(ms(100));
+        s.write_through(island[0]);
         s.save(Van(1));
     });
 }

@@ -151,7 +151,10 @@ fn a_reader_resumes_through_a_node_that_knows_an_older_stream_by_the_name() {
 
 #[test]
 fn a_producer_hears_that_its_stream_is_deleted_and_asks_a_node_that_has_not() {
-    let scenario = Scenario::of(7, 2).with_stream(|stream| stream.replicas = 1);
+    // From the next version on, the name could not be used again while the only replica has not heard.
+    let scenario = Scenario::of(7, 2)
+        .with_stream(|stream| stream.replicas = 1)
+        .with_nodes(|config| config.storage.versions = tidelog_protocol::Versions::OF_THE_LAST_RELEASE);
     scenario.play(|s| {
         let (stale, informed) = (s.leader(P1), s.leader(P2));
         let voters: [_; 3] = s.members(METADATA);
