@@ -29,7 +29,9 @@ def signal_all(nodes, which, but):
 
 def test_a_call_whose_answer_is_lost_is_stored_once(nodes, stream):
     kinesis = nodes.kinesis()
-    kinesis.meta.events.register_first("needs-retry.kinesis", lambda attempts, **_: 0 if attempts < 3 else None)
+    kinesis.meta.events.register_first(
+        "needs-retry.kinesis", lambda attempts, **_: 0 if attempts < 3 else None
+    )
     for _ in range(2):
         kinesis.put_record(StreamName=stream, PartitionKey="k", Data=b"one")
         kinesis.put_records(StreamName=stream, Records=[{"PartitionKey": "k", "Data": b"many"}] * 2)
