@@ -63,7 +63,7 @@ class Nodes:
             aws_access_key_id=credential[0],
             aws_secret_access_key=credential[1],
             verify=self.authority,
-            config=Config(retries={"total_max_attempts": 1}, **config),
+            config=Config(**{"retries": {"total_max_attempts": 1}} | config),
         )
 
 

@@ -1,7 +1,9 @@
 //! Making and deleting streams.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Autoscale, HashFunction, MAX_VALUE_BYTES, Retention, StreamSettings};
+use tidelog_client::Error as ClientError;
+use tidelog_protocol::wire::{AdminChange, Refusal};
+use tidelog_protocol::{Autoscale, HashFunction, KinesisChange, MAX_VALUE_BYTES, Retention, StreamSettings};
 
 use super::tags::{self, Tags};
 use super::{Context, Done, retention};
@@ -81,12 +83,16 @@ pub(crate) struct DeleteStream {
 impl DeleteStream {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
         let (name, admin) = (context.stream()?, &context.session.admin);
-        if self.enforce_consumer_deletion != Some(true) {
-            let is_unused = admin.stream_afresh(name).await?.kinesis.consumers.is_empty();
-            Kind::ResourceInUse.unless(
-                is_unused,
-                "the stream has consumers: deregister them, or set EnforceConsumerDeletion",
-            )?;
+        if self.enforce_consumer_deletion != Some(true)
+            && !admin.stream_afresh(name).await?.kinesis.consumers.is_empty()
+        {
+            // One that lacks the right is told that instead. This takes the same right, and names no consumer.
+            let nobody = AdminChange::Kinesis(name.into(), KinesisChange::DeregisterConsumer(String::new()));
+            return Err(match admin.change(nobody).await {
+                Err(ClientError::Refused(denied @ Refusal::Denied(_))) => denied.into(),
+                _ => Kind::ResourceInUse
+                    .because("the stream has consumers: deregister them, or set EnforceConsumerDeletion"),
+            });
         }
         admin.delete_stream(name).await?;
         Ok(Done {})
